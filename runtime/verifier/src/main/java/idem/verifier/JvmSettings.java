@@ -62,7 +62,10 @@ public final class JvmSettings {
 
     /** Throws {@link UnsuitableJvmException} unless this JVM may run programs. */
     public static void require() {
-        List<String> remedies = remedies();
+        List<String> remedies;
+        synchronized (CompilerControl.LOCK) {
+            remedies = remedies();
+        }
         if (!remedies.isEmpty()) {
             throw new UnsuitableJvmException("this JVM's settings could change a program's results; start it "
                     + String.join(", and ", remedies));
@@ -82,7 +85,7 @@ public final class JvmSettings {
         for (String flag : optionsAfter("-XX:")) {
             if (flag.startsWith("-")) {
                 flags.put(flag.substring(1), "false");
-            } else if (flag.endsWith("=0")) {
+            } else if (flag.endsWith("=0") && !flag.startsWith(Intrinsics.MASKED_COPIES)) {
                 flags.put(flag.substring(0, flag.indexOf('=')), "0");
             }
         }
@@ -95,7 +98,7 @@ public final class JvmSettings {
         return Map.copyOf(flags);
     }
 
-    private static synchronized List<String> remedies() {
+    private static List<String> remedies() {
         List<String> remedies = new ArrayList<>();
         HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
         UNSOUND.forEach((flag, off) -> {
@@ -111,7 +114,7 @@ public final class JvmSettings {
         });
         hasStaleCode |= !Intrinsics.areOff();
         if (!Intrinsics.turnOff()) {
-            remedies.add("with -XX:+UnlockDiagnosticVMOptions " + Intrinsics.OPTION);
+            remedies.add("with -XX:+UnlockDiagnosticVMOptions " + String.join(" ", Intrinsics.OPTIONS));
         }
         for (String property : PROPERTIES) {
             if (System.getProperty(property) != null) {

@@ -9,6 +9,7 @@ import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunStart;
 import idem.cluster.ledger.Safeguards;
+import idem.cluster.ledger.SubmitStamp;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.logs.LogPage;
 import idem.cluster.transport.Address;
@@ -155,8 +156,12 @@ public sealed interface Request {
         public static final int MOST_BYTES = 4 << 20;
     }
 
-    /** Asks a node what its disk holds. */
-    record Inventory() implements ForMachine {}
+    /** Asks a node what its disk holds. Without a {@code part}, it chooses how many there are, and answers with the first. */
+    record Inventory(@Nullable InventoryPart part) implements ForMachine {
+        public Inventory() {
+            this(InventoryPart.WHOLE);
+        }
+    }
 
     /** Asks a node which of some durable blobs its disk has, with the right bytes. */
     record ReadBack(List<String> hashes) implements ForMachine {}
@@ -196,7 +201,15 @@ public sealed interface Request {
     record HoldsReplica(Address node, List<String> held, List<String> serving, CommitWatermark mark)
             implements ForLeader {}
 
-    record Submit(String identity, Origin origin, RunState state) implements ForLeader {}
+    record Submit(
+            String identity,
+            Origin origin,
+            RunState state,
+            @Nullable SubmitStamp stamp) implements ForLeader {
+        public Submit(String identity, Origin origin, RunState state) {
+            this(identity, origin, state, null);
+        }
+    }
 
     /** Says that a submission has failed, so that its blobs may go at once, unless something else needs them. */
     record GiveUp(List<String> hashes) implements ForLeader {}
@@ -211,7 +224,7 @@ public sealed interface Request {
 
     record Delete(String identity) implements ForLeader {}
 
-    /** Keeps a run from being deleted, or with an empty reason lifts that. The time is by the client's wall clock. */
+    /** Keeps a run from being deleted, or with an empty reason lifts that. Only an index gives {@code atMs}; see {@link idem.cluster.ledger.Lifecycle#holdChangedAtMs}. */
     record Hold(String identity, String reason, long atMs) implements ForLeader {}
 
     /** Sets the {@link idem.cluster.ledger.RetentionRule}. */
@@ -277,9 +290,9 @@ public sealed interface Request {
     record SkipRuns(long lastRun) implements ForLeader {}
 
     /** Adds what a recovery found of a run. See {@link idem.cluster.ledger.Entry.Restore}. */
-    record Restore(RunListing run, @Nullable RunStart start) implements ForLeader {
+    record Restore(RunListing run, @Nullable RunStart start, boolean moreFollows) implements ForLeader {
         public Restore(RunListing run) {
-            this(run, null);
+            this(run, null, false);
         }
     }
 

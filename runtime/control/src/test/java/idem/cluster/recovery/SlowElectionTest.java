@@ -3,8 +3,7 @@ package idem.cluster.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.LeaderHistory;
-import idem.cluster.ledger.NumberRanges;
-import idem.cluster.ledger.Safeguards;
+import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.CopyStatus;
@@ -54,7 +53,8 @@ class SlowElectionTest {
             case Request.Inventory _ ->
                 new Reply.Inventory(
                         new Reply.Whereabouts(ClusterGeneration.FIRST, 0),
-                        new DiskContents(List.of(), Set.of(), List.of()));
+                        new DiskContents(List.of(), Set.of(), List.of()),
+                        1);
             case Request.Allowance _ -> new Reply.Allowance(ALLOWANCE.toMillis());
             case Request.WhoLeads _ -> new Reply.Redirect(isElected() ? leader : null);
             case Request.Status _ ->
@@ -69,10 +69,9 @@ class SlowElectionTest {
                         0,
                         List.of(),
                         List.of(),
-                        NumberRanges.EMPTY,
+                        Tombstones.NONE,
                         0,
                         false,
-                        Safeguards.NONE,
                         LeaderHistory.EMPTY,
                         0));
             default -> new Reply.Done();

@@ -3,17 +3,23 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.cluster.index.IndexFollower;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.recovery.DiskInventory;
 import idem.cluster.recovery.Recovery;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Sha256;
 import idem.engine.run.SavedResult;
+import java.io.File;
+import java.io.FilenameFilter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -122,6 +128,104 @@ class DeletedRunsTest {
             cluster.client.hold(run, "");
             cluster.client.delete(run);
         }
+    }
+
+    @Test
+    void aHoldKeepsARunFromADeletionThatARecoveryMissedUntilItIsReleased() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            String run = recoverWithout(cluster, _ -> {}, cluster.client::delete);
+            cluster.client.hold(run, "audit");
+
+            cluster.start(cluster.config.founders().subList(1, 3));
+
+            ClusterStatus met = cluster.awaitStatus(status -> status.deleted().contains(1));
+            assertThat(met.runs()).extracting(RunStatus::hold).containsExactly("audit");
+            cluster.awaitSettled(3);
+            cluster.kill(cluster.config.founders().subList(1, 3));
+            assertThat(recover(cluster).runs()).extracting(RunStatus::hold).containsExactly("audit");
+            assertThat(cluster.client.results(1))
+                    .isNotEmpty()
+                    .allMatch(result -> Sha256.of(cluster.client.fetch(result)).equals(result.sha256()));
+            cluster.client.hold(run, "");
+            assertThat(cluster.client.status().runs()).isEmpty();
+        }
+    }
+
+    @Test
+    void aHoldThatWasReleasedKeepsNoDeletedRun() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            recoverWithout(cluster, run -> cluster.client.hold(run, "audit"), run -> {
+                cluster.client.hold(run, "");
+                cluster.client.delete(run);
+            });
+
+            cluster.start(cluster.config.founders().subList(1, 3));
+
+            assertThat(cluster.awaitStatus(status -> status.deleted().contains(1))
+                            .runs())
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void aDiskThatARecoveryMissedRepeatsARelease() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            recoverWithout(cluster, run -> cluster.client.hold(run, "audit"), run -> cluster.client.hold(run, ""));
+            assertThat(cluster.client.status().runs())
+                    .extracting(RunStatus::hold)
+                    .containsExactly("audit");
+
+            cluster.start(cluster.config.founders().subList(1, 3));
+
+            cluster.awaitStatus(status -> status.runs().getFirst().hold().isEmpty());
+        }
+    }
+
+    @Test
+    void aReleaseLiftsNoHoldThatItDidNotKnowOfWhateverTheClocksSay() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            String run = recoverWithout(
+                    cluster,
+                    identity -> cluster.client.hold(identity, "audit"),
+                    identity -> cluster.ask(new Request.Hold(identity, "", Long.MAX_VALUE / 4)));
+            cluster.client.hold(run, "lawsuit");
+
+            cluster.start(cluster.config.founders().subList(1, 3));
+            cluster.awaitSettled(3);
+
+            assertThat(recover(cluster).runs()).extracting(RunStatus::hold).containsExactly("lawsuit");
+        }
+    }
+
+    @Test
+    void theReplicasThatARecoverySetAsideKeepNoDeletedRun() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            String run = recoverWithout(cluster, _ -> {}, _ -> {});
+            File data = cluster.data(cluster.config.founders().getFirst()).toFile();
+            FilenameFilter fenced = (_, name) -> name.startsWith("fenced-");
+            assertThat(data.list(fenced)).isNotEmpty();
+
+            cluster.client.delete(run);
+
+            InProcessCluster.await(() -> Objects.requireNonNull(data.list(fenced)).length == 0);
+        }
+    }
+
+    /** Makes a run, and recovers the first node alone, whose disk has what was done {@code before} but not what was {@code missed}. */
+    private static String recoverWithout(InProcessCluster cluster, Consumer<String> before, Consumer<String> missed)
+            throws Exception {
+        LeavingDisksTest.squares(cluster);
+        String run = cluster.awaitSettled(3).runs().getFirst().identity();
+        before.accept(run);
+        List<Address> first = cluster.config.founders().subList(0, 1);
+        cluster.kill(first);
+        cluster.client.status();
+        missed.accept(run);
+        Thread.sleep(IndexFollower.meanGap(3).multipliedBy(3));
+        cluster.kill(cluster.config.founders().subList(1, 3));
+        cluster.start(first);
+        assertThat(recover(cluster).runs()).hasSize(1);
+        return run;
     }
 
     private static ClusterStatus recover(InProcessCluster cluster) throws IOException, InterruptedException {
