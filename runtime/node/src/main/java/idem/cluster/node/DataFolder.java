@@ -11,6 +11,7 @@ import idem.cluster.ledger.RunStarts;
 import idem.cluster.store.BlobFolder;
 import idem.cluster.store.DurableFiles;
 import idem.cluster.store.Folders;
+import idem.cluster.store.FreeSpace;
 import idem.cluster.transport.BadSetupException;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
@@ -165,13 +166,12 @@ final class DataFolder implements AutoCloseable {
     }
 
     ChunkCache openInputCache(long heapBytes) {
-        return new ChunkCache(
-                root.resolve("input-cache"), new DurableFiles(blobs()), root.toFile()::getUsableSpace, heapBytes);
+        return new ChunkCache(root.resolve("input-cache"), new DurableFiles(blobs()), new FreeSpace(root), heapBytes);
     }
 
     SpillFolder openSpills(long mostBytes, Executor writer, LongSupplier nanoClock) {
         return new SpillFolder(
-                root.resolve("spill"), mostBytes, root.toFile()::getUsableSpace, PageCache::hasRoom, writer, nanoClock);
+                root.resolve("spill"), mostBytes, new FreeSpace(root), PageCache::hasRoom, writer, nanoClock);
     }
 
     RecordLog changes() {

@@ -13,6 +13,7 @@ import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.recovery.Recovery;
 import idem.cluster.transport.Address;
+import idem.cluster.transport.RunSerial;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.RunState;
@@ -136,7 +137,7 @@ class TrueRecoveryTest {
                     .contains("idem cluster recover");
             assertThat(submitWithKey("weekly", cluster)).isInstanceOf(Reply.Submitted.class);
             recover(cluster);
-            assertThat(submitWithKey("nightly", cluster)).isEqualTo(new Reply.Submitted(7, idem.cluster.transport.RunSerial.NONE));
+            assertThat(submitWithKey("nightly", cluster)).isEqualTo(new Reply.Submitted(7, RunSerial.NONE));
         }
     }
 
