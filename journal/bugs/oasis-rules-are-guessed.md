@@ -37,5 +37,6 @@ and in some shapes of programme adds up copies of a layer or writes no output fo
 That was tried: all four of PiWind's published cases then missed, with losses of up to twice the insured value, since they were made with rule 1. The released manual also gives 1, so it stays, and the manual names the difference.
 
 **Test.** `FinancialModuleTest`, `SamplingTest` and `ReportsTest` have a case for each row but the bound of a uniform bin.
+Two earlier expectations changed: rule 21 is refused, and a refund of which the items got 850 and 500 now gives them 916.07 and 433.93, although the first has a limit of 850. A tester confirmed both by running Oasis.
 
 **Cost.** The results of such inputs change, so a run of 0.2.0 on them is verified only by 0.2.0. Rule 21 was accepted before, and must now be written as rule 13.

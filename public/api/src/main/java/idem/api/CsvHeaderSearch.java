@@ -71,7 +71,7 @@ final class CsvHeaderSearch {
         try {
             for (int above = 0; above <= mostAbove && rows.linesPassed() < lastLine && rows.next(); above++) {
                 CsvHeader row = CsvHeader.of(rows, separator);
-                if (row.names() > 1 && row.columns().stream().noneMatch(column -> column.contains("\""))) {
+                if (rows.fields() > 1 && !rows.hasStrayQuote()) {
                     divisions.add(new Division(row.line(), separator, rows.fields(), row.rowsBelow(file)));
                 }
                 if (lacking(row).isEmpty()) {
@@ -135,17 +135,19 @@ final class CsvHeaderSearch {
             if (other.line() == header.line()
                     && other.separator() != header.separator()
                     && fit(other.rowsBelow(), other.width())) {
-                if (fit(header.rowsBelow(file), header.columns().size())) {
+                Optional<CsvHeader> rival = candidates.stream()
+                        .filter(row -> row.line() == other.line() && row.separator() == other.separator())
+                        .findFirst();
+                // A name is found whatever tabs are around it, so an undivided line may only seem to be that name.
+                boolean padded = rival.isPresent() && header.columns().size() == 1;
+                if (!padded && fit(header.rowsBelow(file), header.columns().size())) {
                     throw new InvalidInputException(
                             file.name(),
                             header.line(),
                             "either " + shown(header.separator()) + " or " + shown(other.separator())
                                     + " could separate the fields; say which in a first line such as sep=;");
                 }
-                return candidates.stream()
-                        .filter(row -> row.line() == other.line() && row.separator() == other.separator())
-                        .findFirst()
-                        .orElse(header);
+                return rival.orElse(header);
             }
         }
         return header;

@@ -94,6 +94,16 @@ final class CsvScanner {
         return isQuoted(field) ? text.replace("\"\"", "\"") : text;
     }
 
+    /** {@return whether a field of the current row has a quote without being in quotes} */
+    boolean hasStrayQuote() {
+        for (int field = 0; field < fields; field++) {
+            if (!isQuoted(field) && text(field).contains("\"")) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     boolean followsSpace(int field) {
         return window()[start(field) - (isQuoted(field) ? 2 : 1)] == ' ';
     }

@@ -80,8 +80,14 @@ class CsvReadingsTest {
     }
 
     @Test
-    void aTabAfterTheOnlyColumnIsNoRivalSeparator() {
+    void aTabBesideTheOnlyNameIsTheSeparator() {
         assertThat(whole("value\t/n1\t")).containsExactly(1);
+        assertThat(Table.open(file("\tkind/n0\tx"), "kind").texts("kind")).containsExactly("x");
+    }
+
+    @Test
+    void aQuoteWithinAQuotedNameDoesNotHideASeparator() {
+        assertThatThrownBy(() -> whole("Value, EUR;\"Pipe 12\"\"\"/n1,5;a")).hasMessageContaining("could separate");
     }
 
     @Test
