@@ -123,6 +123,15 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(done[1].outcome.files["price.txt"], self.folder / "total=60,shares=2/price.txt")
         self.assertEqual(len(self.client.runs(name="sweep")), 21)
 
+    def test_a_sweep_repeats_no_run_for_settings_in_another_order(self) -> None:
+        for note in "short", "long" * 50:
+            settings: dict[str, str | int] = {"shares": 2, "note": note}
+            turned = dict(reversed(settings.items()))
+            first, again = (idem.sweep(self.client, JAR, [one], entry="Pricing", out=self.folder, key="order")[0] for one in (settings, turned))
+            self.assertEqual((again.run, again.outcome.files), (first.run, first.outcome.files))
+            with self.assertRaisesRegex(idem.BadInputError, "more than once"):
+                idem.sweep(self.client, JAR, [settings, turned], out=self.folder)
+
     def test_a_sweep_takes_an_earlier_runs_results_as_input(self) -> None:
         budget = self.client.submit(JAR, entry="Budget")
         budget.wait()

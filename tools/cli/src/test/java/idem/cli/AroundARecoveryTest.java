@@ -141,6 +141,26 @@ class AroundARecoveryTest {
     }
 
     @Test
+    void norDoesARetryOrACommandThatPassesItsResultsOn() throws Exception {
+        ClusterConfig config = found(FreePorts.onLoopback(1));
+        try (ClusterClient client = ClusterClient.connect(config)) {
+            var _ = meetADiskThatKnowsBetter(config, client);
+        }
+        Path archive = Files.createDirectory(folder.resolve("archive"));
+
+        assertThat(List.of(
+                        Invocation.of("wait", 2, "--cluster", cluster()),
+                        Invocation.of(
+                                "submit", "hello", "--key=2", "--out", folder.resolve("out"), "--cluster", cluster()),
+                        Invocation.of("submit", "hello", "--input-from=2", "--cluster", cluster()),
+                        Invocation.of("archive", 2, "--archive", archive, "--cluster", cluster())))
+                .allSatisfy(refused -> {
+                    assertThat(refused.exitCode()).isOne();
+                    assertThat(refused.err()).contains("a disk knows more of run 2");
+                });
+    }
+
+    @Test
     void norDoesTheJavaClient() throws Exception {
         ClusterConfig config = found(FreePorts.onLoopback(1));
         try (ClusterClient client = ClusterClient.connect(config)) {
@@ -250,7 +270,8 @@ class AroundARecoveryTest {
         Path elsewhere = Files.createDirectory(folder.resolve("elsewhere"));
         Files.copy(cluster().resolve("cluster.properties"), elsewhere.resolve("cluster.properties"));
         for (int run = 1; run <= 3; run++) {
-            assertThat(Invocation.of("submit", "hello", "--cluster", elsewhere).exitCode())
+            assertThat(Invocation.of("submit", "hello", "--key", run, "--cluster", elsewhere)
+                            .exitCode())
                     .isZero();
         }
         List<RunStatus> runs = client.status().runs();

@@ -39,6 +39,7 @@ import idem.verifier.program.CheckedProgram;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -204,6 +205,13 @@ class OddRequestsTest {
 
             assertThat(runAsOwner().phase()).isEqualTo(Phase.FINISHED);
         }
+    }
+
+    @Test
+    void aSubmissionThatNamesMoreChunksThanOneEntryHoldsIsAccepted() {
+        RunState state = soundState().withInput(Collections.nCopies(100_000, store(new byte[1])));
+
+        assertThat(ask(Role.SUBMITTER, submissionOf(state))).isInstanceOf(Reply.Submitted.class);
     }
 
     private RunStatus runAsOwner() {
