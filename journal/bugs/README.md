@@ -171,11 +171,14 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [node-cut-from-the-leader-cannot-join](node-cut-from-the-leader-cannot-join.md): A node that was cut from the leader could not join.
 - [nodes-zone-rules-differ](nodes-zone-rules-differ.md): A node with other time zones saved another answer.
 - [oasis-accepts-broken-tables](oasis-accepts-broken-tables.md): `oasis` took repeated and missing rows.
+- [oasis-counts-a-waiting-period-as-a-deductible](oasis-counts-a-waiting-period-as-a-deductible.md): `oasis` refunded a waiting period under a maximum deductible.
 - [oasis-empty-footprint-loses-nothing](oasis-empty-footprint-loses-nothing.md): `oasis` gave losses of 0 for a table with only a header.
 - [oasis-ignores-building-counts](oasis-ignores-building-counts.md): `oasis` passed over tables that it did not know.
 - [oasis-ignores-zipped-settings](oasis-ignores-zipped-settings.md): `oasis` passed over `settings.csv.gz`.
+- [oasis-pays-a-loss-equal-to-the-franchise](oasis-pays-a-loss-equal-to-the-franchise.md): `oasis` paid in full a loss that equals the franchise.
 - [oasis-pays-layers-many-times](oasis-pays-layers-many-times.md): `oasis` overpaid policies with layers below the top level.
 - [oasis-refuses-regrouped-items](oasis-refuses-regrouped-items.md): `oasis` took a negative `from_agg_id` for a broken table.
+- [oasis-rules-are-guessed](oasis-rules-are-guessed.md): Several of the rules that `oasis` had guessed were wrong.
 - [oasis-takes-amounts-for-ratios](oasis-takes-amounts-for-ratios.md): `oasis` took damage that is an amount, or in days, for a ratio.
 - [oasis-without-a-programme-pays-nothing](oasis-without-a-programme-pays-nothing.md): `oasis` gave an insured loss of zero if the programme had no rows.
 - [old-disk-loses-its-lease](old-disk-loses-its-lease.md): A disk from before the last election loses its lease.
@@ -333,6 +336,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [valid-jar-called-damaged](valid-jar-called-damaged.md): The check called a valid method of moderate size damaged.
 - [vanished-folder-begins-a-history](vanished-folder-begins-a-history.md): A running founder whose folder was emptied led an empty history.
 - [vanished-folder-comes-back-in-format-0](vanished-folder-comes-back-in-format-0.md): A new seat made a vanished data folder again, and its node could not start on that.
+- [vector-loop-swaps-two-stores](vector-loop-swaps-two-stores.md): A hot loop did two stores into one array in the wrong order.
 - [vector-loop-throws-on-a-guarded-null-table](vector-loop-throws-on-a-guarded-null-table.md): A hot loop threw on a null table that it tested for.
 - [verify-blames-the-caller](verify-blames-the-caller.md): `verify` blamed the caller of the object that replied otherwise.
 - [verify-cant-check-a-stopped-run](verify-cant-check-a-stopped-run.md): `verify` failed, or never ended, on a run that was stopped.
@@ -341,9 +345,12 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [verify-hangs-on-a-stall-beside-work](verify-hangs-on-a-stall-beside-work.md): `verify` of a stopped run never ended if a queue was full beside an endless object.
 - [verify-ignores-the-programs-name](verify-ignores-the-programs-name.md): `verify` passed over an altered name of the program.
 - [verify-of-a-stopped-run-fills-the-heap](verify-of-a-stopped-run-fills-the-heap.md): `verify` of a stopped run started all waiting work at once.
+- [verify-passes-an-edited-example-manifest](verify-passes-an-edited-example-manifest.md): `verify` passed any histories for an example whose code hash was edited.
+- [verify-passes-withheld-results](verify-passes-withheld-results.md): `verify` exited with 0 for a record from which results were withheld.
 - [verify-rejects-an-earlier-build](verify-rejects-an-earlier-build.md): `verify` called an exact repeat of an earlier build's run different.
 - [verify-starves-behind-endless-objects](verify-starves-behind-endless-objects.md): `verify` never ended on a cancelled run with as many endless objects as cores.
 - [voters-on-one-machine-keep-one-copy](voters-on-one-machine-keep-one-copy.md): Three voters on one machine kept one copy of each result.
 - [waiting-client-skips-results-after-a-restore](waiting-client-skips-results-after-a-restore.md): After a restore, a waiting `submit --out` left results out.
 - [warm-up-ends-before-it-begins](warm-up-ends-before-it-begins.md): On a busy machine a node's warm-up ended before its program had run.
+- [whole-audit-in-parts-passes-altered-record](whole-audit-in-parts-passes-altered-record.md): An audit in parts, and `replay`, passed altered records.
 - [withdrawn-pins-stall-a-run](withdrawn-pins-stall-a-run.md): Forgetting a long chain of values made a run crawl.
