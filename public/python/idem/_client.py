@@ -99,7 +99,7 @@ class Run:
         folder = None if out is None else Path(out).absolute()
         seconds = None if timeout is None else math.ceil(timeout)
         answer = self._client._call("wait", self.identity, out=folder, timeout=seconds)[-1]
-        files = {} if folder is None else _files(folder, self._client._call("results", self.identity)[-1])
+        files = {} if folder is None else {name: folder / name for name in answer["files"]}
         return Outcome(answer["receipt"], files, answer["warnings"], answer)
 
     def fetch(self, out: StrPath) -> dict[str, Path]:

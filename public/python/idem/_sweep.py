@@ -68,11 +68,12 @@ def sweep(
     `key/LABEL`. So with a key, a sweep that is repeated or extended starts only the runs that the cluster lacks.
     """
     listed = [dict(settings) for settings in variants]
-    labels = [_label(settings) for settings in listed]
-    if repeated := [label for label, count in Counter(labels).items() if count > 1]:
+    if repeated := [label for label, count in Counter(map(_sorted_label, listed)).items() if count > 1]:
         raise BadInputError(f"the sweep has the variant {repeated[0]} more than once; list each once")
     if key is not None and not key.strip():
         raise BadInputError("the sweep's key is empty; give it one, or None")
+    earlier = [] if key is None else [run.key.removeprefix(f"{key}/") for run in client.runs() if run.key.startswith(f"{key}/")]
+    labels = _labels(listed, earlier)
     by_label = dict(zip(labels, listed))
     runs: dict[str, Run] = {}
     errors: dict[str, IdemError] = {}
@@ -105,9 +106,26 @@ def sweep(
     return finished
 
 
-def _label(settings: Mapping[str, Setting]) -> str:
-    """Returns a name that is safe for a folder, and that no other settings have."""
-    label = ",".join(f"{quote(row, safe='')}={quote(text, safe='')}" for row, text in as_text(settings).items()) or "default"
+def _labels(variants: Iterable[Mapping[str, Setting]], earlier: Iterable[str]) -> list[str]:
+    """Returns names that are safe for folders. Settings that have one of the `earlier` labels keep it, in whatever order they come."""
+    known = {frozenset(label.split(",")): label for label in earlier}
+    labels = []
+    for settings in variants:
+        in_full = ",".join(_pairs(settings))
+        fresh = in_full if len(in_full) <= _LONGEST_LABEL else _sorted_label(settings)
+        labels.append(known.get(frozenset(_shortened(in_full).split(",")), fresh))
+    return labels
+
+
+def _sorted_label(settings: Mapping[str, Setting]) -> str:
+    return _shortened(",".join(sorted(_pairs(settings))))
+
+
+def _pairs(settings: Mapping[str, Setting]) -> list[str]:
+    return [f"{quote(row, safe='')}={quote(text, safe='')}" for row, text in as_text(settings).items()] or ["default"]
+
+
+def _shortened(label: str) -> str:
     if len(label) <= _LONGEST_LABEL:
         return label
     return f"{label[: _LONGEST_LABEL - 33]}+{hashlib.sha256(label.encode()).hexdigest()[:32]}"

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A run that the cluster has accepted. It can be used until its {@link IdemClient} is closed. */
@@ -61,7 +62,11 @@ public final class Run {
         JsonObject answer = client.answer("wait", arguments);
         return new Outcome(
                 Answers.text(answer, "receipt"),
-                out == null ? Map.of() : files(out, client.answer("results", List.of(identity))),
+                out == null
+                        ? Map.of()
+                        : files(
+                                out,
+                                answer.getAsJsonArray("files").asList().stream().map(JsonElement::getAsString)),
                 answer.getAsJsonArray("warnings").asList().stream()
                         .map(JsonElement::getAsString)
                         .toList());
@@ -72,7 +77,8 @@ public final class Run {
      * fetches them and then throws, since they may not be all.
      */
     public Map<String, Path> fetch(Path out) throws InterruptedException {
-        return files(out, client.answer("results", List.of(identity, "--out=" + out)));
+        JsonObject listing = client.answer("results", List.of(identity, "--out=" + out));
+        return files(out, Answers.objects(listing, "results").stream().map(result -> Answers.text(result, "name")));
     }
 
     /** Says where the run stands now. */
@@ -116,12 +122,9 @@ public final class Run {
         return "run " + number + " (" + identity + ")";
     }
 
-    private static Map<String, Path> files(Path out, JsonObject listing) {
+    private static Map<String, Path> files(Path out, Stream<String> names) {
         Map<String, Path> files = new LinkedHashMap<>();
-        for (JsonObject result : Answers.objects(listing, "results")) {
-            String name = Answers.text(result, "name");
-            files.put(name, out.toAbsolutePath().resolve(name));
-        }
+        names.forEachOrdered(name -> files.put(name, out.toAbsolutePath().resolve(name)));
         return Collections.unmodifiableMap(files);
     }
 }

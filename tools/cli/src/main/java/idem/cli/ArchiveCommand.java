@@ -2,6 +2,7 @@ package idem.cli;
 
 import idem.cli.report.Json;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.run.Phase;
 import java.io.IOException;
@@ -26,11 +27,14 @@ final class ArchiveCommand extends ClientCommand {
         Archiver archiver = archive.orThatOf(cluster, client)
                 .orElseThrow(() -> CommandException.badUsage("this cluster has no archive; name one with --archive"));
         List<RunStatus> runs = chosen(client);
+        ClusterStatus known = client.status();
         List<Archiver.Archived> archived = new ArrayList<>();
         List<RunStatus> failed = new ArrayList<>();
         for (RunStatus run : runs) {
             try {
-                archived.add(archiver.add(client, run, stderr()));
+                Archiver.Archived copy = archiver.add(client, run, stderr());
+                RunOption.requireAllKnown(run, known);
+                archived.add(copy);
             } catch (CommandException | IOException e) {
                 // A lost result or a damaged entry must not keep all later runs out. A store that is down would fail
                 // each of them, slowly.

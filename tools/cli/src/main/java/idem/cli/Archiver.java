@@ -20,6 +20,7 @@ import idem.verifier.MemoryInput;
 import idem.verifier.input.UnreadableInputError;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,7 @@ record Archiver(Archive archive, @Nullable String cluster, Safeguards.@Nullable 
 
     /** Only the submitter has all of an input, so this comes before the submission. */
     void addInput(ProgramOptions program) throws IOException {
+        program.requireOutsideInput("--archive", Path.of(archive.store().toString()));
         try (var _ = new ProgressLine(program.stderr(), () -> "archiving the input in " + archive.store())) {
             archive.addInput(program.inputHashes().byName(), program.inputAsSeen());
         } catch (UnreadableInputError e) {

@@ -21,9 +21,13 @@ abstract class ClientCommand extends Subcommand {
         return ClusterClient.USUAL_PATIENCE;
     }
 
+    ClusterClient connect() throws IOException, InterruptedException {
+        return cluster.connect(patience());
+    }
+
     @Override
     public final Integer call() throws IOException, InterruptedException {
-        try (ClusterClient client = cluster.connect(patience())) {
+        try (ClusterClient client = connect()) {
             return call(client);
         }
     }

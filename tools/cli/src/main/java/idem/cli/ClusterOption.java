@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -32,6 +33,7 @@ final class ClusterOption {
     private CommandSpec command;
 
     private @Nullable ClusterSafeguards safeguards;
+    private @Nullable Consumer<String> onOutage;
 
     Path folder() {
         return folder;
@@ -77,6 +79,11 @@ final class ClusterOption {
         return safeguards;
     }
 
+    /** Has clients {@link ClusterClient#waitThroughOutages wait through outages} from the start, even if no node is up. */
+    void waitThroughOutages(Consumer<String> warn) {
+        onOutage = warn;
+    }
+
     /** Connects, or says at once why it can't. Later calls wait for a leader for as long as {@code patience}. */
     ClusterClient connect(Duration patience) throws IOException, InterruptedException {
         ClusterSafeguards witness = safeguards();
@@ -92,15 +99,23 @@ final class ClusterOption {
         ClusterClient client = Setup.attempt(() -> ClusterClient.connect(config, patience));
         try {
             KnownNodes known = KnownNodes.forCommand(folder, config);
-            client.alsoAsk(ConnectivityCheck.find(config, known.all()), known.all());
+
             client.whenLostAsk(known::allByNow);
             client.onStatus(known::learn);
             // A command may be given a run's identity, so RunOption judges the name.
             client.leaveDoubtsToCaller();
+            if (onOutage != null) {
+                client.waitThroughOutages(onOutage);
+            }
+            client.alsoAsk(ConnectivityCheck.find(config, known.all()), known.all());
             return client;
         } catch (IOException e) {
-            client.close();
             String why = String.valueOf(e.getMessage());
+            if (onOutage != null && !(e instanceof TurnedAwayException)) {
+                Errors.warn(command.commandLine().getErr(), "waiting, since " + why);
+                return client;
+            }
+            client.close();
             throw e instanceof TurnedAwayException ? CommandException.badUsage(why) : CommandException.runFailed(why);
         }
     }

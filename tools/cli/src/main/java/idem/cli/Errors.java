@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
@@ -34,10 +35,9 @@ final class Errors {
         if (arguments.length == 0) {
             command.usage(command.getErr());
         } else {
-            say(
-                    command.getErr(),
-                    describeMistake(mistake) + "; see "
-                            + command.getCommandSpec().qualifiedName() + " --help");
+            String message = describeMistake(mistake) + "; see "
+                    + command.getCommandSpec().qualifiedName() + " --help";
+            report(CommandException.badUsage(message), command, List.of(arguments));
         }
         return ExitCode.BAD_USAGE_OR_INPUT;
     }
@@ -51,7 +51,7 @@ final class Errors {
             thrown.printStackTrace(err);
         }
         if (cause instanceof VirtualMachineError error) {
-            return exhausted(error, err);
+            return exhausted(error, command, parsed.originalArgs());
         }
         boolean json = parsed.asCommandLineList().getLast().getParseResult().hasMatchedOption("--json");
         if (cause instanceof RefusedException refused) {
@@ -67,9 +67,7 @@ final class Errors {
             bad.trace().forEach(line -> err.println("  " + Table.printable(line)));
         }
         if (json) {
-            Json answer = JsonOption.withAdded(
-                    new Json().put("error", error.getMessage()).put("exit_code", error.exitCode()),
-                    command.getCommandSpec());
+            Json answer = jsonOf(error, command);
             command.getOut()
                     .println(
                             cause instanceof UnconfirmedSubmissionException unconfirmed
@@ -79,9 +77,29 @@ final class Errors {
         return error.exitCode();
     }
 
-    static int exhausted(VirtualMachineError error, PrintWriter err) {
-        say(err, "this JVM reached a limit (" + error + "); raise it with IDEM_JAVA_OPTS, such as -Xmx8g or -Xss16m");
+    static int exhausted(VirtualMachineError error, CommandLine command, List<String> arguments) {
+        report(
+                CommandException.runFailed("this JVM reached a limit (" + error
+                        + "); raise it with IDEM_JAVA_OPTS, such as -Xmx8g or -Xss16m"),
+                command,
+                arguments);
         return ExitCode.RUN_FAILED;
+    }
+
+    private static void report(CommandException error, CommandLine command, List<String> arguments) {
+        say(command.getErr(), String.valueOf(error.getMessage()));
+        if (JsonOption.isAmong(arguments)) {
+            command.getOut().println(jsonOf(error, command));
+        }
+    }
+
+    private static Json jsonOf(CommandException error, CommandLine command) {
+        ParseResult parsed = command.getParseResult();
+        CommandLine innermost =
+                parsed == null ? command : parsed.asCommandLineList().getLast();
+        return JsonOption.withAdded(
+                new Json().put("error", error.getMessage()).put("exit_code", error.exitCode()),
+                innermost.getCommandSpec());
     }
 
     /** Puts a failure into words, for a command that has more to say about it. */

@@ -25,4 +25,11 @@ final class FileTrouble {
             default -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());
         };
     }
+
+    /** A place that can't be written was badly chosen, unless its disk is only full. The JDK tells that by the text alone. */
+    static CommandException ofPlace(IOException failure, String message) {
+        return reason(failure).matches("No space left on device|Dis[kc] quota exceeded")
+                ? CommandException.runFailed(message)
+                : CommandException.badUsage(message);
+    }
 }

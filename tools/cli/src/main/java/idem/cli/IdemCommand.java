@@ -107,7 +107,7 @@ public final class IdemCommand {
             }
             return exitCode;
         } catch (VirtualMachineError e) {
-            return Errors.exhausted(e, err);
+            return Errors.exhausted(e, command, List.of(arguments));
         } finally {
             out.flush();
             err.flush();

@@ -2,6 +2,7 @@ package idem.cli;
 
 import idem.cli.report.Json;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -38,6 +39,16 @@ final class JsonOption {
     /** Has the JSON say how the run ended, which tells a run's failure from the command's own. */
     void namePhase(String phase) {
         added.put("phase", phase);
+    }
+
+    /** Has the JSON list the results that are in {@code --out}. */
+    void nameFiles(List<String> results) {
+        added.put("files", results);
+    }
+
+    /** Says whether a command line asks for JSON, also if it can't be parsed. */
+    static boolean isAmong(List<String> arguments) {
+        return arguments.stream().takeWhile(word -> !word.equals("--")).anyMatch("--json"::equals);
     }
 
     /** Returns the JSON of a command's error, with what the command had added to its summary by then. */

@@ -69,7 +69,7 @@ final class ManifestOption {
         if (out != null) {
             program.requireOutsideInput("--out", out.folder());
         }
-        Path file = locate(out == null ? null : out.folder());
+        Path file = locate(out == null || out.isRemote() ? null : out.folder());
         if (file != null) {
             program.requireOutsideInput("--manifest", file);
         }
@@ -97,10 +97,12 @@ final class ManifestOption {
                 throw new IOException("permission denied");
             }
         } catch (IOException e) {
-            throw CommandException.badUsage("can't write " + file + " (" + FileTrouble.reason(e) + "); "
-                    + (named == null
-                            ? "give --out another folder, or --manifest a file elsewhere"
-                            : "give --manifest another file"));
+            throw FileTrouble.ofPlace(
+                    e,
+                    "can't write " + file + " (" + FileTrouble.reason(e) + "); "
+                            + (named == null
+                                    ? "give --out another folder, or --manifest a file elsewhere"
+                                    : "give --manifest another file"));
         }
         destination = file;
     }

@@ -85,8 +85,10 @@ final class OutOption {
                 }
             }
         } catch (IOException e) {
-            throw CommandException.badUsage("can't use " + local() + " for the results (" + FileTrouble.reason(e)
-                    + "); give --out another folder");
+            throw FileTrouble.ofPlace(
+                    e,
+                    "can't use " + local() + " for the results (" + FileTrouble.reason(e)
+                            + "); give --out another folder");
         }
     }
 

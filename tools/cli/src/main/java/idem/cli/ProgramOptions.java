@@ -224,7 +224,10 @@ final class ProgramOptions {
 
     /** Refuses a place for something that a run writes, if {@code verify} or the next run would take that for input. */
     void requireOutsideInput(String option, Path place) {
-        if (listed() instanceof FolderInput folder && Setup.attempt(() -> folder.wouldList(place))) {
+        boolean isInside = ObjectStore.isS3(place.toString())
+                ? input != null && place.startsWith(input)
+                : listed() instanceof FolderInput folder && Setup.attempt(() -> folder.wouldList(place));
+        if (isInside) {
             throw CommandException.badUsage(
                     place + " would become part of the input in " + input + "; give " + option + " a place outside it");
         }
@@ -293,6 +296,8 @@ final class ProgramOptions {
                     ? Setup.attempt(() -> new DownloadedInput(ObjectStore.at(place)))
                     : new FolderInput(input);
         }
-        return program.endsWith("catloss") ? new MemoryInput(Generator.inMemory(Size.SMALL, 1)) : MemoryInput.EMPTY;
+        return Examples.named(program).isPresent() && program.endsWith("catloss")
+                ? new MemoryInput(Generator.inMemory(Size.SMALL, 1))
+                : MemoryInput.EMPTY;
     }
 }

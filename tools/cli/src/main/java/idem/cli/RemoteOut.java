@@ -6,12 +6,15 @@ import idem.cluster.transport.Sha256;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
 import idem.verifier.FolderInput;
+import idem.verifier.input.FileContent;
 import idem.verifier.program.WiredPublisher;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Stands behind {@code --out s3://BUCKET/PREFIX}. Results gather in a temporary folder, and are uploaded when all are there. */
@@ -21,6 +24,7 @@ final class RemoteOut {
     private final ObjectStore parent;
     private final String name;
     private final ScratchFolder scratch;
+    private final Set<String> held = new HashSet<>();
 
     /** Refuses a prefix that has anything but some of the {@code saved} results. */
     RemoteOut(Path place, Map<String, SavedResult> saved) throws IOException {
@@ -35,6 +39,7 @@ final class RemoteOut {
                 throw CommandException.badUsage(parent + "/" + item.key()
                         + " is not a result of this run; remove it, or give --out a new prefix");
             }
+            held.add(item.key());
         }
         scratch = new ScratchFolder();
     }
@@ -43,14 +48,18 @@ final class RemoteOut {
         return scratch.path();
     }
 
+    /** Another run may have been given the same prefix meanwhile, so this overwrites nothing, and looks for that run's results. */
     void upload() throws IOException {
         try (scratch) {
             var results = new FolderInput(scratch.path());
-            Transfers.upload(
-                    results.files().stream()
-                            .filter(WiredPublisher::isResultName)
-                            .collect(Collectors.toMap(file -> name + "/" + file, results::open)),
-                    parent);
+            Map<String, FileContent> byKey = results.files().stream()
+                    .filter(WiredPublisher::isResultName)
+                    .collect(Collectors.toMap(file -> name + "/" + file, results::open));
+            Set<String> own = Set.copyOf(byKey.keySet());
+            requireOnly(own);
+            byKey.keySet().removeAll(held);
+            Transfers.upload(byKey, ObjectStore.overwritingNothingAt(parent.toString()));
+            requireOnly(own);
         }
     }
 
@@ -78,6 +87,15 @@ final class RemoteOut {
         return name + ".manifest";
     }
 
+    private void requireOnly(Set<String> keys) throws IOException {
+        for (ObjectStore.Item item : parent.list(name + "/")) {
+            if (!keys.contains(item.key())) {
+                throw CommandException.runFailed("something else has written " + parent + "/" + item.key()
+                        + " among the results; give each run a prefix of its own");
+            }
+        }
+    }
+
     private boolean holds(ObjectStore.Item item, SavedResult result) throws IOException {
         long position = 0;
         for (BlobRef chunk : result.chunks()) {
@@ -88,6 +106,6 @@ final class RemoteOut {
             }
             position += chunk.size();
         }
-        return true;
+        return item.size() == position;
     }
 }

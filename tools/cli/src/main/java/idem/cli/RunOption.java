@@ -54,6 +54,13 @@ final class RunOption {
                         : "this cluster has no run " + name + "; `idem status` lists those that it has"));
     }
 
+    /** Refuses to pass a run's results off as all of them while a disk knows more. */
+    static void requireAllKnown(RunStatus run, ClusterStatus cluster) {
+        cluster.doubtAboutResults(run).ifPresent(why -> {
+            throw CommandException.runFailed(why);
+        });
+    }
+
     Optional<RunStatus> latestMatch(ClusterStatus cluster) {
         return cluster.runs().stream()
                 .filter(run -> matches(run.id(), run.identity()) && mayMean(run.origin()))

@@ -143,6 +143,11 @@ final class SubmitCommand extends Subcommand {
         ClusterStatus status = client.status();
         earlier.checkAgainst(new SubmissionLog(cluster.folder()), status);
         RunStatus run = earlier.find(status);
+        RunOption.requireAllKnown(run, status);
+        if (run.origin().checks().isTwin()) {
+            throw CommandException.badUsage(
+                    "run " + run.id() + " is a twin, which has no results; give --input-from the run that it confirms");
+        }
         if (run.verdict() != Phase.FINISHED) {
             throw CommandException.badUsage(
                     "--input-from needs a run that is done, but run " + run.id()

@@ -12,7 +12,6 @@ import idem.engine.run.SavedResult;
 import idem.verifier.outcome.Outcome;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -35,7 +34,7 @@ final class SubmittedRun {
     private final List<SavedResult> saved = new ArrayList<>();
     private final AtomicBoolean hasWarned = new AtomicBoolean();
     private long endNs;
-    private @Nullable Duration timeout;
+    private Deadline deadline = new Deadline(null);
     private @Nullable Archiver archiver;
     private Consumer<String> onStage = _ -> {};
     private volatile String news = "waiting for the cluster";
@@ -72,9 +71,9 @@ final class SubmittedRun {
                 false);
     }
 
-    /** Has {@link #follow} throw if the run is not over so long after this began to wait. */
-    void giveUpAfter(Duration time) {
-        timeout = time;
+    /** Has {@link #follow} throw if it must still wait by then. */
+    void giveUpAt(Deadline given) {
+        deadline = given;
     }
 
     /** Has {@link #follow} archive the run once it is over. */
@@ -90,12 +89,12 @@ final class SubmittedRun {
     /** Follows the run through any outage, prints its summary, and returns the exit code. */
     int followAndReport(@Nullable OutOption out, ManifestOption manifest, JsonOption json, PrintWriter err)
             throws IOException {
-        client.waitThroughOutages(why -> {
-            throwIfOverdue(why);
-            Errors.warn(err, "still waiting for run " + id + ": " + why);
-        });
+        client.waitThroughOutages(deadline.onOutage("run " + id, err));
         End end = follow(out, manifest, err);
         json.namePhase(StatusReport.word(end.status().verdict()));
+        if (out != null) {
+            json.nameFiles(saved.stream().map(SavedResult::name).toList());
+        }
         return summary(end).print(err, json, out == null ? "the cluster" : out.describe());
     }
 
@@ -131,8 +130,9 @@ final class SubmittedRun {
                     },
                     now -> {
                         news = StatusReport.line(now);
+                        deadline.hear(now);
                         if (now.phase() == Phase.RUNNING) {
-                            throwIfOverdue(news);
+                            deadline.throwIfPassed(news);
                         }
                     });
             onStage.accept("the run has ended");
@@ -153,6 +153,7 @@ final class SubmittedRun {
                 Manifest.checksOf(
                         status.origin(), status.error(), status.unconfirmed().isEmpty()),
                 outcome));
+        RunOption.requireAllKnown(status, client.status());
         if (archiver != null) {
             archiver.addFollowed(client, status, err);
         }
@@ -180,12 +181,6 @@ final class SubmittedRun {
                 : client.trace(id).results().stream()
                         .mapToDouble(result -> result.offeredUs() / 1e6)
                         .max();
-    }
-
-    private void throwIfOverdue(String state) {
-        if (timeout != null && System.nanoTime() - startNs >= timeout.toNanos()) {
-            throw CommandException.notOver("stopped waiting after " + timeout.toSeconds() + " s; " + state);
-        }
     }
 
     private InputHashes inputsOrWarn(PrintWriter err) {

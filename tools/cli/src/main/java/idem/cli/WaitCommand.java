@@ -1,11 +1,9 @@
 package idem.cli;
 
 import idem.cluster.client.ClusterClient;
-import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -36,6 +34,8 @@ final class WaitCommand extends ClientCommand {
             description = "Exit with 4 if the run is not over by then. It goes on.")
     private @Nullable Integer timeoutS;
 
+    private Deadline deadline = new Deadline(null);
+
     /** During an outage, the timeout is checked only each time that this runs out. */
     @Override
     Duration patience() {
@@ -43,12 +43,19 @@ final class WaitCommand extends ClientCommand {
     }
 
     @Override
-    int call(ClusterClient client) throws IOException {
+    ClusterClient connect() throws IOException, InterruptedException {
         if (timeoutS != null && timeoutS < 0) {
             throw CommandException.badUsage("--timeout takes 0 seconds or more, not " + timeoutS);
         }
-        ClusterStatus known = cluster.checkedStatus(client, run, stderr());
-        RunStatus found = run.find(known);
+        deadline = new Deadline(timeoutS == null ? null : Duration.ofSeconds(timeoutS));
+        cluster.waitThroughOutages(deadline.onOutage("the cluster", stderr()));
+        return super.connect();
+    }
+
+    @Override
+    int call(ClusterClient client) throws IOException {
+        RunStatus found = run.find(cluster.checkedStatus(client, run, stderr()));
+        deadline.hear(found);
         json.nameRun(found.id(), found.identity());
         if (out != null) {
             out.mayHold(client.results(found.id()));
@@ -56,12 +63,7 @@ final class WaitCommand extends ClientCommand {
         manifest.prepare(out);
         SubmittedRun waited = SubmittedRun.found(client, found);
         archive.orThatOf(cluster, client).ifPresent(waited::archiveWith);
-        if (timeoutS != null) {
-            waited.giveUpAfter(Duration.ofSeconds(timeoutS));
-        }
-        int exitCode = waited.followAndReport(out, manifest, json, stderr());
-        Optional<String> doubt = known.doubtAboutResults(found);
-        doubt.ifPresent(why -> Errors.say(stderr(), why));
-        return doubt.isPresent() ? ExitCode.RUN_FAILED : exitCode;
+        waited.giveUpAt(deadline);
+        return waited.followAndReport(out, manifest, json, stderr());
     }
 }

@@ -53,6 +53,7 @@ class ConfirmTest {
             assertThat(ask("results", "--json").out()).contains("\"run\":2", "sha256");
             assertThat(ask("results", 3, "--json").out()).doesNotContain("sha256");
             assertThat(ask("runs").out()).contains("twin of hello");
+            assertThat(ask("submit", "hello", "--input-from", 3).err()).contains("is a twin");
             assertThat(ask("archive", 3, "--archive", folder).err()).contains("is a twin");
 
             Files.writeString(

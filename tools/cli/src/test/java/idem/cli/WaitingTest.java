@@ -2,12 +2,14 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -93,6 +95,21 @@ class WaitingTest {
 
         assertThat(exitCode).as(err.toString()).isOne();
         assertThat(err.toString()).contains("the run is over");
+    }
+
+    @Test
+    void aFullDiskIsNoMistakeOfTheCallers() throws Exception {
+        Path idem = ClientFixture.writeCommand(folder, folder.resolve("pids"));
+        Files.createDirectory(folder.resolve("full"));
+        String onAFullDisk = "unshare -rm sh -c 'mount -t tmpfs -o nr_inodes=1 none full && %s'";
+        assumeTrue(
+                Shell.run(folder, Map.of(), onAFullDisk.formatted("true")).exitCode() == 0,
+                "no mount namespace can be made");
+
+        Shell ran = Shell.run(folder, Map.of(), onAFullDisk.formatted(idem + " reference hello --out full/out"));
+
+        assertThat(ran.exitCode()).as(ran.output()).isOne();
+        assertThat(ran.output()).contains("No space left");
     }
 
     @Test

@@ -104,7 +104,7 @@ final class RunHandler {
         return replicationCheck
                 .name(
                         blobs,
-                        () -> term.commit(
+                        () -> term.commitLarge(
                                 new Entry.Submit(submit.identity(), submit.origin(), submit.state(), term.draw())))
                 .thenCompose(ledger -> ledger.runWithIdentity(submit.identity())
                         .filter(RunRecord::isQueued)

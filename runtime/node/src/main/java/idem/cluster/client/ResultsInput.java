@@ -10,6 +10,7 @@ import idem.verifier.input.RandomAccessInput;
 import idem.verifier.input.UnreadableInputError;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -34,6 +35,16 @@ public final class ResultsInput implements RandomAccessInput {
         files = Stream.concat(results.keySet().stream(), others.files().stream())
                 .sorted()
                 .toList();
+        Set<String> names = Set.copyOf(files);
+        for (String file : files) {
+            for (int slash = file.indexOf('/'); slash >= 0; slash = file.indexOf('/', slash + 1)) {
+                if (names.contains(file.substring(0, slash))) {
+                    throw new InvalidInputException(
+                            file.substring(0, slash),
+                            "would be both a file and a folder, with the results of the earlier run; rename it in --input");
+                }
+            }
+        }
     }
 
     @Override

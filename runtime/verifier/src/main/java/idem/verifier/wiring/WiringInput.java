@@ -12,6 +12,7 @@ import idem.verifier.input.RunInput;
 import idem.verifier.input.SpillFile;
 import idem.verifier.input.UnreadableInputError;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The input as a program sees it: only while it is being wired, and with nothing of the host showing through. Any thread may read an open file. */
 final class WiringInput extends Anonymous implements Input, InputReader {
@@ -27,6 +29,8 @@ final class WiringInput extends Anonymous implements Input, InputReader {
     private static final int MOST_PASSES = 8;
 
     private final Input files;
+    private final List<String> names;
+    private final Map<String, List<String>> namesInAnyCapitals = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final WiringActivity activity;
     private final WiringRun.Listener listener;
     private final Map<String, FileContent> opened = new ConcurrentHashMap<>();
@@ -36,6 +40,10 @@ final class WiringInput extends Anonymous implements Input, InputReader {
     WiringInput(Input files, WiringActivity activity, WiringRun.Listener listener) {
         super("input");
         this.files = files;
+        names = List.copyOf(files.files());
+        names.forEach(name -> namesInAnyCapitals
+                .computeIfAbsent(name, _ -> new ArrayList<>(1))
+                .add(name));
         this.activity = activity;
         this.listener = listener;
     }
@@ -43,7 +51,12 @@ final class WiringInput extends Anonymous implements Input, InputReader {
     @Override
     public List<String> files() {
         activity.requireOpen();
-        return List.copyOf(files.files());
+        return names;
+    }
+
+    @Override
+    public boolean has(String name) {
+        return !FileNames.matching(spellingsOf(name), name).isEmpty();
     }
 
     @Override
@@ -54,7 +67,7 @@ final class WiringInput extends Anonymous implements Input, InputReader {
 
     @Override
     public InputFile file(String name) {
-        String found = FileNames.choose(files(), name);
+        String found = FileNames.choose(spellingsOf(name), name);
         return InputReader.file(found, opened.computeIfAbsent(found, this::open).size());
     }
 
@@ -77,6 +90,14 @@ final class WiringInput extends Anonymous implements Input, InputReader {
 
     RunInput handedOver() {
         return new RunInput(handedOver);
+    }
+
+    private List<String> spellingsOf(String name) {
+        activity.requireOpen();
+        return Stream.of(name, name + ".gz")
+                .flatMap(spelling -> namesInAnyCapitals.getOrDefault(spelling, List.of()).stream())
+                .sorted()
+                .toList();
     }
 
     private FileContent open(String file) {

@@ -19,6 +19,11 @@ public interface ObjectStore {
         return isS3(place) ? new S3Store(place, System.getenv()) : new FolderStore(Path.of(place));
     }
 
+    /** Returns a store in a bucket whose {@link #put} fails for a key that has other bytes already. */
+    static ObjectStore overwritingNothingAt(String place) throws IOException {
+        return new S3Store(place, System.getenv(), false);
+    }
+
     /** One slash is enough, since a {@link Path} keeps only one. */
     static boolean isS3(String place) {
         return place.startsWith("s3:/");

@@ -79,7 +79,8 @@ final class S3Endpoint {
                         "could not " + purpose + " at " + address.getAuthority() + " (" + trouble + "); "
                                 + (mayPass
                                         ? "it was tried " + attempt + " times, so try again later"
-                                        : "check the bucket's name, and the AWS_ variables"));
+                                        : "check the bucket's name, and the AWS_ variables"),
+                        trouble);
             }
             pause(FIRST_PAUSE.multipliedBy(1L << (attempt - 1)));
         }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,8 +29,14 @@ final class S3Store implements ObjectStore {
     private final String bucket;
     private final String prefix;
     private final S3Endpoint server;
+    private final boolean overwrites;
 
     S3Store(String place, Map<String, String> environment) throws StoreException {
+        this(place, environment, true);
+    }
+
+    S3Store(String place, Map<String, String> environment, boolean overwrites) throws StoreException {
+        this.overwrites = overwrites;
         Matcher parts = PLACE.matcher(place);
         if (!parts.matches()) {
             throw new StoreException(place + " names no bucket; write s3://BUCKET/PREFIX");
@@ -93,16 +100,17 @@ final class S3Store implements ObjectStore {
     @Override
     public void put(String key, FileContent content) throws IOException {
         if (content.size() <= Transfers.PIECE_BYTES) {
-            write(HttpMethod.PUT, key, request(key).requestBody(content.read(0, (int) content.size())));
+            complete(HttpMethod.PUT, key, content, request(key).requestBody(content.read(0, (int) content.size())));
             return;
         }
         String upload = parse(
                         write(HttpMethod.POST, key, request(key).query("uploads")), "InitiateMultipartUploadResult")
                 .content("UploadId");
         try {
-            write(
+            complete(
                     HttpMethod.POST,
                     key,
+                    content,
                     request(key).query("uploadId", upload).requestBody(putParts(key, upload, content)));
         } catch (IOException | RuntimeException e) {
             try {
@@ -122,6 +130,30 @@ final class S3Store implements ObjectStore {
     @Override
     public String toString() {
         return nameOf("").replaceFirst("/$", "");
+    }
+
+    /** Sends the request that makes an object. If its answer was lost, the server refuses the repeat of what it has done. */
+    private void complete(HttpMethod method, String key, FileContent content, Request request) throws IOException {
+        try {
+            write(method, key, overwrites ? request : request.header("If-None-Match", "*"));
+        } catch (StoreException e) {
+            boolean isTaken = e.hasCode("PreconditionFailed");
+            if (!(isTaken || e.hasCode("NoSuchUpload")) || !holds(key, content)) {
+                throw isTaken
+                        ? new StoreException(
+                                "something else has written " + nameOf(key) + "; give each run a prefix of its own")
+                        : e;
+            }
+        }
+    }
+
+    private boolean holds(String key, FileContent content) throws IOException {
+        boolean isSame = find(key).filter(item -> item.size() == content.size()).isPresent();
+        for (long at = 0; isSame && at < content.size(); at += Transfers.PIECE_BYTES) {
+            int length = (int) Math.min(Transfers.PIECE_BYTES, content.size() - at);
+            isSame = Arrays.equals(read(key, at, length), content.read(at, length));
+        }
+        return isSame;
     }
 
     /** Returns the list of parts that completes the upload. */

@@ -4,7 +4,19 @@ import java.io.IOException;
 
 /** A failure of an {@link ObjectStore}, or of what it holds, with a message that is fit for a user. */
 public final class StoreException extends IOException {
+    private final String answer;
+
     StoreException(String message) {
+        this(message, "");
+    }
+
+    /** Takes what a server has answered, which begins with the code of its error. */
+    StoreException(String message, String answer) {
         super(message);
+        this.answer = answer;
+    }
+
+    boolean hasCode(String code) {
+        return answer.startsWith(code + ":");
     }
 }

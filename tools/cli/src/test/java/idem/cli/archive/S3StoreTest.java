@@ -19,6 +19,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(240)
 class S3StoreTest {
@@ -67,6 +69,21 @@ class S3StoreTest {
             assertThat(new DownloadedInput(store).open("large").sha256()).isEqualTo(Sha256.of(bytes));
             assertThat(proxy.brokenOff()).isGreaterThanOrEqualTo(3);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, Transfers.PIECE_BYTES + 1})
+    void aStoreThatOverwritesNothingTakesOnlyTheSameBytesAgain(int size) throws IOException {
+        var store = new S3Store("s3://runs/once-" + size, minio.environment(), false);
+        byte[] other = new byte[size];
+        other[size - 1] = 1;
+        store.put("total", FileContent.of(new byte[size]));
+
+        store.put("total", FileContent.of(new byte[size]));
+
+        assertThatThrownBy(() -> store.put("total", FileContent.of(other)))
+                .hasMessageContaining("something else has written");
+        assertThat(store.read("total", size - 1, 1)).containsExactly(0);
     }
 
     @Test
