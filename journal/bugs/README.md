@@ -91,6 +91,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [index-cut-between-records-looks-whole](index-cut-between-records-looks-whole.md): An index that was cut between two records looked whole.
 - [input-names-follow-the-locale](input-names-follow-the-locale.md): The client's locale changed the names of input files.
 - [interrupt-leaves-half-a-result](interrupt-leaves-half-a-result.md): Ctrl-C or a kill left part of a result under its own name.
+- [jdk-blank-array-may-lose-stores](jdk-blank-array-may-lose-stores.md): A loop lost its stores beside a sine, or the text of a zero.
 - [jdk-singletons-copied](jdk-singletons-copied.md): A copy of a pattern or a date formatter gave other answers.
 - [jdk-supertype-called-missing](jdk-supertype-called-missing.md): A class of the JDK was said to be missing from the jar.
 - [jit-clones-without-the-fields](jit-clones-without-the-fields.md): A clone had garbage in its fields.
@@ -144,6 +145,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [long-delay-outlasts-the-clients-patience](long-delay-outlasts-the-clients-patience.md): Under a long delay, a client said that no leader answered.
 - [longest-log-on-a-leaving-seat](longest-log-on-a-leaving-seat.md): The longest log was on a seat that was leaving.
 - [longest-log-on-an-incoming-seat](longest-log-on-an-incoming-seat.md): The longest log was on a seat that was not yet in.
+- [loop-compiler-makes-the-check-time-out](loop-compiler-makes-the-check-time-out.md): Judging one long loop used up the check's time.
+- [loop-that-hardly-gains-is-called-vectorized](loop-that-hardly-gains-is-called-vectorized.md): A loop that hardly gained was simply called vectorized.
 - [loopback-id-told-to-any-listener](loopback-id-told-to-any-listener.md): A local cluster's only secret was sent to whoever listened on one of its ports.
 - [lost-initial-state-hangs-silently](lost-initial-state-hangs-silently.md): A run whose initial state was lost hung, and said nothing.
 - [lost-leaders-log-renumbers-runs](lost-leaders-log-renumbers-runs.md): A dead leader's uncommitted entries renumbered saved runs.
@@ -345,9 +348,12 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [verify-hangs-on-a-stall-beside-work](verify-hangs-on-a-stall-beside-work.md): `verify` of a stopped run never ended if a queue was full beside an endless object.
 - [verify-ignores-the-programs-name](verify-ignores-the-programs-name.md): `verify` passed over an altered name of the program.
 - [verify-of-a-stopped-run-fills-the-heap](verify-of-a-stopped-run-fills-the-heap.md): `verify` of a stopped run started all waiting work at once.
+- [verify-passes-an-edited-example-manifest](verify-passes-an-edited-example-manifest.md): `verify` passed any histories for an example whose code hash was edited.
+- [verify-passes-withheld-results](verify-passes-withheld-results.md): `verify` exited with 0 for a record from which results were withheld.
 - [verify-rejects-an-earlier-build](verify-rejects-an-earlier-build.md): `verify` called an exact repeat of an earlier build's run different.
 - [verify-starves-behind-endless-objects](verify-starves-behind-endless-objects.md): `verify` never ended on a cancelled run with as many endless objects as cores.
 - [voters-on-one-machine-keep-one-copy](voters-on-one-machine-keep-one-copy.md): Three voters on one machine kept one copy of each result.
 - [waiting-client-skips-results-after-a-restore](waiting-client-skips-results-after-a-restore.md): After a restore, a waiting `submit --out` left results out.
 - [warm-up-ends-before-it-begins](warm-up-ends-before-it-begins.md): On a busy machine a node's warm-up ended before its program had run.
+- [whole-audit-in-parts-passes-altered-record](whole-audit-in-parts-passes-altered-record.md): An audit in parts, and `replay`, passed altered records.
 - [withdrawn-pins-stall-a-run](withdrawn-pins-stall-a-run.md): Forgetting a long chain of values made a run crawl.
