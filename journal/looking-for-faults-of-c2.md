@@ -39,6 +39,20 @@ Operands are often reused within a method, since most of C2's rules need the sam
 
 The generator was still finding faults in its first hour, so there are probably more.
 
+## A second search
+
+This one also ran on an AMD EPYC with AVX-512.
+
+| search | size | found |
+| --- | --- | --- |
+| the generator, from seed 7,100,000,000 | 34,500 methods | nothing |
+| a throwaway variant of its grammar, with nested loops of up to 260 turns, mostly stores, and `ArrayOperationPartialInlineSize=32` | 9,000 methods | nothing |
+| calls of the JDK that might leave an array unused | about 150 | [five methods](bugs/jdk-blank-array-may-lose-stores.md) |
+| JDK-8387073 again, in six shapes, with and without our flags, and with `-Xcomp` | | not reproduced |
+
+Upstream confirms that last fault, and the optimization is on by default on processors that we don't have. So `ArrayOperationPartialInlineSize` is now 0, at a cost that we could not measure. Its test shows only that the flag is cleared.
+The other reports that are marked as not tried above are still so, and nothing here shows that no fault is left.
+
 ## What the new rewrites cost
 
 These are nanoseconds of the thread's CPU time for each of 4,096 elements, with our flags and `LoopUnrollLimit=120`, as on a node, but without polls. Each is the best of five JVMs, and of three without C2.

@@ -29,7 +29,10 @@
 - A change to a `HashSet` or `HashMap` during its stream shows as it does in a `LinkedHashSet` or `LinkedHashMap`, so one at the last element does not throw.
   Java promises nothing for such a change.
 
-Java's specification allows each of these. The tester's script counts the first three as differences, so it still exits with 1.
+Two more differences can't be removed, since plain Java has no one answer to match. `nextGaussian` and `nextExponential` call `Math.exp`, whose bits vary with the processor and the compiler, and
+the JVM's own exceptions lose their messages once they are hot. The same holds for a text with an address. In none of these cases does a cluster differ from the reference, which is what Idem promises.
+
+Java's specification allows each of the four above. The tester's script counts the first three as differences, so it still exits with 1.
 
 A generated comparison changed 51 kinds of collection and view in 7 ways during 11 kinds of loop, priority queues included. All 14,448 cases now give plain Java's answer.
 

@@ -9,7 +9,7 @@
 
 **Fix.** Lambdas that copies keep by number are compared by identity, and only the real singletons of `Collections` count as
 such. An empty `Set.of()` or `Map.of()` is now the JDK's own. Left: the stateless parts of a collector that has no number are
-still compared by their class and interface, since a restore makes them anew.
+still compared by their class and interface, since a restore makes them anew. [No program can get those](collector-parts-compare-as-the-same.md).
 
 **Test.** `Singletons.AlikeButNotTheSame` in the corpus, which failed before.
 

@@ -8,6 +8,7 @@
   <dependencies>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-verifier</artifactId></dependency>
     <dependency><groupId>org.pcollections</groupId><artifactId>pcollections</artifactId></dependency>
+    <dependency><groupId>dev.idem</groupId><artifactId>idem-bugs</artifactId><scope>test</scope></dependency>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-reference</artifactId><scope>test</scope></dependency>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-examples</artifactId><scope>test</scope></dependency>
     <dependency><groupId>org.apache.commons</groupId><artifactId>commons-math3</artifactId><scope>test</scope></dependency>

@@ -18,6 +18,7 @@ import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Programs that get round a rule by the way in which they declare something. */
@@ -40,6 +41,17 @@ final class Loopholes {
         public Object compute() {
             Traced mark = new Mark();
             return mark.getStackTrace().length;
+        }
+    }
+
+    /** A restore makes some of these anew, so {@code ==} could not tell them apart. */
+    @Ends("refused: not-allowed")
+    public static final class PartsOfCollectors extends Scenario {
+        @Override
+        @SuppressWarnings("ReferenceEquality")
+        public Object compute() {
+            Object finisher = Collectors.counting().finisher();
+            return finisher == Collectors.averagingInt(Integer::intValue).finisher();
         }
     }
 

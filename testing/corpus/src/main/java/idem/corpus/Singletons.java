@@ -61,6 +61,7 @@ final class Singletons {
                     first == TemporalAdjusters.firstDayOfMonth(),
                     stack == Collections.asLifoQueue(new ArrayDeque<>()),
                     view == Collections.unmodifiableList(new ArrayList<>()),
+                    (Object) DateTimeFormatter.parsedExcessDays() == DateTimeFormatter.parsedLeapSecond(),
                     none == Set.of());
         }
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.bugs.OpenBug;
 import idem.engine.calls.SharedParts;
 import idem.engine.calls.Values;
 import idem.engine.calls.WordList;
@@ -103,6 +104,20 @@ class FutureTableTest {
         reader.sightings().tell(BitSet.valueOf(new long[] {1}), _ -> 0, (_, sighting) -> faulty.hear(sighting));
         for (int commit = 0; commit < 40; commit++) {
             faulty.commitSightings(NAME::equals);
+        }
+
+        assertThatThrownBy(() -> filled(faulty, 2)).isInstanceOf(ValueDivergence.class);
+    }
+
+    /** A shard can't tell that a future is yet to be made if its caller has not been born. */
+    @OpenBug(name = "unborn-child-escapes-the-replay-check", symptom = "Expecting code to raise a throwable")
+    void soIsThatOfAChildWhichTheReplayIsSlowToSpawn() {
+        FutureTable reader = table(false);
+        var _ = take(reader, filled(table(true), 1));
+        FutureTable faulty = table(true);
+        reader.sightings().tell(BitSet.valueOf(new long[] {1}), _ -> 0, (_, sighting) -> faulty.hear(sighting));
+        for (int commit = 0; commit < 40; commit++) {
+            faulty.commitSightings(_ -> false);
         }
 
         assertThatThrownBy(() -> filled(faulty, 2)).isInstanceOf(ValueDivergence.class);

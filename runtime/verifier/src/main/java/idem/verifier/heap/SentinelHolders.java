@@ -7,6 +7,7 @@ import java.time.chrono.ChronoLocalDate;
 import java.time.chrono.ChronoLocalDateTime;
 import java.time.chrono.ChronoZonedDateTime;
 import java.time.chrono.JapaneseEra;
+import java.time.format.DateTimeFormatter;
 import java.time.temporal.TemporalAdjusters;
 import java.time.temporal.WeekFields;
 import java.util.ArrayList;
@@ -104,7 +105,7 @@ public final class SentinelHolders {
             "sun.util.locale.provider.LocaleResources",
             "sun.util.resources.Bundles");
 
-    /** The lambdas without captures that a program can get from the JDK. Each is one object, which no field holds. */
+    /** The lambdas without captures that a program can get from the JDK. Each is one object, and most are in no field. */
     private static final List<Object> LAMBDAS = List.of(
             Function.identity(),
             UnaryOperator.identity(),
@@ -115,6 +116,8 @@ public final class SentinelHolders {
             new TreeMap<String, String>().entrySet().spliterator().getComparator(),
             Map.Entry.<String, String>comparingByKey(),
             Map.Entry.<String, String>comparingByValue(),
+            DateTimeFormatter.parsedExcessDays(),
+            DateTimeFormatter.parsedLeapSecond(),
             OffsetDateTime.timeLineOrder(),
             ChronoLocalDate.timeLineOrder(),
             ChronoLocalDateTime.timeLineOrder(),
