@@ -12,11 +12,13 @@ import idem.engine.run.Phase;
 import idem.engine.wire.MalformedException;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -29,8 +31,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What a replica's files say, read without a server and without changing them. It reads as far as it can, and keeps what
- * came before any damage.
+ * What a replica's files say, read without a server and without changing them. It keeps what came before any
+ * damage, and the {@link LaterSubmissions}.
  *
  * @param nodes the addresses of the cluster's members, and of the node for which its group has halted
  * @param lastRun the highest number that it has given out or skipped, perhaps without a commit
@@ -40,12 +42,18 @@ public record OfflineVoterReader(
         List<RunListing> runs, RunStarts starts, List<Address> nodes, long lastRun, List<String> unreadable) {
     private static final Pattern SNAPSHOT = Pattern.compile("snapshot\\.\\d+_(\\d{1,18})");
     private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d{1,18})(?:-\\d+)?");
+    private static final Pattern CUT = Pattern.compile(TornTail.CUT + "(\\d{1,18})");
     private static final SizeInBytes LARGEST_ENTRY = SizeInBytes.valueOf("32MB");
     private static final Logger LOG = LoggerFactory.getLogger(OfflineVoterReader.class);
 
     /** Reads each replica in a node's folder of replicas. */
     public static List<OfflineVoterReader> readAll(Path replicas) {
-        return foldersIn(replicas).map(replica -> read(replica)).toList();
+        return readAll(replicas, run -> run);
+    }
+
+    /** Does the same, but keeps only what is {@code wanted} of each run. */
+    public static List<OfflineVoterReader> readAll(Path replicas, UnaryOperator<RunListing> wanted) {
+        return foldersIn(replicas).map(replica -> read(replica, wanted)).toList();
     }
 
     public static boolean existsIn(Path replicas) {
@@ -59,7 +67,7 @@ public record OfflineVoterReader(
                 .map(File::toPath);
     }
 
-    private static OfflineVoterReader read(Path replica) {
+    private static OfflineVoterReader read(Path replica, UnaryOperator<RunListing> wanted) {
         List<Path> files = VoterFolders.contents(replica);
         Replay replay = new Replay();
         for (Numbered snapshot : numbered(files, SNAPSHOT).reversed()) {
@@ -69,13 +77,15 @@ public record OfflineVoterReader(
         }
         Ledger snapshot = replay.ledger;
         numbered(files, SEGMENT).forEach(segment -> replay.follow(segment.file()));
+        numbered(files, CUT).forEach(cut -> replay.salvage(cut.file()));
         return new OfflineVoterReader(
                 RunListing.byRun(Stream.of(
                                 snapshot.runs().stream().map(RunRecord::listing),
                                 replay.ledger.runs().stream().map(OfflineVoterReader::unlessUncommitted),
-                                replay.recovered.stream())
-                        .flatMap(parts -> parts)),
-                RunStarts.in(replay.ledger),
+                                replay.recovered.stream(),
+                                replay.later.runs())
+                        .flatMap(parts -> parts.map(wanted))),
+                RunStarts.in(replay.ledger).plus(replay.later.starts()),
                 Stream.of(
                                 replay.ledger.roster().disks().stream()
                                         .filter(NodeRecord::isAskedInRecovery)
@@ -98,7 +108,13 @@ public record OfflineVoterReader(
         long number = run.state().execution().hasBegun() ? run.id() : RunListing.NO_NUMBER;
         if (run.state().phase() != Phase.FINISHED) {
             return new RunListing(
-                    number, run.identity(), listing.origin(), null, List.of(), listing.results(), run.lifecycle());
+                    number,
+                    run.identity(),
+                    listing.origin(),
+                    null,
+                    List.of(),
+                    listing.results(),
+                    run.lifecycle().withSerialInDoubt(number == RunListing.NO_NUMBER));
         }
         RunListing.Stop stop = Objects.requireNonNull(listing.stop()).unconfirmed();
         return new RunListing(
@@ -131,7 +147,12 @@ public record OfflineVoterReader(
 
         private Ledger ledger = Ledger.EMPTY;
 
+        private final LaterSubmissions later = new LaterSubmissions();
+
         private long nextIndex;
+
+        /** The last entry that was read, on either side of any damage. */
+        private LogEntryProto last = LogEntryProto.getDefaultInstance();
 
         /** The numbers of the runs that recoveries have restored. None ends before those have been committed. */
         private List<RunListing> recovered = List.of();
@@ -161,16 +182,37 @@ public record OfflineVoterReader(
             } catch (IOException | RuntimeException e) {
                 LOG.warn("{} can't be read to its end: {}", segment, e.toString());
                 unreadable.add(segment.toString());
+                salvage(segment);
             }
         }
 
-        /** Entries after a gap are passed over, since they name runs by numbers that the gap may have given out. */
+        void salvage(Path file) {
+            try {
+                new SegmentBytes(Files.readAllBytes(file)).wholeEntries().forEach(this::applyAfterGap);
+            } catch (IOException | MalformedException e) {
+                LOG.warn("nothing more can be had from {}: {}", file, e.toString());
+            }
+        }
+
+        /** What was cut from a log no longer counts once that log has gone on in a later term. */
+        private void applyAfterGap(LogEntryProto logged) {
+            if (logged.getIndex() >= Math.max(nextIndex, last.getIndex() + 1) && logged.getTerm() >= last.getTerm()) {
+                last = logged;
+                if (logged.hasStateMachineLogEntry()) {
+                    LedgerMachine.entryOf(logged).ifPresent(entry -> later.apply(entry, ledger));
+                }
+            }
+        }
+
         private void apply(LogEntryProto logged) {
             if (logged.getIndex() == nextIndex) {
                 if (logged.hasStateMachineLogEntry()) {
                     LedgerMachine.entryOf(logged).ifPresent(this::apply);
                 }
                 nextIndex++;
+                last = logged;
+            } else {
+                applyAfterGap(logged);
             }
         }
 
