@@ -110,6 +110,7 @@ class FutureTableTest {
     }
 
     /** A shard can't tell that a future is yet to be made if its caller has not been born. */
+    @Test
     @OpenBug(name = "unborn-child-escapes-the-replay-check", symptom = "Expecting code to raise a throwable")
     void soIsThatOfAChildWhichTheReplayIsSlowToSpawn() {
         FutureTable reader = table(false);
