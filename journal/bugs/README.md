@@ -28,6 +28,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [closed-voter-floods-its-log](closed-voter-floods-its-log.md): A restored voter that stayed closed flooded its log.
 - [cluster-runs-unchecked-program](cluster-runs-unchecked-program.md): The nodes ran a program that nobody checked.
 - [code-compiled-before-the-flags](code-compiled-before-the-flags.md): Code that was compiled before Idem was loaded kept its faults.
+- [collector-parts-compare-as-the-same](collector-parts-compare-as-the-same.md): == on the parts of collectors, and on two of a formatter's queries.
 - [commit-too-large-for-the-log](commit-too-large-for-the-log.md): A commit that was too large for the log.
 - [constructors-escape-static-state](constructors-escape-static-state.md): A hand-made constructor could change a constant that all objects share.
 - [copies-destroyed-between-check-and-commit](copies-destroyed-between-check-and-commit.md): Copies can be destroyed between the leader's check and the commit.
@@ -345,6 +346,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [two-old-founders-of-a-grown-cluster](two-old-founders-of-a-grown-cluster.md): Two old disks among the first three voters revived that group.
 - [two-ups-lose-the-nodes](two-ups-lose-the-nodes.md): After two `cluster up`s at once, `down` could not stop the nodes.
 - [unacked-batches-store-large-values](unacked-batches-store-large-values.md): Small batches that were not yet acked made checkpoints store large values.
+- [unborn-child-escapes-the-replay-check](unborn-child-escapes-the-replay-check.md): The futures of a child that a replay is slow to spawn are not compared.
 - [unknown-object-is-no-bad-usage](unknown-object-is-no-bad-usage.md): `status --object` exited with 1 for a name that the run does not have.
 - [unlike-jdk-objects-are-the-same](unlike-jdk-objects-are-the-same.md): == was true for some of the JDK's objects that are not the same.
 - [unread-digest-empties-the-ledger](unread-digest-empties-the-ledger.md): One error in reading a snapshot's digest left a voter with an empty ledger.
@@ -380,6 +382,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [wait-gives-up-in-an-outage](wait-gives-up-in-an-outage.md): `wait` gave up if an outage had already begun.
 - [waiting-client-skips-results-after-a-restore](waiting-client-skips-results-after-a-restore.md): After a restore, a waiting `submit --out` left results out.
 - [warm-up-ends-before-it-begins](warm-up-ends-before-it-begins.md): On a busy machine a node's warm-up ended before its program had run.
+- [what-no-check-can-catch](what-no-check-can-catch.md): Four limits of checking, and why they stay.
 - [whole-audit-in-parts-passes-altered-record](whole-audit-in-parts-passes-altered-record.md): An audit in parts, and `replay`, passed altered records.
 - [withdrawn-pins-stall-a-run](withdrawn-pins-stall-a-run.md): Forgetting a long chain of values made a run crawl.
 - [zeroed-sector-cuts-the-log](zeroed-sector-cuts-the-log.md): A sector of zeros in a voter's log took the confirmed entries after it.
