@@ -104,7 +104,7 @@ final class RunHandler {
         return replicationCheck
                 .name(
                         blobs,
-                        () -> term.commit(new Entry.Submit(
+                        () -> term.commitLarge(new Entry.Submit(
                                 submit.identity(), submit.origin(), submit.state(), term.draw(), submit.stamp())))
                 .thenCompose(ledger -> ledger.runWithIdentity(submit.identity())
                         .filter(RunRecord::isQueued)
