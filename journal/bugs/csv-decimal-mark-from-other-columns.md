@@ -23,6 +23,9 @@ It also refused a file of one column such as `1.125`, `2.375`. That is what `Tab
 
 **Test.** `CsvReadingsTest` reads each case whole and in splits. `SettingsOverlayTest` has the cases of `--set`.
 
+Both builds also read 60,000 generated sound files of one to six rows, in English and German styles, with many thousands separators and columns of three decimals.
+0.2.0 misread 725 of them, and this build none. It reads 1,350 that were refused, and refuses 3,842 that were read rightly: 3,838 for a number with two readings, of which 104 have commas as separators, and 4 for two possible headers.
+
 **Cost.** Some files that were read rightly by luck are now refused: those without commas as separators in which a column has only numbers such as `12.345`, and any whose only evidence was in a column with text.
 A run of 0.2.0 that read such a file, or whose `--set` added a second row for a key, is verified only by 0.2.0. `Csv.separator` is new. No format changes. A split whose fields commas don't separate reads the file's first 1,000 rows once for each column of decimals. That takes about 2 ms, going by `CsvSplitsTest`, whose 20,000 splits of one row took it from 4 to 39 s on a busy machine.
 
