@@ -265,6 +265,27 @@ class RentedMachinesTest {
         assertThat(scene.voters()).extracting(voter -> voter.zone).hasSize(3).doesNotHaveDuplicates();
     }
 
+    @Test
+    void aGroupThatHasDroppedOneOfFiveServersOutlivesAZone() {
+        var scene = new Scene(Periods.on(2, 20), Conditions.standard(5), FLEET, 1);
+        World world = scene.world;
+        scene.finish();
+        Server stopped = world.servers.getLast();
+        String fullZone = world.servers.getFirst().zone;
+        world.kill(stopped, true);
+        scene.await("the end of its replica", 30, () -> !scene.voters().contains(stopped));
+        scene.pass(10);
+
+        world.servers.stream()
+                .filter(server -> server.zone.equals(fullZone))
+                .forEach(server -> world.kill(server, false));
+
+        var committed = scene.simulation.client.ask(new Request.SkipRuns(0), Reply.Done.class);
+        scene.await("a commit", 60, committed::isDone);
+        world.servers.forEach(world::boot);
+        scene.await("five voters", 60, () -> scene.voters().containsAll(world.servers));
+    }
+
     private static void setDraining(Scene scene, Server server, boolean draining) {
         var done = scene.simulation.client.ask(new Request.Drain(server.address, draining), Reply.Done.class);
         scene.await("the answer", 5, done::isDone);

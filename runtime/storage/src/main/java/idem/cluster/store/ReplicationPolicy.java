@@ -32,6 +32,7 @@ public final class ReplicationPolicy {
     public static final ReplicationPolicy EMPTY = new ReplicationPolicy(List.of(), 0, 0);
 
     private static final int LEAST_COPIES = 3;
+    private static final int MOST_REPLICAS = 5;
     private static final int MOST_NODES_PER_VOTER = 5;
     private static final String ANY_LACK =
             "fewer than %d machines can store any more (%s); free some space, or add nodes";
@@ -199,11 +200,16 @@ public final class ReplicationPolicy {
                         .anyMatch(spare -> replicasBeside(spare.id(), serving) + 1 < replicasBeside(disk, serving));
     }
 
-    /** Says whether a replica's machine has one of the others, in a group that could do better than to be all on one, or its zone has one too many. */
+    /**
+     * Says whether a replica's machine has one of the others, in a group that could do better than to be all on one, or its zone has one too many.
+     * A server that is down or draining counts towards five replicas only while it has one of five.
+     */
     public boolean isSurplusReplica(int disk, Collection<Integer> others) {
         Set<String> taken = machinesOf(others);
+        boolean full = count(Site::voter, domainOf) >= MOST_REPLICAS;
+        Predicate<Site> counted = site -> (site.live() && site.stays()) || (full && site.voter());
         return (taken.size() > 1 && taken.containsAll(machinesOf(List.of(disk))))
-                || (bearsOneReplicaPerZone(others, _ -> true) && replicasBeside(disk, others) > 0);
+                || (bearsOneReplicaPerZone(others, counted) && replicasBeside(disk, others) > 0);
     }
 
     /** Returns what must have synced a blob before its put completes. */
@@ -297,7 +303,7 @@ public final class ReplicationPolicy {
                                 .stream()
                                 .mapToInt(domains -> Math.min(2, domains.size()))
                                 .sum()
-                        < 5;
+                        < MOST_REPLICAS;
     }
 
     /** Counts the replicas that stay in a disk's zone. */

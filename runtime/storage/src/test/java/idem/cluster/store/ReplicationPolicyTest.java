@@ -103,6 +103,23 @@ class ReplicationPolicyTest {
         assertThat(policy.quorum(retentionClass).isMetBy(List.of(10, 11))).isTrue();
     }
 
+    /** The first servers vote, and the last is down. */
+    @ParameterizedTest
+    @CsvSource({"aabcb, 5, false", "aabcb, 4, true", "aaabcb, 5, true", "aabccb, 4, false"})
+    void aServerThatIsDownAllowsASecondReplicaInAZoneOnlyAsOneOfFiveVoters(String zones, int voters, boolean surplus) {
+        List<Site> sites = IntStream.range(0, zones.length())
+                .mapToObj(id -> new Site(
+                        disk(id), id < zones.length() - 1, false, id < voters, true, zones.substring(id, id + 1)))
+                .toList();
+        List<Integer> others = IntStream.range(1, voters)
+                .filter(id -> sites.get(id).live())
+                .boxed()
+                .toList();
+
+        assertThat(new ReplicationPolicy(sites, 0, 0).isSurplusReplica(0, others))
+                .isEqualTo(surplus);
+    }
+
     private static List<Integer> placed(ReplicationPolicy policy, int machines) {
         return policy.target(DURABLE).additions(List.of(), lastFirst(machines)).stream()
                 .map(Disk::id)
