@@ -4,7 +4,7 @@ An independent review listed what it had seen once, or suspected by reading. The
 
 | suspicion | verdict |
 | --- | --- |
-| A seat of a revived group stays a voter, with applied entries that the true log lacks. | Its mark is then not in the true ledger, so [the group halts](bugs/old-disk-revives-an-old-group.md) or sets the seat aside. A seat that had no time to be given a mark is not covered by this argument. |
+| A seat of a revived group stays a voter, with applied entries that the true log lacks. | Its mark is then not in the true ledger, so [the group halts](bugs/old-disk-revives-an-old-group.md) or sets the seat aside. A seat that had no time to be given a mark is not covered by this argument, and [did stay](bugs/revived-seat-without-a-mark.md). |
 | A seat whose only snapshot is damaged opens as an empty log. | `LedgerMachine` now fails unless it has loaded a snapshot that is there, so the seat counts as lost. The sweep damages every snapshot. |
 | A kill left a seat with a snapshot, but no record of the voters. | It counts as lost, which is the safe side, and is replaced. |
 | An error in reading both copies of a small file is taken for its absence. | `identity` and `era` stop the node. A seat with a snapshot but no `voters` counts as lost. A disk without its `mark` only can't contradict others. The sweep fails each of these reads, though one at a time. |

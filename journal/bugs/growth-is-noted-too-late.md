@@ -7,7 +7,7 @@
 **Cause.** Each voter moved [its mark of growth](two-old-disks-of-a-regrown-cluster.md) at its next round after the commit, up to 40 ms and a sync later. The new group committed meanwhile.
 
 **Fix.** The leader moves its own mark before it proposes a voter at a new address (`DiskMark.expectVoter`). After a power cut the old voters can't reopen without that node's answer. All ten seeds then pass.
-A disk that was copied between the leader's last entry and that proposal is not behind the mark, and still depends on the later one.
+A disk that was copied between the leader's last entry and that proposal was not behind the mark, so [another fix](growth-mark-has-a-window.md) has replaced this one.
 
 **Test.** `OpenGroupBugsTest.oldDisksDoNotReviveThreeVotersThoughThePowerFailsJustAsAFourthComesIn`, which fails without the fix.
 

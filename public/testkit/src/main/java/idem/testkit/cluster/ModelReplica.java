@@ -106,6 +106,11 @@ final class ModelReplica implements Replica {
     }
 
     @Override
+    public LogPosition committed() {
+        return applied;
+    }
+
+    @Override
     public boolean isElected() {
         return leading != null;
     }

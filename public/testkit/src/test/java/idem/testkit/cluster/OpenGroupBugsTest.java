@@ -16,11 +16,14 @@ import idem.cluster.transport.ClusterConfig;
 import idem.testkit.simulation.Conditions;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** States in which the control group forgot, or waited with a sound majority. Those that are marked still do. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -70,6 +73,84 @@ class OpenGroupBugsTest {
         stale.getFirst().disk = backups.getFirst();
         stale.getLast().disk = backups.getLast();
         founders.forEach(world::boot);
+
+        scene.pass(15);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void norDoDisksThatWereCopiedJustBeforeTheFourthWasProposed(long seed) {
+        var scene = new Scene(Periods.on(2, 2), 3, seed);
+        scene.finish();
+        World world = scene.world;
+        List<Server> founders = List.copyOf(world.servers);
+        List<Server> stale = List.of(world.leader(), scene.followers().getFirst());
+        Server later = world.addServer();
+        world.boot(later);
+        stepUntil(world, () -> hasLogged(later, _ -> true));
+        world.kill(scene.followers().getLast(), false);
+        assertThat(stale).noneMatch(server -> hasLogged(server, VoterConfiguration::isChanging));
+        List<ModelDisk> backups =
+                stale.stream().map(server -> server.disk.copy()).toList();
+        var grown = new AtomicBoolean();
+        world.history.observe(entry -> grown.set(!entry.configuration.isChanging()
+                && entry.configuration.replicas().size() == 4));
+        stepUntil(world, grown::get);
+
+        scene.cutPower();
+        stale.getFirst().disk = backups.getFirst();
+        stale.getLast().disk = backups.getLast();
+        founders.forEach(world::boot);
+
+        scene.pass(15);
+        world.boot(later);
+        assertCommits(scene);
+    }
+
+    /** The leader counts the acknowledgement when it wakes, though the disk that gave it has forgotten the entry. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4, 5})
+    void aVoterMayBeRolledBackWhileItsAcknowledgementWaitsForAPausedLeader(int voters) {
+        Scene scene = idle(voters);
+        World world = scene.world;
+        scene.pass(5);
+        Server leader = world.leader();
+        Server forgetful = scene.followers().getFirst();
+        ModelDisk backup = forgetful.disk.copy();
+        LogPosition before = logOf(forgetful);
+        var _ = scene.simulation.client.ask(new Request.SkipRuns(0), Reply.Done.class);
+        stepUntil(world, () -> before.isBefore(logOf(leader)));
+        world.cut(List.of(leader), world.others(List.of(leader, forgetful)), seconds(40));
+        stepUntil(world, () -> before.isBefore(logOf(forgetful)));
+        world.pause(leader, seconds(20));
+        long sentNs = world.timeline.nowNs() + seconds(0.02);
+        stepUntil(world, () -> world.timeline.nowNs() >= sentNs);
+        assertThat(world.history.end()).isEqualTo(before);
+
+        world.kill(forgetful, false);
+        forgetful.disk = backup;
+        world.boot(forgetful);
+
+        scene.pass(45);
+        assertCommits(scene);
+    }
+
+    /** The machines hold just what they would if the power had failed when the backups were made. */
+    @Test
+    @OpenBug(name = "too-many-stale-disks", symptom = "was committed, and the leader of term")
+    void votersThatAllGoBackWholeDoNotServeTheOlderState() {
+        Scene scene = idle(3);
+        World world = scene.world;
+        List<ModelDisk> backups =
+                world.servers.stream().map(server -> server.disk.copy()).toList();
+        assertCommits(scene);
+
+        scene.cutPower();
+        for (int i = 0; i < backups.size(); i++) {
+            world.servers.get(i).disk = backups.get(i);
+            world.servers.get(i).growth = ReconfigurationMarker.NONE;
+        }
+        world.servers.forEach(world::boot);
 
         scene.pass(15);
     }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +30,7 @@ final class LocalVoter {
     private final VoterId replica;
     private final VoterDisk disk;
     private final HardStateCache lease;
+    private final Consumer<Replica> beforePromise;
     private final ClusterConfig config;
     private final Loop loop;
     private final Calls calls;
@@ -54,6 +56,7 @@ final class LocalVoter {
             VoterId replica,
             VoterDisk disk,
             HardStateCache lease,
+            Consumer<Replica> beforePromise,
             ClusterConfig config,
             Calls calls,
             Loop loop,
@@ -61,6 +64,7 @@ final class LocalVoter {
         this.replica = replica;
         this.disk = disk;
         this.lease = lease;
+        this.beforePromise = beforePromise;
         this.config = config;
         this.loop = loop;
         this.calls = calls;
@@ -235,7 +239,10 @@ final class LocalVoter {
     }
 
     private Fence newFence(Fence.@Nullable Floor floor) {
-        return new Fence(floor, loop::nanoTime, covering -> lease.promised(id(), covering));
+        return new Fence(floor, loop::nanoTime, covering -> {
+            voter().ifPresent(beforePromise);
+            lease.promised(id(), covering);
+        });
     }
 
     private synchronized void load() {

@@ -7,6 +7,7 @@ import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.NodeReport;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.protocol.VoterConfiguration;
 import idem.cluster.protocol.VoterId;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Tasks;
@@ -133,9 +134,10 @@ public final class LocalVoters implements AutoCloseable {
         return voters().map(Replica::allowance).max(Comparator.naturalOrder()).orElse(Duration.ZERO);
     }
 
-    /** Lists the replicas that would follow the leader of {@code term}. */
+    /** Lists the replicas that would follow the leader of {@code term}, and have its history. It replaces the others. */
     public List<String> serving(long term) {
         return voters().filter(voter -> voter.fence().admitsLeader(term))
+                .filter(voter -> !mark.contradicts(voter.ledger().roster().lineage()))
                 .map(voter -> voter.replica().id())
                 .toList();
     }
@@ -177,7 +179,7 @@ public final class LocalVoters implements AutoCloseable {
     public CompletableFuture<Reply> deliver(Request.Raft call) {
         return later(() -> {
             // Raft would compare only the logs' lengths, which says nothing once they are of two histories.
-            if (CommitWatermark.isLacking(mark.get().draw(), call.draws())) {
+            if (mark.knowsLeaderMissingFrom(call.draws())) {
                 throw new IOException("the candidate lacks entries that " + address + " knows to be committed");
             }
             Replica voter = Optional.ofNullable(held.get(call.replica()))
@@ -279,6 +281,13 @@ public final class LocalVoters implements AutoCloseable {
         return replica.voter()
                 .<CompletableFuture<?>>map(checkQuorum::renewOrResign)
                 .orElse(CompletableFuture.completedFuture(null));
+    }
+
+    private void expectGrowth(Replica voter) {
+        VoterConfiguration logged = voter.configuration();
+        if (logged.replicas().contains(voter.replica())) {
+            mark.expectVoters(firstVoters, logged, voter::committed);
+        }
     }
 
     private void noteGrowth(Replica voter) {
@@ -426,7 +435,7 @@ public final class LocalVoters implements AutoCloseable {
     }
 
     private LocalVoter heldReplica(String id) {
-        return new LocalVoter(new VoterId(id, address), disk, lease, config, calls, loop, onChange);
+        return new LocalVoter(new VoterId(id, address), disk, lease, this::expectGrowth, config, calls, loop, onChange);
     }
 
     private CompletableFuture<Reply> later(Callable<Reply> work) {

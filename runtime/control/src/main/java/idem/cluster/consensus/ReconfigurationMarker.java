@@ -18,10 +18,22 @@ public record ReconfigurationMarker(
 
     /** Returns what is to be kept once the voters are {@code now}. */
     ReconfigurationMarker with(List<Address> first, List<Address> now, LogPosition committed) {
-        List<Address> before = voters.isEmpty() ? first : voters;
-        if (!before.containsAll(now)) {
+        if (lacksAnyOf(first, now)) {
             return new ReconfigurationMarker(now, LogPosition.max(at, committed));
         }
-        return now.containsAll(before) ? this : new ReconfigurationMarker(now, at);
+        return now.containsAll(lastSeen(first)) ? this : new ReconfigurationMarker(now, at);
+    }
+
+    /** Forgets the voters that are not among some nodes. */
+    ReconfigurationMarker among(List<Address> first, List<Address> nodes) {
+        return with(first, lastSeen(first).stream().filter(nodes::contains).toList(), at);
+    }
+
+    boolean lacksAnyOf(List<Address> first, List<Address> nodes) {
+        return !lastSeen(first).containsAll(nodes);
+    }
+
+    private List<Address> lastSeen(List<Address> first) {
+        return voters.isEmpty() ? first : voters;
     }
 }

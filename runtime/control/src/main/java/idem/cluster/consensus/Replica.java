@@ -32,6 +32,9 @@ public interface Replica extends AutoCloseable {
     /** Returns the position of the last entry that this replica has applied. */
     LogPosition applied();
 
+    /** Returns the position of the last entry that this replica knows to be committed, which it may have yet to apply. */
+    LogPosition committed();
+
     /** Says whether it has won its term, even if it has yet to commit in it. */
     boolean isElected();
 

@@ -1,7 +1,10 @@
 package idem.cluster.consensus;
 
+import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.LogPosition;
+import idem.cluster.protocol.VoterConfiguration;
+import idem.cluster.protocol.VoterId;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Tasks;
 import idem.cluster.transport.Address;
@@ -15,6 +18,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A disk's {@link CommitWatermark}, which reaches the disk within about a second, or at once if need be. It is thread-safe. */
 public final class WatermarkStore {
@@ -73,6 +78,23 @@ public final class WatermarkStore {
         return known.contains(mark.draw()) ? known : Set.of();
     }
 
+    /** Says whether a log lacks any leader up to this disk's mark, given its leaders' draws, or none if they are not known. */
+    boolean knowsLeaderMissingFrom(Set<Long> logged) {
+        CommitWatermark now = get();
+        return Stream.concat(Stream.of(now.draw()), drawsUpTo(now).stream())
+                .anyMatch(draw -> CommitWatermark.isLacking(draw, logged));
+    }
+
+    /**
+     * Says whether a ledger has come to the leader of this disk's mark by way of other leaders. Raft matches entries by term and
+     * index, so it appends to a log that ends in another history's entries of the same term.
+     */
+    boolean contradicts(LeaderHistory applied) {
+        CommitWatermark now = get();
+        Set<Long> known = drawsUpTo(now);
+        return applied.latestDraw() == now.draw() && !known.isEmpty() && !known.equals(applied.draws());
+    }
+
     /** Takes the draws of all the leaders so far. They are synced with the next mark, as are those that follow. */
     public void learn(Set<Long> all) {
         draws.set(all);
@@ -129,19 +151,21 @@ public final class WatermarkStore {
     }
 
     /**
-     * Moves the growth before a node joins the voters, since the new ones may commit before {@link #noteVoters} has heard of them.
-     * It blocks. A write that fails is left to that method, which tries again.
+     * Moves the growth before a configuration with a new node can commit, which {@link #noteVoters} hears of only afterwards. The
+     * final one is logged once the joint one is committed, so every disk that does not name the node is then behind the growth. It blocks
+     * only in a change of voters. A write that fails is left to that method, which tries again.
+     *
+     * @param logged the latest configuration of a replica whose copy of it is about to count
      */
-    public void expectVoter(LogPosition committed) {
-        synchronized (noting) {
-            growth = new ReconfigurationMarker(growth.voters(), LogPosition.max(growth.at(), committed));
-            try {
-                disk.keepMemo(new RestartMarker(growth));
-                disk.keepGrowth(growth);
-                keptGrowth = growth;
-            } catch (IOException e) {
-                log.report("could not note a new voter in the cluster's folder: " + e);
+    void expectVoters(List<Address> first, VoterConfiguration logged, Supplier<LogPosition> committed) {
+        if (logged.isChanging()) {
+            synchronized (noting) {
+                // A node may be coming back before any round has seen it gone.
+                growth = growth.among(first, addressesOf(logged.outgoing()));
             }
+        }
+        if (growth.lacksAnyOf(first, addressesOf(logged.replicas()))) {
+            moveGrowthTo(committed.get());
         }
     }
 
@@ -154,6 +178,26 @@ public final class WatermarkStore {
         }
         keepDraws();
         return now;
+    }
+
+    private void moveGrowthTo(LogPosition committed) {
+        synchronized (noting) {
+            if (!growth.at().isBefore(committed)) {
+                return;
+            }
+            growth = new ReconfigurationMarker(growth.voters(), committed);
+            try {
+                disk.keepMemo(new RestartMarker(growth));
+                disk.keepGrowth(growth);
+                keptGrowth = growth;
+            } catch (IOException e) {
+                log.report("could not note a new voter in the cluster's folder: " + e);
+            }
+        }
+    }
+
+    private static List<Address> addressesOf(List<VoterId> replicas) {
+        return replicas.stream().map(VoterId::address).toList();
     }
 
     /** An empty disk that joins behind its node's growth has joined a cluster that was founded again. */

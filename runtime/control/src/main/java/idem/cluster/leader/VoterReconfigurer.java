@@ -59,7 +59,6 @@ final class VoterReconfigurer {
     private final Term term;
     private final CurrentPolicy policy;
     private final VoterDisk disk;
-    private final WatermarkStore mark;
     private final Calls calls;
     private final AwakeClock clock;
     /** What each replica's node last said of it. */
@@ -87,7 +86,6 @@ final class VoterReconfigurer {
             Term term, CurrentPolicy policy, VoterDisk disk, WatermarkStore mark, Calls calls, AwakeClock clock) {
         this.policy = policy;
         this.disk = disk;
-        this.mark = mark;
         this.term = term;
         this.calls = calls;
         this.clock = clock;
@@ -392,9 +390,6 @@ final class VoterReconfigurer {
         CompletableFuture<?> noted =
                 replicas.size() == 1 ? keepPartner(replica.address()) : CompletableFuture.completedFuture(null);
         CompletableFuture<?> taken = noted.thenCompose(_ -> sendOffer(replica));
-        if (!addresses().contains(replica.address())) {
-            taken = taken.thenRunAsync(() -> mark.expectVoter(term.voter().applied()), disk.io());
-        }
         // A pair that has lost one meanwhile could not end the change, and in a change no moved folder answers for a
         // replica.
         return replicas.size() == 2

@@ -3,9 +3,11 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.client.ClusterClient;
+import idem.cluster.consensus.ratis.MirroredFile;
 import idem.cluster.ledger.Origin;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.Folders;
@@ -18,6 +20,7 @@ import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
+import idem.engine.wire.RecordCodec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -29,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -173,6 +177,11 @@ final class InProcessCluster implements AutoCloseable {
                 .orElse(null);
     }
 
+    /** Puts a request to one node. */
+    CompletableFuture<Reply> send(Address node, Request request) {
+        return calls.send(node, request, PATIENCE);
+    }
+
     /** Says whether any leader answers a read within the time. */
     boolean answersWithin(Duration time) {
         return holdsWithin(time, () -> ask(new Request.Status()) instanceof Reply.Status);
@@ -187,6 +196,16 @@ final class InProcessCluster implements AutoCloseable {
 
     ClusterStatus awaitSettled(int live) {
         return awaitStatus(status -> status.settled() && status.live().size() == live);
+    }
+
+    /** Waits until each running node's disk has a watermark of all that has been committed. */
+    void awaitWatermarks() {
+        long version = client.status().version();
+        await(() -> running.keySet().stream()
+                .allMatch(node -> MirroredFile.read(data(node).resolve("mark"))
+                        .map(RecordCodec.of(CommitWatermark.class)::decode)
+                        .filter(mark -> mark.version() >= version)
+                        .isPresent()));
     }
 
     static void await(BooleanSupplier condition) {

@@ -152,6 +152,13 @@ final class RatisReplica implements Replica {
     }
 
     @Override
+    public LogPosition committed() {
+        RaftLog log = division.getRaftLog();
+        // An entry that has given way to a snapshot has been applied.
+        return LogPosition.max(positionOf(log.getTermIndex(log.getLastCommittedIndex())), applied());
+    }
+
+    @Override
     public boolean isElected() {
         return division.getInfo().isLeader();
     }
