@@ -91,6 +91,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [index-cut-between-records-looks-whole](index-cut-between-records-looks-whole.md): An index that was cut between two records looked whole.
 - [input-names-follow-the-locale](input-names-follow-the-locale.md): The client's locale changed the names of input files.
 - [interrupt-leaves-half-a-result](interrupt-leaves-half-a-result.md): Ctrl-C or a kill left part of a result under its own name.
+- [jdk-blank-array-may-lose-stores](jdk-blank-array-may-lose-stores.md): A loop lost its stores beside a sine, or the text of a zero.
 - [jdk-singletons-copied](jdk-singletons-copied.md): A copy of a pattern or a date formatter gave other answers.
 - [jdk-supertype-called-missing](jdk-supertype-called-missing.md): A class of the JDK was said to be missing from the jar.
 - [jit-clones-without-the-fields](jit-clones-without-the-fields.md): A clone had garbage in its fields.
@@ -109,11 +110,15 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [jit-rotates-by-the-wrong-distance](jit-rotates-by-the-wrong-distance.md): A loop that rotated a long by its counter saved wrong bytes.
 - [jit-takes-the-wrong-rare-branch](jit-takes-the-wrong-rare-branch.md): A mark of 0 passed the test for 16 or more.
 - [judges-that-share-c2](judges-that-share-c2.md): Three judges shared the compiler whose work they judged.
+- [jvm-stdout-stops-the-node](jvm-stdout-stops-the-node.md): A node did not start if the JVM printed to standard output.
 - [kept-children-go-one-level-a-commit](kept-children-go-one-level-a-commit.md): Chains of children were collected at one level a commit.
 - [kernel-copies-static-state-early](kernel-copies-static-state-early.md): A kernel copied static state that its loop never used.
 - [kernel-skips-an-inner-loops-last-test](kernel-skips-an-inner-loops-last-test.md): A vectorized loop ran on where an inner loop should have thrown.
 - [kernel-sums-a-boolean](kernel-sums-a-boolean.md): A loop that set a flag only in its last iteration failed to compile.
 - [kernel-takes-hold-of-a-null](kernel-takes-hold-of-a-null.md): A kernel threw for a branch that no iteration took.
+- [key-ignores-audit](key-ignores-audit.md): `submit --key --audit` took a run that had no tapes.
+- [key-refuses-settings-in-another-order](key-refuses-settings-in-another-order.md): A retry with the same settings in another order was refused.
+- [key-takes-another-program-after-an-upgrade](key-takes-another-program-after-an-upgrade.md): After an upgrade, a key gave a changed program the old program's results.
 - [key-takes-one-program-for-another](key-takes-one-program-for-another.md): `--key` took one of a jar's programs for another.
 - [lagging-voter-refuses-new-seats](lagging-voter-refuses-new-seats.md): A voter that had missed a change of seats refused the new ones.
 - [lagging-voter-surveys-old-seats](lagging-voter-surveys-old-seats.md): After a power cut, a voter that had missed a change of seats never reopened.
@@ -140,6 +145,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [long-delay-outlasts-the-clients-patience](long-delay-outlasts-the-clients-patience.md): Under a long delay, a client said that no leader answered.
 - [longest-log-on-a-leaving-seat](longest-log-on-a-leaving-seat.md): The longest log was on a seat that was leaving.
 - [longest-log-on-an-incoming-seat](longest-log-on-an-incoming-seat.md): The longest log was on a seat that was not yet in.
+- [loop-compiler-makes-the-check-time-out](loop-compiler-makes-the-check-time-out.md): Judging one long loop used up the check's time.
+- [loop-that-hardly-gains-is-called-vectorized](loop-that-hardly-gains-is-called-vectorized.md): A loop that hardly gained was simply called vectorized.
 - [loopback-id-told-to-any-listener](loopback-id-told-to-any-listener.md): A local cluster's only secret was sent to whoever listened on one of its ports.
 - [lost-initial-state-hangs-silently](lost-initial-state-hangs-silently.md): A run whose initial state was lost hung, and said nothing.
 - [lost-leaders-log-renumbers-runs](lost-leaders-log-renumbers-runs.md): A dead leader's uncommitted entries renumbered saved runs.
@@ -167,11 +174,14 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [node-cut-from-the-leader-cannot-join](node-cut-from-the-leader-cannot-join.md): A node that was cut from the leader could not join.
 - [nodes-zone-rules-differ](nodes-zone-rules-differ.md): A node with other time zones saved another answer.
 - [oasis-accepts-broken-tables](oasis-accepts-broken-tables.md): `oasis` took repeated and missing rows.
+- [oasis-counts-a-waiting-period-as-a-deductible](oasis-counts-a-waiting-period-as-a-deductible.md): `oasis` refunded a waiting period under a maximum deductible.
 - [oasis-empty-footprint-loses-nothing](oasis-empty-footprint-loses-nothing.md): `oasis` gave losses of 0 for a table with only a header.
 - [oasis-ignores-building-counts](oasis-ignores-building-counts.md): `oasis` passed over tables that it did not know.
 - [oasis-ignores-zipped-settings](oasis-ignores-zipped-settings.md): `oasis` passed over `settings.csv.gz`.
+- [oasis-pays-a-loss-equal-to-the-franchise](oasis-pays-a-loss-equal-to-the-franchise.md): `oasis` paid in full a loss that equals the franchise.
 - [oasis-pays-layers-many-times](oasis-pays-layers-many-times.md): `oasis` overpaid policies with layers below the top level.
 - [oasis-refuses-regrouped-items](oasis-refuses-regrouped-items.md): `oasis` took a negative `from_agg_id` for a broken table.
+- [oasis-rules-are-guessed](oasis-rules-are-guessed.md): Several of the rules that `oasis` had guessed were wrong.
 - [oasis-takes-amounts-for-ratios](oasis-takes-amounts-for-ratios.md): `oasis` took damage that is an amount, or in days, for a ratio.
 - [oasis-without-a-programme-pays-nothing](oasis-without-a-programme-pays-nothing.md): `oasis` gave an insured loss of zero if the programme had no rows.
 - [old-disk-loses-its-lease](old-disk-loses-its-lease.md): A disk from before the last election loses its lease.
@@ -257,6 +267,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [results-lost-through-interim](results-lost-through-interim.md): A fenced-off owner was told that its results were saved.
 - [results-out-waits-a-minute-for-each-result](results-out-waits-a-minute-for-each-result.md): With its holders down, `results --out` waited a minute for every four results.
 - [results-share-three-disks](results-share-three-disks.md): A run's results went with three of twelve disks, and were still listed as saved.
+- [retention-deletes-an-unarchived-run](retention-deletes-an-unarchived-run.md): The retention rule deletes runs that the archive lacks.
 - [returning-disk-halts-a-recovered-cluster](returning-disk-halts-a-recovered-cluster.md): After a restore and its recovery, a disk that returned halted the working cluster.
 - [rewrites-break-generic-signatures](rewrites-break-generic-signatures.md): The check broke the generic signatures that it then read.
 - [rewrites-differ-from-java-unlisted](rewrites-differ-from-java-unlisted.md): In corners of the JDK, accepted code gave another answer than plain Java.
@@ -267,6 +278,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [saved-on-one-disk-while-founding](saved-on-one-disk-while-founding.md): A result counted as saved on one disk while the first nodes were joining.
 - [second-check-fells-leader-after-leader](second-check-fells-leader-after-leader.md): The leader's check of a program brought down leader after leader.
 - [second-download-takes-another-runs-result](second-download-takes-another-runs-result.md): A download that was tried again could take another run's result.
+- [second-fetch-deletes-the-manifest](second-fetch-deletes-the-manifest.md): Repeating a finished download deleted its manifest.
 - [second-recovery-gives-numbers-again](second-recovery-gives-numbers-again.md): A second recovery skipped no numbers.
 - [second-recovery-renumbers-a-restored-run](second-recovery-renumbers-a-restored-run.md): A second recovery gave a restored run a new number, if only a seat's log knew it.
 - [second-restore-lets-a-disk-halt-the-cluster](second-restore-lets-a-disk-halt-the-cluster.md): After a second restore, a returning disk halted the recovered cluster.
@@ -327,6 +339,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [valid-jar-called-damaged](valid-jar-called-damaged.md): The check called a valid method of moderate size damaged.
 - [vanished-folder-begins-a-history](vanished-folder-begins-a-history.md): A running founder whose folder was emptied led an empty history.
 - [vanished-folder-comes-back-in-format-0](vanished-folder-comes-back-in-format-0.md): A new seat made a vanished data folder again, and its node could not start on that.
+- [vector-loop-swaps-two-stores](vector-loop-swaps-two-stores.md): A hot loop did two stores into one array in the wrong order.
 - [vector-loop-throws-on-a-guarded-null-table](vector-loop-throws-on-a-guarded-null-table.md): A hot loop threw on a null table that it tested for.
 - [verify-blames-the-caller](verify-blames-the-caller.md): `verify` blamed the caller of the object that replied otherwise.
 - [verify-cant-check-a-stopped-run](verify-cant-check-a-stopped-run.md): `verify` failed, or never ended, on a run that was stopped.
@@ -335,9 +348,12 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [verify-hangs-on-a-stall-beside-work](verify-hangs-on-a-stall-beside-work.md): `verify` of a stopped run never ended if a queue was full beside an endless object.
 - [verify-ignores-the-programs-name](verify-ignores-the-programs-name.md): `verify` passed over an altered name of the program.
 - [verify-of-a-stopped-run-fills-the-heap](verify-of-a-stopped-run-fills-the-heap.md): `verify` of a stopped run started all waiting work at once.
+- [verify-passes-an-edited-example-manifest](verify-passes-an-edited-example-manifest.md): `verify` passed any histories for an example whose code hash was edited.
+- [verify-passes-withheld-results](verify-passes-withheld-results.md): `verify` exited with 0 for a record from which results were withheld.
 - [verify-rejects-an-earlier-build](verify-rejects-an-earlier-build.md): `verify` called an exact repeat of an earlier build's run different.
 - [verify-starves-behind-endless-objects](verify-starves-behind-endless-objects.md): `verify` never ended on a cancelled run with as many endless objects as cores.
 - [voters-on-one-machine-keep-one-copy](voters-on-one-machine-keep-one-copy.md): Three voters on one machine kept one copy of each result.
 - [waiting-client-skips-results-after-a-restore](waiting-client-skips-results-after-a-restore.md): After a restore, a waiting `submit --out` left results out.
 - [warm-up-ends-before-it-begins](warm-up-ends-before-it-begins.md): On a busy machine a node's warm-up ended before its program had run.
+- [whole-audit-in-parts-passes-altered-record](whole-audit-in-parts-passes-altered-record.md): An audit in parts, and `replay`, passed altered records.
 - [withdrawn-pins-stall-a-run](withdrawn-pins-stall-a-run.md): Forgetting a long chain of values made a run crawl.

@@ -10,6 +10,7 @@ import static idem.verifier.vectorizer.ir.Operation.STORE;
 import idem.verifier.vectorizer.ir.Graph;
 import idem.verifier.vectorizer.ir.Kind;
 import idem.verifier.vectorizer.ir.Node;
+import idem.verifier.vectorizer.ir.NotVectorizable;
 import idem.verifier.vectorizer.ir.Operation;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,8 +106,9 @@ final class Effects {
     }
 
     void store(Type type, Node array, Node index, Node value, State state) {
-        // The serial number keeps apart two stores that are alike, since another may come between them.
-        roots.add(graph.node(
+        // Stores take effect in the order of their nodes, so none may be a node of an earlier trace.
+        // The serial number keeps apart the canonical copies of two that are alike.
+        roots.add(graph.append(
                 STORE,
                 Kind.VOID,
                 roots.size(),
@@ -116,6 +118,7 @@ final class Effects {
 
     /** {@return what a load gives, in view of the stores so far in this iteration} */
     Node forwardStores(Node load) {
+        graph.budget.spend(roots.size());
         Node value = load;
         for (Node store : roots) {
             if (store.is(STORE) && store.operand(0).equals(load.operand(0))) {
