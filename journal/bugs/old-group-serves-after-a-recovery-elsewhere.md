@@ -21,3 +21,19 @@ and no message of it has come. So they are in the very state of a cluster that h
 **A second reader** agrees where no recovered node is up and in reach, as in the test. But the argument did not cover a greeting that was merely slow to come. Each address that had missed the recovery took a turn, even after its node had
 returned, so with 300 of them an old voter was called once in 75 s, and an election takes about one. Nodes that are live now take no turn, and the first five of the rest have a round of their own. Those are the founders, unless they are back.
 `SecondHistoryTest.theFoundersAreCalledOftenHoweverManyNodesMissedTheRecovery` fails without that. It costs up to four more calls a second. Old voters that are none of those five, in a large cluster, still wait for their turn.
+
+**A third reader** tried to refute the proof, against the code and a tester's case on real processes. There, two of three voters die, and the third is recovered and saves a run. It is replaced by an empty machine with the old cluster folder, and the two return.
+
+The conclusion stands, but one premise above is wrong: a restarted majority need *not* serve, and in Idem it does not. It waits until every voter's address has answered, so the two stay closed while the recovered node is merely down (`MemoTest.votersThatWereAllDownDoNotReviveAGroupThatWasRecoveredWithoutThem`). The proof needs all of these:
+
+1. A recovery may go ahead without a majority of the old voters. That is its purpose.
+2. Nothing that the recovery wrote can be read by the old voters or the client: no recovered node, data folder, cluster folder, folder of `--state` or archive.
+3. After a power cut, the voters go on by themselves once all of their addresses answer.
+4. For the tester's case only: they do so even if a minority answers with empty disks.
+
+By 1 and 2, the old machines read the same bytes and get the same messages as after a power cut with no recovery. By 3 and 4 they serve then, so they serve here. Clocks don't help, since a power cut may last as long.
+
+**An attempt without the fourth.** We made `HandshakeReplies` count a disk with no replica and no watermark as silent. By reasoning, that keeps the tester's group closed. But a power cut with one lost disk then needs a recovery, which ends the running runs.
+Eight of the 15 cases of `HandshakeRepliesTest` and two of `QuorumTest` failed, since an empty disk is promised to catch up. Nor does it close the hole: with a backup in place of the empty disk, or a recovery from a node that did not vote, the first three assumptions suffice. It was not kept.
+
+Only a witness outside these machines breaks the second assumption. That is what [the archive](../../docs/archive.md#the-archive-as-a-witness) is for, and the tester's cluster has none.

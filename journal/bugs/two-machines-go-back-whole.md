@@ -16,3 +16,12 @@ reopen, so here they do. A read-only cluster's folder is one that never moved on
 But they did if all six machines started together (2 of 12), or the later ones 0.3 s after (12 of 12). A later voter had then asked them who leads, so they could have known. It just made no survey, and could answer none, in its first second.
 A node with a seat now shows its mark when it asks for the leader, and no seat reopens behind that mark until the node has answered a survey, or has not asked for ten seconds. Both scenes then pass with all twelve.
 `OpenGroupBugsTest.norDoTheyIfALaterVoterAsksThemForTheLeaderBeforeTheyHaveReopened` fails without that. It costs a few bytes in each such question. A later node without a seat still only halts them, once it asks to join.
+
+**A third reader** tried to refute the proof, and could not. It assumes exactly this:
+
+1. Both machines lose all that they wrote since the backup: the data folder, the cluster's folder or that of `--state`, and `/dev/shm`. If either keeps one of those, its mark of growth keeps the three closed.
+2. The third founder heard nothing of the growth.
+3. No later node, later client's folder or archive is in reach.
+4. Three voters that all answer after a power cut go on without an operator.
+
+The second could be ruled out by letting a group change only when every old voter has logged the change. But then a dead voter could never be replaced. Without the fourth, every power cut would need a recovery, and an operator who could tell no more than the nodes can. Neither was built.

@@ -3,6 +3,7 @@ package idem.testkit.cluster;
 import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.RunListing;
@@ -94,6 +95,28 @@ class DurabilityTest {
                                                 .count()
                                         == 4));
         assertThat(world.coverage.of("trims")).isPositive();
+    }
+
+    @Test
+    @OpenBug(name = "unsettled-cluster-bears-fewer-losses", symptom = "the blobs that the group outlived")
+    void everyResultOutlivesTheFounderOfAGroupThatHasOnlyJustGrown() {
+        var scene = new Scene(Periods.on(2, 400), 1, 1);
+        scene.finish();
+        World world = scene.world;
+        Server founder = world.leader();
+        Stream.generate(world::addServer).limit(4).forEach(world::boot);
+        while (scene.voters().size() < 5) {
+            assertThat(world.timeline.nowNs()).isLessThan(seconds(600));
+            world.timeline.step();
+        }
+        long term = scene.term();
+
+        destroy(world, founder);
+
+        scene.await("another leader", 60, () -> scene.term() > term);
+        assertThat(blobs(scene))
+                .as("the blobs that the group outlived")
+                .allMatch(blob -> world.copiesOf(blob.sha256()) > 0);
     }
 
     @Test

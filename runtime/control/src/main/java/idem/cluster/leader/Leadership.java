@@ -3,7 +3,6 @@ package idem.cluster.leader;
 import idem.cluster.consensus.Quorum;
 import idem.cluster.consensus.Replica;
 import idem.cluster.consensus.VoterDisk;
-import idem.cluster.consensus.WatermarkStore;
 import idem.cluster.health.Health;
 import idem.cluster.ledger.BlobTracker;
 import idem.cluster.ledger.Entry;
@@ -71,7 +70,6 @@ public final class Leadership implements BlobCatalogue {
             Replica voter,
             Map<Address, NodeReport> foreignDisks,
             VoterDisk disk,
-            WatermarkStore mark,
             Calls calls,
             RunPorts ports,
             Membership membership,
@@ -97,7 +95,7 @@ public final class Leadership implements BlobCatalogue {
         this.census = new CopyCensus(term, policy, blobs);
         this.moves = new MoveBatcher(term);
         this.confirmations = new SaveConfirmer(term, holders, policy);
-        this.replicas = new VoterReconfigurer(term, policy, disk, mark, calls, clock);
+        this.replicas = new VoterReconfigurer(term, policy, disk, calls, clock);
         this.health = membership.health();
 
         this.registrar = new Registrar(term, calls, replicas, membership::publish);

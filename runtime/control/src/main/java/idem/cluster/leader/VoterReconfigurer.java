@@ -2,7 +2,6 @@ package idem.cluster.leader;
 
 import idem.cluster.consensus.Quorum;
 import idem.cluster.consensus.VoterDisk;
-import idem.cluster.consensus.WatermarkStore;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Roster;
@@ -82,8 +81,7 @@ final class VoterReconfigurer {
     private long offeredServedAtMs;
     private long retryAtMs;
 
-    VoterReconfigurer(
-            Term term, CurrentPolicy policy, VoterDisk disk, WatermarkStore mark, Calls calls, AwakeClock clock) {
+    VoterReconfigurer(Term term, CurrentPolicy policy, VoterDisk disk, Calls calls, AwakeClock clock) {
         this.policy = policy;
         this.disk = disk;
         this.term = term;

@@ -173,7 +173,6 @@ final class ControlLoop implements AutoCloseable {
                     voter,
                     replicas.foreignDisks(),
                     disk,
-                    replicas.mark(),
                     calls,
                     ports,
                     membership.get(),

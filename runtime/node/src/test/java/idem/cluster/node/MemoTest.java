@@ -2,6 +2,7 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.consensus.CachedHardState;
 import idem.cluster.consensus.ratis.RestartMarkerFile;
 import idem.cluster.recovery.Recovery;
@@ -124,18 +125,26 @@ class MemoTest {
     @Test
     void votersThatWereAllDownDoNotReviveAGroupThatWasRecoveredWithoutThem() throws Exception {
         try (var cluster = found(3)) {
-            List<Address> down = cluster.addresses().subList(0, 2);
-            cluster.kill(down);
-            InProcessCluster.await(() -> !cluster.answersWithin(Duration.ZERO));
-            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
-                var _ = recovery.carryOut(0);
-            }
-            cluster.record("saved");
-            cluster.kill(cluster.addresses().subList(2, 3));
+            List<Address> down = recoverFromTheThirdAndStopIt(cluster);
 
             cluster.start(down);
 
             assertThat(cluster.answersWithin(LONG_ENOUGH_TO_GO_WRONG)).isFalse();
+        }
+    }
+
+    /** Their leases are kept fresh, as if their machines had been suspended. To them, the third voter has merely died. */
+    @Test
+    @OpenBug(name = "recovery-cannot-fence-a-cut-off-majority", symptom = "the old majority answers")
+    void aMajorityThatWasOnlySuspendedDuringARecoveryServesNobody() throws Exception {
+        try (var cluster = found(3)) {
+            List<Address> suspended = recoverFromTheThirdAndStopIt(cluster);
+
+            startAtOnce(cluster, suspended);
+
+            assertThat(cluster.answersWithin(CachedHardState.LENGTH.multipliedBy(4)))
+                    .as("the old majority answers")
+                    .isFalse();
         }
     }
 
@@ -182,6 +191,19 @@ class MemoTest {
 
             assertThat(cluster.answersWithin(LONG_ENOUGH_TO_GO_WRONG)).isFalse();
         }
+    }
+
+    /** Returns the other two voters, which are down. */
+    private static List<Address> recoverFromTheThirdAndStopIt(InProcessCluster cluster) throws Exception {
+        List<Address> down = cluster.addresses().subList(0, 2);
+        cluster.kill(down);
+        InProcessCluster.await(() -> !cluster.answersWithin(Duration.ZERO));
+        try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+            var _ = recovery.carryOut(0);
+        }
+        cluster.record("saved");
+        cluster.kill(cluster.addresses().subList(2, 3));
+        return down;
     }
 
     /** Starts nodes as if they had only just stopped, however slow this machine is. */
