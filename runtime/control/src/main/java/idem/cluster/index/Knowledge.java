@@ -3,6 +3,7 @@ package idem.cluster.index;
 import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.Lifecycle;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.RunOptions;
 import idem.engine.run.SavedResult;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What one disk knows of one run. It is thread-safe. */
 final class Knowledge {
@@ -21,6 +23,8 @@ final class Knowledge {
     /** The confirmed results that have not yet come in the ledger's order, and so may have gaps between them. */
     private final Set<String> outOfTurn = new HashSet<>();
 
+    private RunListing.@Nullable Stop lastStop;
+    private @Nullable RunOptions booking;
     private long number;
     private Lifecycle lifecycle = Lifecycle.NONE;
     private int resultsAtStop = Integer.MAX_VALUE;
@@ -28,6 +32,7 @@ final class Knowledge {
     synchronized void add(RunListing listing, boolean inTurn) {
         number = Math.max(number, listing.number());
         lifecycle = lifecycle.merge(listing.lifecycle());
+        booking = listing.origin() == null ? booking : listing.origin().booking();
         for (SavedResult result : listing.confirmed()) {
             if (results.add(result.name()) && !inTurn) {
                 outOfTurn.add(result.name());
@@ -43,6 +48,7 @@ final class Knowledge {
                 .forEach(result -> unconfirmedByName.put(result.name(), result));
         RunListing.Stop stop = listing.stop();
         if (stop != null && stop.isConfirmed()) {
+            lastStop = stop;
             resultsAtStop =
                     resultsAtStop == Integer.MAX_VALUE ? stop.results() : Math.max(resultsAtStop, stop.results());
         }
@@ -62,6 +68,15 @@ final class Knowledge {
         return results.size() >= resultsAtStop;
     }
 
+    /** Says whether a listing has only an end that is known already, as every new leader sends again. */
+    synchronized boolean isRepeatedEnd(RunListing listing) {
+        return lastStop != null
+                && lastStop.equals(listing.stop())
+                && listing.results().isEmpty()
+                && listing.number() <= number
+                && lifecycle.equals(listing.lifecycle());
+    }
+
     synchronized Lifecycle lifecycle() {
         return lifecycle;
     }
@@ -79,7 +94,8 @@ final class Knowledge {
                 Set.copyOf(outOfTurn),
                 stopped,
                 stopped ? Set.of() : namesWithCopies(unconfirmedByName, hasCopy),
-                namesWithCopies(disputedByName, hasCopy));
+                namesWithCopies(disputedByName, hasCopy),
+                booking);
     }
 
     private static Set<String> namesWithCopies(Map<String, SavedResult> byName, Predicate<SavedResult> hasCopy) {
