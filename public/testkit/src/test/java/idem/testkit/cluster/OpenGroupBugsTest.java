@@ -233,7 +233,8 @@ class OpenGroupBugsTest {
         stepUntil(world, () -> hasLogged(told, VoterConfiguration::isChanging));
         world.cut(leader, List.of(told), seconds(10));
         world.cut(List.of(told), leader, seconds(10));
-        var _ = scene.simulation.client.ask(new Request.SkipRuns(0), Reply.Done.class);
+        // An operator's request would first wait for a majority's logs of changes, and so never be proposed.
+        var _ = scene.simulation.client.ask(new Request.Unanswered(List.of()), Reply.Done.class);
         stepUntil(world, () -> logOf(incoming).compareTo(logOf(told)) > 0);
 
         world.kill(leader.getFirst(), false);
