@@ -21,6 +21,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [check-calls-a-constant-map](check-calls-a-constant-map.md): The check called a constant map's methods, and blamed an initializer.
 - [checkpoint-age-shows-zero](checkpoint-age-shows-zero.md): A checkpoint's age showed as 0 while no node with shards answered.
 - [checkpoint-copies-shared-records](checkpoint-copies-shared-records.md): A checkpoint copied a shared list for each holder.
+- [checkpoint-lost-under-churn](checkpoint-lost-under-churn.md): A checkpoint that loses all of its holders costs only time.
 - [child-waits-only-on-cluster](child-waits-only-on-cluster.md): A child was left waiting only on a cluster.
 - [chunks-with-one-hash](chunks-with-one-hash.md): Two arrays with one XXH3 hash became one array.
 - [churn-outruns-checkpoints](churn-outruns-checkpoints.md): Machines that went one at a time took a run's committed checkpoint.
@@ -97,6 +98,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [gathered-ring-is-spread-again](gathered-ring-is-spread-again.md): A ring that has been gathered is spread again.
 - [grown-cluster-unreachable-without-founder](grown-cluster-unreachable-without-founder.md): No command reached a grown cluster whose founder was down (open in part).
 - [growth-is-noted-too-late](growth-is-noted-too-late.md): A group that had only just grown could be revived by two old disks.
+- [growth-mark-has-a-window](growth-mark-has-a-window.md): Two disks from just before a fourth voter was proposed revived the three.
 - [gzip-cut-between-members](gzip-cut-between-members.md): A gzip file that was cut between two members was read as whole.
 - [handler-guard-names-a-hidden-class](handler-guard-names-a-hidden-class.md): A multi-catch crashed only the reference.
 - [hashmap-subclass-gains-callbacks](hashmap-subclass-gains-callbacks.md): A subclass of HashMap had callbacks that the check did not know.
@@ -233,6 +235,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [pause-ends-a-healthy-run](pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
 - [pauses-leave-long-timeouts](pauses-leave-long-timeouts.md): Voters that were paused again and again had no leader for a minute afterwards.
 - [power-cut-while-founding](power-cut-while-founding.md): A power cut just after the first election left no leader for good.
+- [program-logs-can-be-lost](program-logs-can-be-lost.md): A program's log goes with the three nodes that have it.
 - [python-float-setting-read-a-thousandfold](python-float-setting-read-a-thousandfold.md): A Python setting of 1.125 was read as 1125.
 - [queued-arrays-fill-the-heap](queued-arrays-fill-the-heap.md): Arrays in requests took several times their size.
 - [rare-count-depends-on-one-deal](rare-count-depends-on-one-deal.md): A count of rare faults depended on one deal of the schedules.
@@ -251,6 +254,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recover-takes-over-the-submitted-file](recover-takes-over-the-submitted-file.md): After root had recovered a cluster, its owner's runs were no longer noted.
 - [recovered-twin-asks-for-recoveries](recovered-twin-asks-for-recoveries.md): A recovered twin kept asking for another recovery.
 - [recovery-adds-results-to-a-cancelled-run](recovery-adds-results-to-a-cancelled-run.md): A recovery added results to a run that was cancelled before the backup.
+- [recovery-cannot-fence-a-cut-off-majority](recovery-cannot-fence-a-cut-off-majority.md): A majority that is cut off from a recovery goes on serving.
 - [recovery-ends-a-run-whose-results-are-gone](recovery-ends-a-run-whose-results-are-gone.md): A recovery ended a restored run that would have computed its lost results again.
 - [recovery-fails-queued-runs](recovery-fails-queued-runs.md): A recovery failed runs that were waiting in the queue.
 - [recovery-forgets-a-damaged-seat](recovery-forgets-a-damaged-seat.md): A recovery's report left out a seat that it could not read.
@@ -299,8 +303,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [retention-deletes-an-unarchived-run](retention-deletes-an-unarchived-run.md): The retention rule deletes runs that the archive lacks.
 - [retry-passes-off-doubted-results](retry-passes-off-doubted-results.md): A retry, `--input-from` and `archive` took part of a run for all of it.
 - [returning-disk-halts-a-recovered-cluster](returning-disk-halts-a-recovered-cluster.md): After a restore and its recovery, a disk that returned halted the working cluster.
+- [revived-seat-without-a-mark](revived-seat-without-a-mark.md): A replica kept another history's entries, and stayed a voter.
 - [rewrites-break-generic-signatures](rewrites-break-generic-signatures.md): The check broke the generic signatures that it then read.
 - [rewrites-differ-from-java-unlisted](rewrites-differ-from-java-unlisted.md): In corners of the JDK, accepted code gave another answer than plain Java.
+- [rollback-within-one-round](rollback-within-one-round.md): A voter that is rolled back while its leader is paused undoes no commit.
 - [run-keep-reuses-a-forgotten-number](run-keep-reuses-a-forgotten-number.md): After a restore, `run --keep` gave a forgotten run's number again, and an earlier run passed for the latest.
 - [run-keep-then-recover-in-a-copy-founds-again](run-keep-then-recover-in-a-copy-founds-again.md): `run --keep` and then `recover` in a copy founded an empty cluster.
 - [run-waits-for-a-twin-that-never-comes](run-waits-for-a-twin-that-never-comes.md): A confirmed run never ends if its client dies before the twin is submitted.
@@ -318,6 +324,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [sending-foreach-differs-from-java](sending-foreach-differs-from-java.md): A `forEach` that sends could give another answer than Java.
 - [set-changes-how-other-rows-are-read](set-changes-how-other-rows-are-read.md): `--set` of one row made another a thousand times smaller.
 - [set-garbles-non-ascii-without-a-locale](set-garbles-non-ascii-without-a-locale.md): Without a locale, `--set region=Zürich` was garbled, and a wrong total was saved.
+- [settled-group-does-not-outlive-a-zone](settled-group-does-not-outlive-a-zone.md): With one server stopped, a settled group in three zones did not outlive a zone.
 - [shards-settle-slowly-after-a-fault](shards-settle-slowly-after-a-fault.md): A fault can cost a pipelined job more than its target.
 - [shared-range-caches-its-size](shared-range-caches-its-size.md): A constant range of a TreeSet was shared, though reading it changes it.
 - [shared-tasks-fill-the-heap](shared-tasks-fill-the-heap.md): Large tasks that followed small ones ran on all cores at once, and failed their run.
@@ -350,6 +357,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [task-results-fill-the-heap](task-results-fill-the-heap.md): Tasks filled the heap while their reader waited for a commit.
 - [tasks-have-no-flow-control](tasks-have-no-flow-control.md): Waiting tasks were not bounded.
 - [tasks-pile-up-behind-an-endless-one](tasks-pile-up-behind-an-endless-one.md): Tasks that piled up behind an endless one stopped their shard.
+- [too-many-stale-disks](too-many-stale-disks.md): Voters whose disks all go back serve the older state.
 - [trap-in-an-initializer-is-silent](trap-in-an-initializer-is-silent.md): A forbidden call in a library's initializer silently changed the answer.
 - [twin-nodes-empty-the-queue](twin-nodes-empty-the-queue.md): Idle nodes for twins let every run out of the queue.
 - [two-confirmed-hashes-hold-up-every-drain](two-confirmed-hashes-hold-up-every-drain.md): Two confirmed hashes for one name held up every drain, and all collection, for good.
@@ -369,6 +377,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [unreadable-copy-counts-as-sound](unreadable-copy-counts-as-sound.md): A copy that gave an I/O error was never replaced.
 - [unreadable-index-lets-results-be-collected](unreadable-index-lets-results-be-collected.md): One read error in an index let the last copies be deleted.
 - [unreadable-input-link-dropped](unreadable-input-link-dropped.md): An input that was a broken link was left out.
+- [unsettled-cluster-bears-fewer-losses](unsettled-cluster-bears-fewer-losses.md): A new voter votes before it has copies.
 - [unwritable-disk-shown-as-ok](unwritable-disk-shown-as-ok.md): A node that could store nothing was shown as `ok`.
 - [unwritten-output-is-done](unwritten-output-is-done.md): A command that could not write its answer exited with 0.
 - [up-fails-after-a-remove-from-a-copy](up-fails-after-a-remove-from-a-copy.md): `cluster up` failed for good after a `remove` that was made with a copy of the folder.
