@@ -1,5 +1,6 @@
 package idem.testkit.cluster;
 
+import idem.testkit.simulation.Workload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.Checks;
@@ -120,6 +121,25 @@ class TwinTest {
             assertThat(run(simulation, 2).state().phase()).isEqualTo(Phase.CANCELLED);
             return true;
         });
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void anObjectThatWasOnlySentTheDifferenceIsNotBlamed(long seed) {
+        String error = ClusterSimulation.onOwnThread(() -> {
+            Subject subject = Workload.sized(Subtotals.class).subject();
+            ClusterSimulation simulation = cluster(subject, Conditions.standard(NODES), seed);
+            LoadedProgram faulty = FaultyCore.load(subject.inShards(Conditions.standard(NODES).shards()).submission().plan());
+            var untilFlip = new AtomicLong(simulation.world.dice.upTo(Subtotals.CLAIMS / 2));
+            FaultyCore.errAs(product -> untilFlip.getAndDecrement() == 0 ? product ^ 1 : product);
+            simulation.world.servers.stream().filter(server -> server.twin == (seed % 2 == 0)).forEach(server -> server.faultyProgram = faulty);
+            assertThat(simulation.start()).isTrue();
+            var _ = simulation.finish(() -> true);
+            return run(simulation, 1).state().error();
+        });
+
+        System.out.println("NAMED " + seed + " " + error);
+        assertThat(error).contains("the first object that differs is book ");
     }
 
     @Test

@@ -1,9 +1,10 @@
 package idem.engine.protocol;
 
 /**
- * A wired object as one of its turns left it, between requests.
+ * A wired object as one of its turns left it.
  *
  * @param sent how many requests it has sent in this incarnation of its shard, and {@code sentHash} their hash
- * @param timeUs by the run's clock
+ * @param hasAllSent whether those are all that it has sent in its life
+ * @param timeUs when the turn began, by the run's clock. What it sends may be served before it ends.
  */
-public record TurnEnd(int object, long served, long history, long sent, long sentHash, long timeUs) {}
+public record TurnEnd(int object, long served, boolean isBetweenRequests, long history, long sent, long sentHash, boolean hasAllSent, long timeUs) {}
