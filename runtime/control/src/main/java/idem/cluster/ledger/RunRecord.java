@@ -42,6 +42,10 @@ public record RunRecord(
     private static final String CUT_SHORT = "the control group was lost, and no disk holds a whole record of this run;"
             + " the results that were found stand, but submit it again for the rest";
 
+    /** Stored records are known by this error, so it never changes. */
+    private static final String ARRIVING =
+            "a recovery has added only a part of this run; run `idem cluster recover` again";
+
     public RunRecord {
         ticket = Objects.requireNonNullElse(ticket, QueueTicket.ALONE);
         lifecycle = Objects.requireNonNullElse(lifecycle, Lifecycle.NONE);
@@ -60,7 +64,7 @@ public record RunRecord(
                 false,
                 ticket,
                 List.of(),
-                Lifecycle.of(serial));
+                Lifecycle.of(serial).withSerialInDoubt(submit.mayFollowAnotherTry()));
     }
 
     /** Makes a run that waits in the queue again, as {@code start} shows that it did. It has no results yet. */
@@ -114,6 +118,15 @@ public record RunRecord(
     /** Says whether it may save only what a twin agrees with. A repeat is held to the hashes on which the two have agreed. */
     public boolean needsTwin() {
         return origin.checks().confirm() && !isRepeat();
+    }
+
+    /** Says whether the ledger had forgotten it, and a recovery has yet to add the rest. */
+    public boolean isArriving() {
+        return cutShort && state.error().equals(ARRIVING);
+    }
+
+    RunRecord arriving() {
+        return with(RunState.stopped(Phase.FAILED, state.results(), null, ARRIVING));
     }
 
     public RunSerial serial() {
@@ -212,7 +225,13 @@ public record RunRecord(
     }
 
     RunRecord after(Entry.Hold hold) {
-        return with(new Lifecycle(serial(), hold.reason(), hold.atMs()));
+        return with(new Lifecycle(serial(), hold.reason(), hold.atMs(), false));
+    }
+
+    RunRecord withHold(String reason) {
+        return lifecycle.hold().equals(reason)
+                ? this
+                : after(new Entry.Hold(identity, reason, lifecycle.holdChangedAtMs() + 1));
     }
 
     /** Keeps whichever hold or release is the later. */

@@ -10,6 +10,8 @@ import idem.cluster.input.ChunkCache;
 import idem.cluster.ledger.RunStarts;
 import idem.cluster.store.BlobFolder;
 import idem.cluster.store.DurableFiles;
+import idem.cluster.store.Folders;
+import idem.cluster.store.FreeSpace;
 import idem.cluster.transport.BadSetupException;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
@@ -19,12 +21,14 @@ import idem.verifier.stored.Tag;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -108,6 +112,13 @@ final class DataFolder implements AutoCloseable {
         }
     }
 
+    /** Returns {@link Identity#cluster} for such a folder, unless that is lost. It changes nothing. */
+    static OptionalInt clusterOf(Path root) {
+        return MirroredFile.read(root.resolve("identity")).map(IDENTITIES::decode).stream()
+                .mapToInt(Identity::cluster)
+                .findAny();
+    }
+
     static IOException ofAnotherCluster(Path root) {
         return new BadSetupException(root + " belongs to another cluster; choose another folder, or delete this one");
     }
@@ -155,13 +166,12 @@ final class DataFolder implements AutoCloseable {
     }
 
     ChunkCache openInputCache(long heapBytes) {
-        return new ChunkCache(
-                root.resolve("input-cache"), new DurableFiles(blobs()), root.toFile()::getUsableSpace, heapBytes);
+        return new ChunkCache(root.resolve("input-cache"), new DurableFiles(blobs()), new FreeSpace(root), heapBytes);
     }
 
     SpillFolder openSpills(long mostBytes, Executor writer, LongSupplier nanoClock) {
         return new SpillFolder(
-                root.resolve("spill"), mostBytes, root.toFile()::getUsableSpace, PageCache::hasRoom, writer, nanoClock);
+                root.resolve("spill"), mostBytes, new FreeSpace(root), PageCache::hasRoom, writer, nanoClock);
     }
 
     RecordLog changes() {
@@ -175,7 +185,8 @@ final class DataFolder implements AutoCloseable {
     /** Notes how to start the runs that the replicas have as running. Call it before they open, since they may be from a backup. */
     void keepStarts(ResultIndex index) {
         var file = new StartsFile(root);
-        RunStarts starts = file.readWith(OfflineVoterReader.readAll(control()));
+        RunStarts starts =
+                file.readWith(OfflineVoterReader.readAll(control(), run -> run.withResults(List.of(), List.of())));
         index.spare(starts);
         try {
             file.keep(starts, index);
@@ -220,6 +231,18 @@ final class DataFolder implements AutoCloseable {
     @Override
     public void close() throws IOException {
         lock.close();
+    }
+
+    /** They may list a run that has been deleted, and no node reads them again. What a disk refuses is left for the next deletion. */
+    void deleteFencedReplicas() {
+        try (DirectoryStream<Path> fenced = Files.newDirectoryStream(root, "fenced-*")) {
+            for (Path folder : fenced) {
+                Folders.delete(folder);
+            }
+        } catch (IOException e) {
+            LoggerFactory.getLogger(DataFolder.class)
+                    .warn("a fenced folder in {} can't be deleted: {}", root, e.toString());
+        }
     }
 
     private void setReplicasAside() throws IOException {
