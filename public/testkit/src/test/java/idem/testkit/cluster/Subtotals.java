@@ -1,9 +1,10 @@
 package idem.testkit.cluster;
 
-import idem.api.Program;
-import idem.api.Wiring;
-import idem.api.Publisher;
 import idem.api.Merged;
+import idem.api.Program;
+import idem.api.Publisher;
+import idem.api.Wiring;
+
 /** Sources stream to a book, which reports to a group now and then. Nothing paces them, so the book's turns end anywhere. Only the book multiplies. */
 public final class Subtotals implements Program {
     static final int CLAIMS = 400_000;
@@ -20,7 +21,8 @@ public final class Subtotals implements Program {
     @Override
     public void wire(Wiring wiring) {
         Publisher results = wiring.publisher("total-*");
-        Account group = wiring.create("group", Account.class, (key, total) -> results.publish("total-" + key, Long.toString(total)));
+        Account group = wiring.create(
+                "group", Account.class, (key, total) -> results.publish("total-" + key, Long.toString(total)));
         Account book = wiring.create("book", Account.class, new Book(group));
         for (int source = 0; source < SOURCES; source++) {
             wiring.create("source-" + source, Source.class, () -> {

@@ -1,6 +1,5 @@
 package idem.testkit.cluster;
 
-import idem.testkit.simulation.Workload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.Checks;
@@ -20,6 +19,7 @@ import idem.testkit.simulation.Timeline;
 import idem.testkit.simulation.Verdict;
 import idem.testkit.simulation.Violation;
 import idem.testkit.simulation.Violation.Promise;
+import idem.testkit.simulation.Workload;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -129,16 +129,20 @@ class TwinTest {
         String error = ClusterSimulation.onOwnThread(() -> {
             Subject subject = Workload.sized(Subtotals.class).subject();
             ClusterSimulation simulation = cluster(subject, Conditions.standard(NODES), seed);
-            LoadedProgram faulty = FaultyCore.load(subject.inShards(Conditions.standard(NODES).shards()).submission().plan());
+            LoadedProgram faulty =
+                    FaultyCore.load(subject.inShards(Conditions.standard(NODES).shards())
+                            .submission()
+                            .plan());
             var untilFlip = new AtomicLong(simulation.world.dice.upTo(Subtotals.CLAIMS / 2));
             FaultyCore.errAs(product -> untilFlip.getAndDecrement() == 0 ? product ^ 1 : product);
-            simulation.world.servers.stream().filter(server -> server.twin == (seed % 2 == 0)).forEach(server -> server.faultyProgram = faulty);
+            simulation.world.servers.stream()
+                    .filter(server -> server.twin == (seed % 2 == 0))
+                    .forEach(server -> server.faultyProgram = faulty);
             assertThat(simulation.start()).isTrue();
             var _ = simulation.finish(() -> true);
             return run(simulation, 1).state().error();
         });
 
-        System.out.println("NAMED " + seed + " " + error);
         assertThat(error).contains("the first object that differs is book ");
     }
 

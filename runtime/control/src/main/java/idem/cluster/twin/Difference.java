@@ -1,10 +1,5 @@
 package idem.cluster.twin;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.LinkedHashMap;
 import idem.engine.coordinator.HistorySurvey;
 import idem.engine.protocol.TurnEnd;
 import idem.verifier.outcome.History;
@@ -13,12 +8,17 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * An object that differs between a run and its twin.
@@ -28,8 +28,10 @@ import java.util.stream.IntStream;
 record Difference(int object, long byRequest) {
     /** One side's sums less the other's. A shard that moves counts from zero again, but until then this stays the same. */
     private record Lead(long sent, long sentHash) {
-static Lead of(TurnEnd turn, TurnEnd other) { return new Lead(turn.sent() - other.sent(), turn.sentHash() - other.sentHash()); }
-}
+        static Lead of(TurnEnd turn, TurnEnd other) {
+            return new Lead(turn.sent() - other.sent(), turn.sentHash() - other.sentHash());
+        }
+    }
 
     /** Lists the objects that are seen to differ, beginning with the one that seems to have done so first. */
     static List<Difference> between(HistorySurvey.Findings run, HistorySurvey.Findings twin) {
@@ -53,41 +55,56 @@ static Lead of(TurnEnd turn, TurnEnd other) { return new Lead(turn.sent() - othe
         }
         boolean logsShowTheParting = !inTurns.isEmpty() && !inTurns.getFirst().equals(shared.getFirst());
         List<Difference> inHistories = logsShowTheParting ? List.of() : inHistories(run.histories(), twin.histories());
-        Stream<Difference> timed = Stream.concat(inHistories.isEmpty() ? inTurns.stream() : Stream.empty(), inRequestsSent(run.turns(), twin.turns()))
- .sorted(Comparator.comparingLong(TurnEnd::timeUs)).map(Difference::at);
-Map<Integer, Difference> firstByObject = new LinkedHashMap<>();
-Stream.concat(timed, inHistories.stream()).forEachOrdered(found -> firstByObject.putIfAbsent(found.object, found));
-return List.copyOf(firstByObject.values());
-}
+        Stream<Difference> timed = Stream.concat(
+                        inHistories.isEmpty() ? inTurns.stream() : Stream.empty(),
+                        inRequestsSent(run.turns(), twin.turns()))
+                .sorted(Comparator.comparingLong(TurnEnd::timeUs))
+                .map(Difference::at);
+        Map<Integer, Difference> firstByObject = new LinkedHashMap<>();
+        Stream.concat(timed, inHistories.stream())
+                .forEachOrdered(found -> firstByObject.putIfAbsent(found.object, found));
+        return List.copyOf(firstByObject.values());
+    }
 
-/** An object that serves many requests for each that it sends hardly ever ends a turn where its twin does, but often with as many sent. */
-private static Stream<TurnEnd> inRequestsSent(List<TurnEnd> run, List<TurnEnd> twin) {
- Map<Integer, List<TurnEnd>> twins = twin.stream().collect(Collectors.groupingBy(TurnEnd::object));
- return run.stream().collect(Collectors.groupingBy(TurnEnd::object)).entrySet().stream()
-   .flatMap(own -> sentOtherwise(own.getValue(), twins.getOrDefault(own.getKey(), List.of())));
-}
+    /** An object that serves many requests for each that it sends hardly ever ends a turn where its twin does, but often with as many sent. */
+    private static Stream<TurnEnd> inRequestsSent(List<TurnEnd> run, List<TurnEnd> twin) {
+        Map<Integer, List<TurnEnd>> twins = twin.stream().collect(Collectors.groupingBy(TurnEnd::object));
+        return run.stream().collect(Collectors.groupingBy(TurnEnd::object)).entrySet().stream()
+                .flatMap(own -> sentOtherwise(own.getValue(), twins.getOrDefault(own.getKey(), List.of())));
+    }
 
-private static Stream<TurnEnd> sentOtherwise(List<TurnEnd> own, List<TurnEnd> twin) {
- Map<Long, TurnEnd> byCount = twin.stream().collect(Collectors.toMap(TurnEnd::sent, turn -> turn, (turn, _) -> turn));
- return leadOf(own, twin).stream().flatMap(lead -> own.stream().filter(turn -> {
-   TurnEnd other = byCount.get(turn.sent() - lead.sent);
-   return other != null && !Lead.of(turn, other).equals(lead);
- }));
-}
+    private static Stream<TurnEnd> sentOtherwise(List<TurnEnd> own, List<TurnEnd> twin) {
+        Map<Long, TurnEnd> byCount =
+                twin.stream().collect(Collectors.toMap(TurnEnd::sent, turn -> turn, (turn, _) -> turn));
+        return leadOf(own, twin).stream()
+                .flatMap(lead -> own.stream().filter(turn -> {
+                    TurnEnd other = byCount.get(turn.sent() - lead.sent);
+                    return other != null && !Lead.of(turn, other).equals(lead);
+                }));
+    }
 
-/** After a move, the two are known to be level where a turn of one falls in a stretch in which the other sent nothing. */
-private static Optional<Lead> leadOf(List<TurnEnd> own, List<TurnEnd> twin) {
- if (Stream.concat(own.stream(), twin.stream()).allMatch(TurnEnd::hasAllSent)) {
-   return Optional.of(new Lead(0, 0));
- }
- NavigableMap<Long, TurnEnd> byServed = new TreeMap<>();
- twin.stream().filter(TurnEnd::isBetweenRequests).forEach(turn -> byServed.put(turn.served(), turn));
- return own.stream().filter(TurnEnd::isBetweenRequests).sorted(Comparator.comparingLong(TurnEnd::served)).flatMap(turn -> {
-   Map.Entry<Long, TurnEnd> before = byServed.floorEntry(turn.served());
-   Map.Entry<Long, TurnEnd> after = byServed.ceilingEntry(turn.served());
-   return before != null && after != null && before.getValue().sent() == after.getValue().sent() ? Stream.of(Lead.of(turn, before.getValue())) : Stream.empty();
- }).findFirst();
-}
+    /** After a move, the two are known to be level where a turn of one falls in a stretch in which the other sent nothing. */
+    private static Optional<Lead> leadOf(List<TurnEnd> own, List<TurnEnd> twin) {
+        if (Stream.concat(own.stream(), twin.stream()).allMatch(TurnEnd::hasAllSent)) {
+            return Optional.of(new Lead(0, 0));
+        }
+        NavigableMap<Long, TurnEnd> byServed = new TreeMap<>();
+        twin.stream().filter(TurnEnd::isBetweenRequests).forEach(turn -> byServed.put(turn.served(), turn));
+        return own.stream()
+                .filter(TurnEnd::isBetweenRequests)
+                .sorted(Comparator.comparingLong(TurnEnd::served))
+                .flatMap(turn -> {
+                    Map.Entry<Long, TurnEnd> before = byServed.floorEntry(turn.served());
+                    Map.Entry<Long, TurnEnd> after = byServed.ceilingEntry(turn.served());
+                    return before != null
+                                    && after != null
+                                    && before.getValue().sent()
+                                            == after.getValue().sent()
+                            ? Stream.of(Lead.of(turn, before.getValue()))
+                            : Stream.empty();
+                })
+                .findFirst();
+    }
 
     private static Difference at(TurnEnd turn) {
         return new Difference(turn.object(), turn.served());

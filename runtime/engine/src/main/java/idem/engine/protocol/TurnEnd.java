@@ -7,4 +7,12 @@ package idem.engine.protocol;
  * @param hasAllSent whether those are all that it has sent in its life
  * @param timeUs when the turn began, by the run's clock. What it sends may be served before it ends.
  */
-public record TurnEnd(int object, long served, boolean isBetweenRequests, long history, long sent, long sentHash, boolean hasAllSent, long timeUs) {}
+public record TurnEnd(
+        int object,
+        long served,
+        boolean isBetweenRequests,
+        long history,
+        long sent,
+        long sentHash,
+        boolean hasAllSent,
+        long timeUs) {}

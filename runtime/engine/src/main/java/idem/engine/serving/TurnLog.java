@@ -1,11 +1,11 @@
 package idem.engine.serving;
 
-import java.util.BitSet;
 import idem.engine.channels.ChannelTap;
 import idem.engine.protocol.TurnEnd;
 import idem.engine.trace.RunClock;
 import idem.verifier.program.ObjectIds;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -23,10 +23,10 @@ public final class TurnLog implements TurnObserver {
     private final RunClock clock;
     private final Map<Long, ChannelTap> taps = new HashMap<>();
     private final BitSet tappedFromBirth = new BitSet();
-private final Deque<TurnEnd> turns = new ArrayDeque<>();
+    private final Deque<TurnEnd> turns = new ArrayDeque<>();
     private @Nullable ChannelTap current;
-private long beganUs;
-private long sentBefore;
+    private long beganUs;
+    private long sentBefore;
 
     private TurnLog(Population population, RunClock clock) {
         this.population = population;
@@ -52,23 +52,28 @@ private long sentBefore;
     @Override
     public void beginTurn(ActiveObject object) {
         current = ObjectIds.isChild(object.id) ? null : taps.computeIfAbsent(object.id, _ -> new ChannelTap());
-        if (current != null && object.served == 0 && object.suspended == null) { tappedFromBirth.set((int) object.id); }
-beganUs = clock.nowUs();
-sentBefore = current == null ? 0 : current.sent.count();
-population.sends().tap(current);
+        if (current != null && object.served == 0 && object.suspended == null) {
+            tappedFromBirth.set((int) object.id);
+        }
+        beganUs = clock.nowUs();
+        sentBefore = current == null ? 0 : current.sent.count();
+        population.sends().tap(current);
     }
 
     @Override
     public void endTurn(ActiveObject object) {
-        if (current != null && (object.suspended == null || current.sent.count() > sentBefore)) { if (turns.size() == MOST_TURNS) {
+        if (current != null && (object.suspended == null || current.sent.count() > sentBefore)) {
+            if (turns.size() == MOST_TURNS) {
                 turns.removeFirst();
             }
             turns.addLast(new TurnEnd(
                     (int) object.id,
                     object.served,
-                    object.suspended == null, object.history,
+                    object.suspended == null,
+                    object.history,
                     current.sent.count(),
-                    current.sent.hash(), tappedFromBirth.get((int) object.id) && current.isWhole(),
+                    current.sent.hash(),
+                    tappedFromBirth.get((int) object.id) && current.isWhole(),
                     beganUs));
         }
         current = null;
