@@ -2,6 +2,8 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.index.IndexFollower;
+import idem.cluster.index.ResultIndex;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.transport.Address;
 import idem.engine.run.Phase;
@@ -17,7 +19,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Damage in the middle of a lone voter's log takes nothing that its clients were told of afterwards. */
+/** Damage in the middle of a voter's log takes nothing that its clients were told of afterwards. */
 @Execution(ExecutionMode.CONCURRENT)
 class DamagedLogTest {
     private static final int SECTOR = 512;
@@ -74,6 +76,33 @@ class DamagedLogTest {
         }
     }
 
+    @Test
+    void aRunThatWasDeletedWhileTheDamagedVoterWasDownStaysDeleted() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            int sector = nextSector(cluster);
+            LeavingDisksTest.squares(cluster);
+            long run = RunsTest.submit(cluster, LostGroupTest.Squares.class);
+            String deleted = cluster.client.await(run, _ -> {}, _ -> {}).identity();
+            cluster.kill(cluster.addresses().subList(0, 1));
+            cluster.client.delete(deleted);
+            cluster.kill(cluster.addresses().subList(1, 3));
+            damage(cluster, sector, (byte) 0);
+            cluster.start(cluster.addresses().subList(0, 2));
+
+            LostGroupTest.recover(cluster);
+            Path index = DataFolder.indexIn(cluster.data(cluster.addresses().getFirst()));
+            InProcessCluster.await(() -> ResultIndex.read(index)
+                    .noneMatch(listed -> listed.identity().equals(deleted)
+                            && listed.lifecycle().serial().isKnown()));
+            Thread.sleep(IndexFollower.meanGap(2).multipliedBy(3));
+
+            assertThat(LostGroupTest.recover(cluster).status().runs())
+                    .extracting(RunStatus::identity)
+                    .hasSize(1)
+                    .doesNotContain(deleted);
+        }
+    }
+
     private static int nextSector(InProcessCluster cluster) throws IOException {
         byte[] log = Files.readAllBytes(openSegment(cluster));
         int written = log.length;
@@ -85,13 +114,17 @@ class DamagedLogTest {
 
     private static void restartWithDamage(InProcessCluster cluster, int sector, byte filling) throws IOException {
         cluster.kill(cluster.addresses());
-        byte[] log = Files.readAllBytes(openSegment(cluster));
-        Arrays.fill(log, sector * SECTOR, (sector + 1) * SECTOR, filling);
-        Files.write(openSegment(cluster), log);
+        damage(cluster, sector, filling);
         cluster.start(cluster.addresses());
         assertThat(cluster.answersWithin(Duration.ofSeconds(6)))
                 .as("it answers from the log's beginning")
                 .isFalse();
+    }
+
+    private static void damage(InProcessCluster cluster, int sector, byte filling) throws IOException {
+        byte[] log = Files.readAllBytes(openSegment(cluster));
+        Arrays.fill(log, sector * SECTOR, (sector + 1) * SECTOR, filling);
+        Files.write(openSegment(cluster), log);
     }
 
     private static Path openSegment(InProcessCluster cluster) throws IOException {

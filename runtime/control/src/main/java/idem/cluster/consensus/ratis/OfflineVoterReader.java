@@ -82,8 +82,7 @@ public record OfflineVoterReader(
                 RunListing.byRun(Stream.of(
                                 snapshot.runs().stream().map(RunRecord::listing),
                                 replay.ledger.runs().stream().map(OfflineVoterReader::unlessUncommitted),
-                                replay.recovered.stream(),
-                                replay.later.runs())
+                                replay.recovered.stream())
                         .flatMap(parts -> parts.map(wanted))),
                 RunStarts.in(replay.ledger).plus(replay.later.starts()),
                 Stream.of(
