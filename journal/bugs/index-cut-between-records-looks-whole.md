@@ -14,6 +14,6 @@ and for the file `changes`. A header in the file itself would have gone back wit
 **Test.** `UnreadableFilesTest.aDiskWhoseIndexIsInDoubtKeepsAllThatItHeld`, whose new case fails without the fix. The test used to write its blob before the
 index was begun, which put the index in doubt whatever the harm. It now begins the index first.
 
-**Cost.** A write of 12 bytes, with no sync, after each sync of the index, and a new file in format 8. After a power cut the note may be as old as the
+**Cost.** A write of 12 bytes, with no sync, after each sync of the index, and a new file in format 8. In return the folder is synced once for each file, and no longer at every sync. After a power cut the note may be as old as the
 operating system's write-back, so a cut within those last seconds would still pass. A backup that is copied from a running node may have a note that is later
 than its index. That disk then keeps the garbage that it was restored with.

@@ -94,8 +94,7 @@ class WorkerNodeTest {
             eventually(() -> assertThat(client.status().live()).hasSize(2));
             worker.destroy();
             worker.waitFor();
-            eventually(() ->
-                    assertThat(client.status().nodes().getLast().standing()).isEqualTo(NodeState.FORGOTTEN));
+            eventually(() -> assertThat(workerIn(client).standing()).isEqualTo(NodeState.FORGOTTEN));
 
             Invocation done = Invocation.of("cluster", command, nodes.get(1), "--cluster=" + cluster);
             assertThat(done.exitCode()).as(done.err()).isZero();
@@ -104,7 +103,7 @@ class WorkerNodeTest {
             eventually(
                     () -> assertThat(!again.isAlive() || client.status().live().size() == 2)
                             .isTrue());
-            assertThat(client.status().nodes().getLast())
+            assertThat(workerIn(client))
                     .extracting(NodeRecord::standing, NodeRecord::draining)
                     .containsExactly(expected, true);
         }
@@ -173,6 +172,13 @@ class WorkerNodeTest {
 
         assertThat(node.waitFor()).isEqualTo(ExitCode.BAD_USAGE_OR_INPUT);
         assertThat(folder.resolve("log-0")).content().contains(advice);
+    }
+
+    private static NodeRecord workerIn(ClusterClient client) {
+        return client.status().nodes().stream()
+                .filter(node -> !node.isServer())
+                .findAny()
+                .orElseThrow();
     }
 
     private int shardsFor(int cores, ClusterClient client) throws InterruptedException {

@@ -1,6 +1,7 @@
 package idem.cluster.index;
 
 import idem.cluster.consensus.ratis.SealedFile;
+import idem.cluster.store.FreeSpace;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -29,6 +30,9 @@ final class RecordFile implements RecordLog {
 
     private static final int SECTOR_BYTES = 4096;
 
+    /** A new copy must not take all the room that is left for the control group's log. */
+    private static final int MOST_SPARED_BYTES = 8 << 20;
+
     private final Path path;
     private final SyncedLength synced;
     private boolean hasAppended;
@@ -54,6 +58,12 @@ final class RecordFile implements RecordLog {
 
     @Override
     public synchronized void replaceAll(List<byte[]> contents) throws IOException {
+        long bytes = contents.stream()
+                .mapToLong(content -> HEADER_BYTES + content.length)
+                .sum();
+        if (new FreeSpace(path.resolveSibling(".")).getAsLong() < bytes + Math.min(bytes, MOST_SPARED_BYTES)) {
+            throw new IOException("there is no room to write " + path + " anew");
+        }
         Path draft = path.resolveSibling(path.getFileName() + ".draft");
         try {
             try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(draft))) {

@@ -326,14 +326,16 @@ public final class ResultIndex implements ResultNames {
         if (reading.damaged()) {
             records.add(GAP);
         }
-        file.replaceAll(records);
-        needsCompacting = false;
         Set<String> freed = gone.stream()
                 .flatMap(RunListing::blobs)
                 .map(BlobRef::sha256)
                 .collect(Collectors.toCollection(HashSet::new));
         kept.stream().flatMap(RunListing::blobs).map(BlobRef::sha256).forEach(freed::remove);
+        // The blobs go first, since there may be no room for the new file until they have.
+        file.sync();
         hashes.removeAll(freed);
+        file.replaceAll(records);
+        needsCompacting = false;
         return gone.stream().map(RunListing::identity).collect(Collectors.toSet());
     }
 

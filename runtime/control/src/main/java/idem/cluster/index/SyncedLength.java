@@ -18,6 +18,9 @@ final class SyncedLength {
     private final Path note;
     private long replacements;
 
+    /** How much of the present file this has synced. It is 0 until the file's name has been synced too. */
+    private long synced;
+
     SyncedLength(Path file) {
         this.file = file;
         this.note = file.resolveSibling(file.getFileName() + ".length");
@@ -37,15 +40,20 @@ final class SyncedLength {
     void syncFile() throws IOException {
         long length;
         long replacementsBefore;
+        boolean isNamed;
         synchronized (this) {
             length = Files.size(file);
+            isNamed = synced > 0 && length >= synced;
             replacementsBefore = replacements;
         }
         SealedFile.sync(file);
-        SealedFile.sync(file.resolveSibling("."));
+        if (!isNamed) {
+            SealedFile.sync(file.resolveSibling("."));
+        }
         synchronized (this) {
             try {
-                if (replacements == replacementsBefore && length > get()) {
+                if (replacements == replacementsBefore && length > synced && (isNamed || length >= get())) {
+                    synced = length;
                     write(length);
                 }
             } catch (IOException e) {

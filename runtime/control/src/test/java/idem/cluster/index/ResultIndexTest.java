@@ -1,6 +1,7 @@
 package idem.cluster.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.IndexFeed;
@@ -113,6 +114,24 @@ class ResultIndexTest {
         assertThat(ResultIndex.read(file, _ -> {}, told::add)).isEmpty();
         assertThat(told).hasSize(1);
         assertThat(new ResultIndex(file).lastRun()).isEqualTo(1001);
+    }
+
+    /** A folder in the draft's place stands for a disk with no room for a second copy. */
+    @Test
+    void aDeletedRunsBlobsAreGivenUpThoughTheIndexCannotBeRewritten() throws IOException {
+        var index = new ResultIndex(folder.resolve("index"));
+        label(index, "run", 5, "own");
+        label(index, "run", 5, "shared");
+        label(index, "another", 6, "shared");
+        Path obstacle = Files.createDirectories(folder.resolve("index.draft/obstacle"));
+        index.keepTombstones(tombstoneOfRun());
+
+        assertThatThrownBy(index::compact).isInstanceOf(IOException.class);
+
+        assertThat(Stream.of("own", "shared").filter(index::names)).containsExactly("shared");
+        Files.delete(obstacle);
+        Files.delete(folder.resolve("index.draft"));
+        assertThat(index.compact()).containsExactly("run");
     }
 
     private static void label(ResultIndex index, String identity, long draw, String hash) throws IOException {
