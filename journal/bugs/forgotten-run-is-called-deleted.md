@@ -8,6 +8,6 @@
 
 **Fix.** The answer to a submission has the run's serial, the file `submitted` notes it, and a status has the tombstones. A line of version 0.2.0 has no serial, and is judged as before.
 
-**Test.** `ArchiveTest.aForgottenRunIsNotTakenForADeletedOneThatHadItsNumber`.
+**Test.** `SafeguardsTest.aForgottenRunIsNotTakenForADeletedOneThatHadItsNumber`.
 
 **Cost.** A field in a reply, and a longer line, which version 0.2.0 would pass over.

@@ -18,12 +18,23 @@
 | A twin could be archived, and be the archive's latest run. The latest also went by the clients' clocks. | A twin is refused and passed over. An entry names its cluster, within which the number decides. |
 
 **Options that were not taken.** Letting the last folder that was used replace the archive needs no command, but an outdated folder would replace it too. Comparing paths would refuse clients that mount one share in two places. Letting a submitter's folder
-set the archive would let it choose where operators write. So there is `idem cluster set`. Setting the rule, as version 0.2.0 advised, also replaces the archive, but only by a place without any label or mark of the cluster.
+set the archive would let it choose where operators write. So there is `idem cluster set`.
+
+**A tester broke the first fix in six ways.**
+
+| what was wrong | now |
+| --- | --- |
+| An emptied archive failed every command before it could take a report back, `hold` and `retention off` too. Version 0.2.0 would have refilled it. | A command that can't use the archive takes all reports back, and those two go on. |
+| Setting the rule replaced the archive by any place without marks, such as an outdated folder's bare mount point. | Only `cluster set` replaces it. |
+| A rule that waited for an archive which the cluster did not know yet was still freed by setting the time. | It waits until an operator has said that there is none. |
+| After an upgrade, the first folder to be used chose the archive, though it might be outdated. | Another folder disputes that choice, keeps its own witness, and stops the rule until `cluster set`. |
+| A jar or an input file that was cut short counted. | They are hashed, as results are. |
+| `wait` took no report back. | It does. |
 
 **What can't be known.** Nodes have no keys to the archive, so a loss there after the last report is unknown until the next `idem archive`. Bytes that rot without a change of their object's version are found only by `verify` and `results`.
 Machines that go back to before they had an archive, asked by a folder that does not name it, leave nobody who knows of it. The cluster never has all of an input, so it can't supply one that no submitter archived.
 
-**Tests.** Ten cases of `ArchiveTest`, from `aFolderFromBeforeTheArchiveNeitherStopsTheWaitingNorTheArchiving` on, and `LatestArchivedRunTest`, all of which failed before. `DeletionsTest` has the recovery, and a log of version 0.2.0.
+**Tests.** The cases of `SafeguardsTest` and `LatestArchivedRunTest`, all of which failed before. `DeletionsTest` has the recovery, and a log of version 0.2.0.
 
 **Cost.** There are new entries, fields and requests. A command asks for one more status if there is an archive, and `submit` always does. Every client of a cluster with an archive must reach it, or decline it with `archive=`.
-`idem archive` makes about eight requests for each run that is there already, and one for each input file, and reads once the results that version 0.2.0 archived. After an upgrade, a rule that waits deletes nothing until an operator's folder has named the archive.
+`idem archive` makes about eight requests for each run that is there already, and three for each input file, and reads once what version 0.2.0 archived. After an upgrade, a rule that waits deletes nothing until an operator's folder has named the archive.

@@ -4,6 +4,7 @@ import idem.cli.archive.Archive;
 import idem.cli.archive.ArchiveWitness;
 import idem.cli.archive.ObjectStore;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.ledger.Safeguards;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,7 +32,9 @@ final class ArchiveOption {
             return Optional.of(new Archiver(open(place), name, null));
         }
         ClusterSafeguards.Choice own = cluster.safeguards().choiceOf(client);
-        return own.store().map(store -> new Archiver(new Archive(store), name, own.setting()));
+        return own.store()
+                .map(store -> new Archiver(
+                        new Archive(store), name, own.another() ? Safeguards.Setting.UNSET : own.setting()));
     }
 
     /** Makes the place if it is a folder, and returns it as any working folder can name it. */

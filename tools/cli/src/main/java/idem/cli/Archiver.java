@@ -92,7 +92,8 @@ record Archiver(Archive archive, @Nullable String cluster, Safeguards.@Nullable 
         }
         try {
             report(client, List.of(add(client, stopped, err)), List.of(), err);
-        } catch (IOException e) {
+        } catch (IOException | CommandException e) {
+            report(client, List.of(), List.of(stopped), err);
             throw CommandException.runFailed(
                     "run " + stopped.id() + " is over, but still needs `idem archive`: " + Errors.describe(e), e);
         }
@@ -110,7 +111,7 @@ record Archiver(Archive archive, @Nullable String cluster, Safeguards.@Nullable 
             archived.forEach(one -> isWhole.put(
                     one.run().identity(),
                     one.hasInput() && now.doubtAboutResults(one.run()).isEmpty()));
-            if (setting.isSet() && (now.keepMs() > 0 || isWhole.containsValue(false))) {
+            if (setting.isSet() && !setting.isDisputed() && (now.keepMs() > 0 || isWhole.containsValue(false))) {
                 client.noteArchived(setting.id(), isWhole);
             } else if (now.keepMs() > 0) {
                 Errors.warn(err, "the retention rule waits until an operator has run `idem cluster set --archive`");

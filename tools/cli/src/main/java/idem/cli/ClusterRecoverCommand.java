@@ -20,7 +20,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -157,9 +156,8 @@ final class ClusterRecoverCommand extends Subcommand {
 
     private void tellWitness(ClusterSafeguards safeguards, ClusterStatus status) {
         try {
-            Optional<ArchiveWitness> witness = safeguards.witnessOf(safeguards.choiceFor(status));
-            if (witness.isPresent()) {
-                witness.get().recovered(status);
+            for (ArchiveWitness witness : safeguards.choiceFor(status).witnesses()) {
+                witness.recovered(status);
             }
         } catch (IOException | CommandException e) {
             Errors.warn(

@@ -14,49 +14,75 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a command to the cluster's {@link Safeguards}, whatever its own folder lacks. A line of that folder tells the cluster of one that
- * was never set. After that, a line can only say where the archive is on this machine.
+ * was never set. Once an operator has chosen the archive on purpose, a line can only say where it is on this machine.
  */
 final class ClusterSafeguards implements Witness {
-    /** The archive that a command uses while the cluster has a certain setting. */
-    record Choice(Setting setting, Optional<ObjectStore> store) {}
+    /** The archive that a command uses while the cluster has a certain setting. It is {@code another} if the folder disagrees with that. */
+    record Choice(Setting setting, Optional<ObjectStore> store, boolean another, List<ArchiveWitness> witnesses) {}
 
     private final ClusterConfig config;
     private final Path folder;
     private final Optional<String> named;
     private final PrintWriter err;
     private volatile @Nullable Choice choice;
-    private @Nullable ClusterClient untold;
+    private volatile @Nullable ClusterClient client;
+    private volatile boolean isBrake;
+    private volatile boolean isRefused;
+    private final AtomicBoolean hasFailed = new AtomicBoolean();
+    private boolean hasTold;
 
     ClusterSafeguards(ClusterConfig config, Path folder, PrintWriter err) throws IOException {
         this.config = config;
         this.folder = folder;
         this.err = err;
         this.named = ClusterConfig.archiveOf(folder);
-        if (named.isPresent()
-                && !ObjectStore.isS3(named.get())
-                && !Path.of(named.get()).isAbsolute()) {
-            throw CommandException.badUsage(
-                    line() + " would mean another archive in each working folder; write an absolute path there");
-        }
     }
 
     /** Has the client's first status followed by telling the cluster what only the folder knows. */
-    synchronized void tellThrough(ClusterClient client) {
-        untold = client;
+    void tellThrough(ClusterClient connected) {
+        client = connected;
+    }
+
+    /** Lets a command that only stops deletions go on though the archive can't be used. */
+    void allowBrake() {
+        isBrake = true;
     }
 
     @Override
     public ClusterStatus vouchFor(Supplier<ClusterStatus> ask) throws IOException {
+        try {
+            return vouched(ask);
+        } catch (IOException | CommandException e) {
+            // By the next try, an operator may have replaced the archive.
+            choice = null;
+            if (!Thread.currentThread().isInterrupted() && (e instanceof IOException || isRefused)) {
+                takeReportsBack(e);
+                if (isBrake) {
+                    return ask.get();
+                }
+            }
+            throw e;
+        }
+    }
+
+    private ClusterStatus vouched(Supplier<ClusterStatus> ask) throws IOException {
         while (true) {
             Optional<Choice> used = Optional.ofNullable(choice);
-            Optional<ArchiveWitness> witness = used.flatMap(this::witnessOf);
-            ClusterStatus status = witness.isPresent() ? vouchedBy(witness.get(), ask) : ask.get();
+            ClusterStatus status = null;
+            for (ArchiveWitness witness : used.map(Choice::witnesses).orElse(List.of())) {
+                status = witness.vouchFor(ask);
+            }
+            status = Objects.requireNonNullElseGet(status, ask);
             Choice due = choiceFor(status);
             boolean isVouchedFor = due.store().isEmpty() || used.equals(Optional.of(due));
             if (isVouchedFor && !tell(status)) {
@@ -81,30 +107,16 @@ final class ClusterSafeguards implements Witness {
         Setting setting = status.safeguards().archive();
         Choice now = choice;
         if (now == null || !now.setting().equals(setting)) {
-            now = new Choice(setting, placeUnder(setting).map(ClusterSafeguards::open));
+            now = choose(setting);
             choice = now;
         }
         return now;
     }
 
-    Optional<ArchiveWitness> witnessOf(Choice chosen) {
-        return chosen.store().map(store -> new ArchiveWitness(store, config, chosen.setting()));
-    }
-
-    /** Makes the folder's archive the cluster's in place of another, unless the cluster has used it before, as it has an outdated folder's. */
-    void replaceArchiveIfNew(ClusterClient client) throws IOException {
-        Setting present = client.status().safeguards().archive();
-        Optional<String> other = named.filter(place -> present.isSet() && !place.equals(present.value()));
-        if (other.isPresent() && new ArchiveWitness(open(other.get()), config, present).isUnused()) {
-            client.safeguard(new Safeguards(label(other.get(), config), Setting.UNSET), true);
-            Errors.warn(err, "the cluster's archive is now " + other.get() + "; fill it with `idem archive`");
-        }
-    }
-
     /** Labels a place, and returns the setting that makes it the cluster's archive. */
     static Setting label(String place, ClusterConfig config) throws IOException {
         Setting setting = draw(place);
-        new ArchiveWitness(open(place), config, setting).label();
+        new ArchiveWitness(ObjectStore.at(place), config, setting).label();
         return setting;
     }
 
@@ -113,47 +125,89 @@ final class ClusterSafeguards implements Witness {
     }
 
     private synchronized @Nullable Choice settledChoice() {
-        return untold == null ? choice : null;
+        return hasTold ? choice : null;
     }
 
-    private ClusterStatus vouchedBy(ArchiveWitness witness, Supplier<ClusterStatus> ask) throws IOException {
-        try {
-            return witness.vouchFor(ask);
-        } catch (IOException e) {
-            // By the next try, an operator may have replaced the archive.
-            choice = null;
-            throw e;
+    private Choice choose(Setting setting) throws IOException {
+        if (named.filter(place -> !ObjectStore.isS3(place) && !Path.of(place).isAbsolute())
+                .isPresent()) {
+            throw refusal(line() + " would mean another archive in each working folder; write an absolute path there");
         }
-    }
-
-    private Optional<String> placeUnder(Setting setting) throws IOException {
         Optional<String> own = Optional.of(setting.value()).filter(place -> !place.isEmpty());
         if (own.isPresent() && ClusterConfig.declinesArchive(folder)) {
             Errors.warn(
                     err,
                     line()
                             + " keeps this command from using the cluster's archive, and from checking the answers against it");
-            return Optional.empty();
+            return new Choice(setting, Optional.empty(), false, List.of());
         }
-        if (setting.isSet() && named.isPresent() && !named.equals(own)) {
-            requireSameArchive(named.get(), setting);
+        if (setting.isSet()
+                && named.isPresent()
+                && !named.equals(own)
+                && labelled(named.get(), setting).isEmpty()) {
+            return disagreeing(named.get(), setting);
         }
-        return named.or(() -> own);
+        Optional<String> place = named.or(() -> own);
+        Optional<ObjectStore> store = place.map(this::openOrRefuse);
+        return new Choice(
+                setting,
+                store,
+                false,
+                store.map(one -> new ArchiveWitness(one, config, setting)).stream()
+                        .toList());
     }
 
-    private void requireSameArchive(String place, Setting setting) {
-        String trouble = "";
-        try {
-            if (!setting.value().isEmpty() && new ArchiveWitness(open(place), config, setting).isLabelled()) {
-                return;
-            }
-        } catch (IOException e) {
-            trouble = " (" + Errors.describe(e) + ")";
+    /** Of two folders, either may be the outdated one, so both witnesses count as far as they can be reached. */
+    private Choice disagreeing(String place, Setting setting) {
+        String difference = "the cluster's archive is " + (setting.value().isEmpty() ? "off" : setting.value())
+                + ", but " + line() + " names another, or one that can't be reached; ";
+        if (setting.isDeliberate()) {
+            throw refusal(difference + "take that line out, or change the cluster's with `idem cluster set --archive`");
         }
-        throw CommandException.badUsage(
-                "the cluster's archive is " + (setting.value().isEmpty() ? "off" : setting.value())
-                        + ", but " + line() + " names another" + trouble
-                        + "; take that line out, or change the cluster's with `idem cluster set --archive`");
+        Errors.warn(err, difference + "have an operator choose with `idem cluster set --archive`");
+        ObjectStore store = openOrRefuse(place);
+        return new Choice(
+                setting,
+                Optional.of(store),
+                true,
+                Stream.concat(
+                                labelled(setting.value(), setting).stream(),
+                                Stream.of(new ArchiveWitness(store, config, Setting.UNSET)))
+                        .toList());
+    }
+
+    private Optional<ArchiveWitness> labelled(String place, Setting setting) {
+        try {
+            var witness = new ArchiveWitness(ObjectStore.at(place), config, setting);
+            return witness.isLabelled() ? Optional.of(witness) : Optional.empty();
+        } catch (IOException unreachable) {
+            return Optional.empty();
+        }
+    }
+
+    private ObjectStore openOrRefuse(String place) {
+        try {
+            return ObjectStore.at(place);
+        } catch (IOException e) {
+            throw refusal(Errors.describe(e));
+        }
+    }
+
+    private CommandException refusal(String why) {
+        isRefused = true;
+        return CommandException.badUsage(why);
+    }
+
+    /** The archive may be lost, and the cluster may have the last copies. */
+    private void takeReportsBack(Exception cause) throws IOException {
+        ClusterClient connected = client;
+        if (connected != null && may(Role.SUBMITTER) && !hasFailed.getAndSet(true)) {
+            connected.awaitArchive(false);
+            Errors.warn(
+                    err,
+                    "the archive can't be used, so any retention rule waits for the next `idem archive`"
+                            + (isBrake ? ": " + Errors.describe(cause) : ""));
+        }
     }
 
     /**
@@ -161,14 +215,14 @@ final class ClusterSafeguards implements Witness {
      * it, as on full disks, still answers.
      */
     private synchronized boolean tell(ClusterStatus status) throws IOException {
-        ClusterClient client = untold;
-        Optional<Runnable> request = client == null ? Optional.empty() : newsFor(status, client);
-        untold = null;
+        ClusterClient connected = client;
+        Optional<Runnable> request = hasTold || connected == null ? Optional.empty() : newsFor(status, connected);
+        hasTold = true;
         try {
             request.ifPresent(Runnable::run);
         } catch (ClusterException e) {
             if (Thread.currentThread().isInterrupted()) {
-                untold = client;
+                hasTold = false;
                 throw e;
             }
             Errors.warn(err, "the cluster was not told of the settings in " + folder + ": " + e.getMessage());
@@ -181,14 +235,15 @@ final class ClusterSafeguards implements Witness {
         Safeguards known = status.safeguards();
         Optional<String> place = named.filter(_ -> !known.archive().isSet());
         boolean confirm = !known.confirm().isSet() && Setup.attempt(() -> ClusterConfig.confirmsByDefault(folder));
-        if ((place.isPresent() || confirm) && may(Role.OPERATOR)) {
+        boolean disputes = choiceFor(status).another() && !known.archive().isDisputed();
+        if (!disputes && (place.isPresent() || confirm) && may(Role.OPERATOR)) {
             var news = new Safeguards(
                     place.isPresent() ? label(place.get(), config) : Setting.UNSET,
                     confirm ? draw("true") : Setting.UNSET);
             return Optional.of(() -> client.safeguard(news, false));
         }
-        return place.isPresent() && !status.retentionAwaitsArchive() && may(Role.SUBMITTER)
-                ? Optional.of(client::awaitArchive)
+        return (disputes || (place.isPresent() && !status.retentionAwaitsArchive())) && may(Role.SUBMITTER)
+                ? Optional.of(() -> client.awaitArchive(disputes))
                 : Optional.empty();
     }
 
@@ -198,9 +253,5 @@ final class ClusterSafeguards implements Witness {
 
     private String line() {
         return "the line archive=" + named.orElse("") + " in " + folder.resolve("cluster.properties");
-    }
-
-    private static ObjectStore open(String place) {
-        return Setup.attempt(() -> ObjectStore.at(place));
     }
 }

@@ -25,6 +25,9 @@ final class HoldCommand extends ClientCommand {
     @Override
     int call(ClusterClient client) throws IOException {
         String hold = release ? "" : BookingOptions.checked("--reason", reason);
+        if (!release) {
+            cluster.safeguards().allowBrake();
+        }
         RunOption run = RunOption.naming(name);
         RunStatus found = run.find(cluster.checkedStatus(client, run, stderr()));
         json.nameRun(found.id(), found.identity());

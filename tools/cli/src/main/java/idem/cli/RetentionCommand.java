@@ -3,7 +3,6 @@ package idem.cli;
 import idem.cli.report.Json;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.protocol.ClusterStatus;
-import idem.cluster.transport.Role;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -33,14 +32,16 @@ final class RetentionCommand extends ClientCommand {
     private @Nullable String time;
 
     @Override
-    int call(ClusterClient client) throws IOException, InterruptedException {
+    int call(ClusterClient client) throws IOException {
         if (time != null) {
             Duration keep = parse(time);
-            cluster.require(Role.OPERATOR);
-            try (ClusterClient plain = cluster.connectWithoutWitness(patience())) {
-                cluster.safeguards().replaceArchiveIfNew(plain);
+            if (keep.isZero()) {
+                cluster.safeguards().allowBrake();
             }
-            client.retain(keep, cluster.safeguards().choiceOf(client).store().isPresent());
+            client.retain(
+                    keep,
+                    !keep.isZero()
+                            && cluster.safeguards().choiceOf(client).store().isPresent());
         }
         ClusterStatus status = client.status();
         long keepMs = status.keepMs();

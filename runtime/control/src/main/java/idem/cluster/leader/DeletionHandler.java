@@ -65,6 +65,18 @@ final class DeletionHandler {
                         .orElseGet(() -> CompletableFuture.completedFuture(noSuchRun(hold.identity()))));
     }
 
+    /** A rule that waits for an archive stops only once an operator has said that there is none. */
+    CompletableFuture<Reply> retain(Request.Retain asked) {
+        return term.read()
+                .thenApply(Ledger::deletions)
+                .thenCompose(now -> term.commit(new Entry.Retain(
+                        asked.keepMs(),
+                        asked.awaitsArchive()
+                                || (now.rule().awaitsArchive()
+                                        && !now.safeguards().archive().isSet()))))
+                .thenApply(_ -> new Reply.Done());
+    }
+
     CompletableFuture<Reply> noteArchived(Request.Archived report) {
         return term.read()
                 .thenCompose(ledger -> term.commitLarge(new Entry.Archived(
@@ -98,7 +110,7 @@ final class DeletionHandler {
                     recovery.forgottenOn(ledger, _ -> true).keySet());
             var _ = (knowsArchive ? CompletableFuture.completedFuture(false) : ports.folderNamesArchive())
                     .thenComposeAsync(
-                            isNew -> commit(isNew ? new Entry.AwaitArchive() : age, "by the retention rule"),
+                            isNew -> commit(isNew ? new Entry.AwaitArchive(false) : age, "by the retention rule"),
                             term.loop());
         }
     }

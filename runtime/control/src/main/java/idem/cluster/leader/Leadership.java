@@ -188,10 +188,10 @@ public final class Leadership implements BlobCatalogue {
             case Request.Cancel cancel -> runs.cancel(cancel.run());
             case Request.Delete delete -> deletions.delete(delete.identity());
             case Request.Hold hold -> deletions.hold(hold);
-            case Request.Retain retain -> recovery.commit(new Entry.Retain(retain.keepMs(), retain.awaitsArchive()));
+            case Request.Retain retain -> deletions.retain(retain);
             case Request.Archived archived -> deletions.noteArchived(archived);
             case Request.Safeguard change -> deletions.safeguard(change);
-            case Request.AwaitArchive _ -> recovery.commit(new Entry.AwaitArchive());
+            case Request.AwaitArchive doubt -> recovery.commit(new Entry.AwaitArchive(doubt.disputes()));
             case Request.AddTombstones found -> recovery.add(found.tombstones());
             case Request.Revoke revoke -> access.revoke(revoke.serial());
             case Request.NoteIssued _ -> CompletableFuture.completedFuture(new Reply.Done());

@@ -232,9 +232,9 @@ public sealed interface Entry {
             @Tag(2) boolean replaces,
             @Tag(3) long atMs) implements Entry {}
 
-    /** Has the {@link RetentionRule} wait for an archive that a folder names, unless the cluster has been told of its own. */
+    /** Has the {@link RetentionRule} wait until each run is reported anew. One that {@code disputes} is from a folder that names another archive. */
     @Tag(37)
-    record AwaitArchive() implements Entry {}
+    record AwaitArchive(@Tag(1) boolean disputes) implements Entry {}
 
     /** Moves the {@link RetentionRule}'s clock, if it still shows {@code fromMs}, and deletes the runs whose time is up, but for the {@code spared} identities. */
     @Tag(34)

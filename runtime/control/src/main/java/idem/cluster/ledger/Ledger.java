@@ -110,16 +110,14 @@ public record Ledger(
             case Entry.Retain retain -> under(deletions.rule().keeping(retain.keepMs(), retain.awaitsArchive()));
             case Entry.Archived archived ->
                 archived.archive() == deletions.safeguards().archive().id()
+                                && !deletions.safeguards().archive().isDisputed()
                         ? under(deletions.rule().after(archived))
                         : with(roster);
             case Entry.Safeguard change ->
                 with(roster)
                         .without(Tombstones.NONE.with(
                                 deletions.safeguards().changedBy(change.asked(), change.replaces(), change.atMs())));
-            case Entry.AwaitArchive _ ->
-                deletions.safeguards().archive().isSet()
-                        ? with(roster)
-                        : under(deletions.rule().awaitingArchive());
+            case Entry.AwaitArchive doubt -> awaitArchive(doubt.disputes());
             case Entry.Age age -> age(age);
         };
     }
@@ -206,6 +204,15 @@ public record Ledger(
     /** A recovery may add to a run that is archived, or give its number to another. */
     private Ledger withNothingArchived() {
         return new Ledger(version, generation, lastRun, roster, runs, moved, pieces, deletions.withNothingArchived());
+    }
+
+    private Ledger awaitArchive(boolean disputes) {
+        Safeguards known = deletions.safeguards();
+        if (!known.archive().isSet()) {
+            return under(deletions.rule().awaitingArchive());
+        }
+        Ledger next = with(roster).withNothingArchived();
+        return disputes ? next.without(Tombstones.NONE.with(known.withArchiveDisputed())) : next;
     }
 
     private Ledger age(Entry.Age age) {

@@ -25,6 +25,7 @@ public record Safeguards(@Tag(1) Setting archive, @Tag(2) Setting confirm) {
         public static final Setting UNSET = new Setting("", 0, 0);
 
         private static final long RANK_OF_A_FOLDER = 1;
+        private static final long RANK_OF_A_DISPUTE = 2;
         private static final BinaryOperator<Setting> LATER =
                 BinaryOperator.maxBy(Comparator.comparingLong(Setting::rank).thenComparingLong(Setting::id));
 
@@ -37,11 +38,23 @@ public record Safeguards(@Tag(1) Setting archive, @Tag(2) Setting confirm) {
             return rank > 0;
         }
 
+        /** Says whether an operator has chosen it on purpose, and not just by a line in a folder. */
+        public boolean isDeliberate() {
+            return rank > RANK_OF_A_DISPUTE;
+        }
+
+        /** Says whether it came from one folder, and another has said otherwise. */
+        public boolean isDisputed() {
+            return rank == RANK_OF_A_DISPUTE;
+        }
+
         private Setting changedBy(Setting asked, boolean replaces, long nowMs) {
             if (!asked.isSet() || asked.id == id || (isSet() && !replaces)) {
                 return this;
             }
-            return replaces ? new Setting(asked.value, asked.id, Math.max(rank + 1, nowMs)) : of(asked.value, asked.id);
+            return replaces
+                    ? new Setting(asked.value, asked.id, Math.max(rank + RANK_OF_A_DISPUTE + 1, nowMs))
+                    : of(asked.value, asked.id);
         }
     }
 
@@ -57,6 +70,10 @@ public record Safeguards(@Tag(1) Setting archive, @Tag(2) Setting confirm) {
     Safeguards changedBy(Safeguards asked, boolean replaces, long nowMs) {
         return new Safeguards(
                 archive.changedBy(asked.archive, replaces, nowMs), confirm.changedBy(asked.confirm, replaces, nowMs));
+    }
+
+    Safeguards withArchiveDisputed() {
+        return merge(new Safeguards(new Setting(archive.value, archive.id, Setting.RANK_OF_A_DISPUTE), confirm));
     }
 
     Safeguards merge(Safeguards other) {

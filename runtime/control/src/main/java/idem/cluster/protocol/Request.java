@@ -236,8 +236,8 @@ public sealed interface Request {
     /** Changes those of the cluster's safeguards that are set in {@code asked}. Unless it {@code replaces}, only those that never were set. */
     record Safeguard(Safeguards asked, boolean replaces) implements ForLeader {}
 
-    /** Has the retention rule wait for an archive that the cluster has yet to be told of. */
-    record AwaitArchive() implements ForLeader {}
+    /** Has the retention rule wait, since a client can't use the cluster's archive, or has another, and so {@code disputes} it. */
+    record AwaitArchive(boolean disputes) implements ForLeader {}
 
     /** Adds the deletions that a recovery found. */
     record AddTombstones(Tombstones tombstones) implements ForLeader {}

@@ -329,8 +329,8 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     /** See {@link Request.AwaitArchive}. */
-    public void awaitArchive() {
-        line.ask(new Request.AwaitArchive(), Reply.Done.class);
+    public void awaitArchive(boolean disputes) {
+        line.ask(new Request.AwaitArchive(disputes), Reply.Done.class);
     }
 
     /** Moves shards and any replica off a node, or, with false, lets it take them again. It does not wait for them to go. */

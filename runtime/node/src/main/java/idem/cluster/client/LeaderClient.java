@@ -123,7 +123,8 @@ final class LeaderClient {
     Reply answerTo(Request.ForLeader request, Class<? extends Reply> expected) {
         Reply reply = awaitAnswer(request, expected);
         Witness outside = witness;
-        if (outside != null && !outside.isIdle() && isNews(reply)) {
+        // A witness that has failed sends that one itself.
+        if (outside != null && !outside.isIdle() && !(request instanceof Request.AwaitArchive) && isNews(reply)) {
             status();
         }
         return reply;

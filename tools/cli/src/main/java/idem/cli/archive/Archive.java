@@ -17,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.security.MessageDigest;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -39,10 +40,12 @@ import java.util.stream.Collectors;
  * checked/IDENTITY                 a hash of the results' names, sizes and versions, from when they were last known to be sound
  * programs/SHA256.jar
  * inputs/SHA256                    a file of any run's input
+ * checked/KEY                      the same for a jar or a file of input
  * </pre>
  */
 public record Archive(ObjectStore store) {
     private static final String INDEX = "index/";
+    private static final String CHECKED = "checked/";
     private static final String JSON = ".json";
     private static final String NO_JAR = Sha256.of(new byte[0]);
 
@@ -79,18 +82,22 @@ public record Archive(ObjectStore store) {
         var _ = store.list("inputs/none/");
         Map<String, FileContent> lacking = new TreeMap<>();
         hashesByName.forEach((name, sha256) -> lacking.put(inputKey(sha256), input.open(name)));
-        Transfers.map(lacking.keySet().stream(), store::find).stream()
-                .flatMap(Optional::stream)
-                .forEach(found ->
-                        lacking.computeIfPresent(found.key(), (_, file) -> file.size() == found.size() ? null : file));
+        Transfers.map(
+                        hashesByName.values().stream().distinct(),
+                        sha256 -> has(inputKey(sha256), sha256) ? inputKey(sha256) : "")
+                .forEach(lacking::remove);
         Transfers.upload(lacking, store);
+        var _ = Transfers.map(lacking.keySet().stream(), key -> {
+            store.put(CHECKED + key, fingerprintOf(List.of(require(key))));
+            return key;
+        });
     }
 
     /** Lists the names of those of an input's files that the archive lacks. */
     public List<String> lackingInput(Map<String, String> hashesByName) throws IOException {
         return Transfers.map(
                         hashesByName.entrySet().stream(),
-                        file -> store.find(inputKey(file.getValue())).isPresent()
+                        file -> has(inputKey(file.getValue()), file.getValue())
                                 ? List.<String>of()
                                 : List.of(file.getKey()))
                 .stream()
@@ -107,7 +114,7 @@ public record Archive(ObjectStore store) {
         }
         Map<String, FileContent> files = new TreeMap<>();
         contents.results().forEach(result -> files.put(resultKey(run, result.name()), source.open(result.name())));
-        if (jar.length > 0 && store.find(programKey(Sha256.of(jar))).isEmpty()) {
+        if (jar.length > 0 && !has(programKey(Sha256.of(jar)), Sha256.of(jar))) {
             files.put(programKey(Sha256.of(jar)), FileContent.of(jar));
         }
         Transfers.upload(files, store);
@@ -129,7 +136,7 @@ public record Archive(ObjectStore store) {
         }
         Manifest manifest = parseManifestOf(run);
         String jar = manifest.provenance().jarSha256();
-        return jar.equals(NO_JAR) || store.find(programKey(jar)).isPresent() ? Optional.of(manifest) : Optional.empty();
+        return jar.equals(NO_JAR) || has(programKey(jar), jar) ? Optional.of(manifest) : Optional.empty();
     }
 
     /** Lists the runs in the order of their submission. */
@@ -217,8 +224,7 @@ public record Archive(ObjectStore store) {
     /** Reads them only if any has been written or removed since they were last known to be sound. */
     private boolean hasSoundResults(ArchivedRun run) throws IOException {
         String fingerprint = fingerprintOfResults(run);
-        Optional<ObjectStore.Item> checked = store.find(checkedKey(run));
-        if (checked.isPresent() && textOf(checked.get()).equals(fingerprint)) {
+        if (isNoted(checkedKey(run), fingerprint)) {
             return true;
         }
         try {
@@ -237,7 +243,36 @@ public record Archive(ObjectStore store) {
     }
 
     private String fingerprintOfResults(ArchivedRun run) throws IOException {
-        return Sha256.of(store.list(resultKey(run, "")).stream()
+        return fingerprintOf(store.list(resultKey(run, "")));
+    }
+
+    /** Says whether an object has the bytes of a hash. It reads one only if that has been written since it last did. */
+    private boolean has(String key, String sha256) throws IOException {
+        ObjectStore.Item item = store.find(key).orElse(null);
+        if (item == null) {
+            return false;
+        }
+        String fingerprint = fingerprintOf(List.of(item));
+        if (!isNoted(CHECKED + key, fingerprint)) {
+            MessageDigest digest = Sha256.digest();
+            for (long at = 0; at < item.size(); at += Transfers.PIECE_BYTES) {
+                digest.update(store.read(key, at, (int) Math.min(Transfers.PIECE_BYTES, item.size() - at)));
+            }
+            if (!Sha256.of(digest).equals(sha256)) {
+                return false;
+            }
+            store.put(CHECKED + key, fingerprint);
+        }
+        return true;
+    }
+
+    private boolean isNoted(String key, String fingerprint) throws IOException {
+        Optional<ObjectStore.Item> note = store.find(key);
+        return note.isPresent() && textOf(note.get()).equals(fingerprint);
+    }
+
+    private static String fingerprintOf(List<ObjectStore.Item> items) {
+        return Sha256.of(items.stream()
                 .map(item -> item.key() + " " + item.size() + " " + item.version())
                 .collect(Collectors.joining("\n"))
                 .getBytes(StandardCharsets.UTF_8));
@@ -312,7 +347,7 @@ public record Archive(ObjectStore store) {
     }
 
     private static String checkedKey(ArchivedRun run) {
-        return "checked/" + run.identity();
+        return CHECKED + run.identity();
     }
 
     private static String manifestKey(ArchivedRun run) {

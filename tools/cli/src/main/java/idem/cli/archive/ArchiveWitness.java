@@ -53,11 +53,6 @@ public final class ArchiveWitness {
         store.put(labelKey(), "");
     }
 
-    /** Says whether no client of this cluster has ever left a label or a mark here. */
-    public boolean isUnused() throws IOException {
-        return store.list(folder).isEmpty();
-    }
-
     public boolean isLabelled() throws IOException {
         return store.find(labelKey()).isPresent();
     }
