@@ -107,7 +107,8 @@ final class ClusterRecoverCommand extends Subcommand {
         ClusterSafeguards safeguards = cluster.safeguards();
         var unfinished = new UnfinishedRecovery(cluster.folder());
         unfinished.begin(recovery.survivors().nodes(), stderr());
-        Recovery.Report done = recovery.carryOut(submitted.lastNumber());
+        Recovery.Report done =
+                recovery.carryOut(Math.max(submitted.lastNumber(), ClusterConfig.lastRunIn(cluster.folder())));
         note(unfinished::end, "delete its file `recovering`");
         ClusterStatus status = done.status();
         tellWitness(safeguards, status);
@@ -120,6 +121,13 @@ final class ClusterRecoverCommand extends Subcommand {
                             && old.number() != RunListing.NO_NUMBER)) {
                 deeds.add("run " + run.identity() + " is now run " + run.id() + ", since another has its number");
             }
+            String key = run.origin().booking().key();
+            status.runs().stream()
+                    .filter(other -> other.origin().booking().hasKey(key))
+                    .findFirst()
+                    .filter(first -> first.id() != run.id())
+                    .ifPresent(first -> deeds.add("run " + run.id() + " has the same key as run " + first.id()
+                            + ", which that key now names"));
         }
         deeds.add((recovery.needsNewGroup() ? "made a new control group" : "kept the control group, which works")
                 + " (voters: " + status.voters().size() + ", runs: "
@@ -128,6 +136,9 @@ final class ClusterRecoverCommand extends Subcommand {
         note(
                 () -> ClusterConfig.enter(cluster.folder(), status.generation()),
                 "add the line era=" + status.generation() + " to its cluster.properties");
+        note(
+                () -> ClusterConfig.noteLastRun(cluster.folder(), status.lastRun()),
+                "add the line last-run=" + status.lastRun() + " to its cluster.properties");
         // A local cluster finds each node's folder by its place among the founders.
         if (!LocalCluster.hasBeenUp(cluster.folder())
                 && Collections.disjoint(config.founders(), done.found().nodes())
