@@ -31,6 +31,15 @@ set the archive would let it choose where operators write. So there is `idem clu
 | A jar or an input file that was cut short counted. | They are hashed, as results are. |
 | `wait` took no report back. | It does. |
 
+By reading, the tester also found that a submitter's take-backs were refused along with its reports of others' runs, and that a repair could replace a manifest by a poorer one. Both are fixed.
+
+The tester's script for the upgrade took the words "names another" for a refusal. They are now in a warning too, so it was run as a copy that also looks at the exit code:
+
+    -if "names another" in out:
+    +if code == 2 and "names another" in out:
+    -need("recover" in out, out)
+    +need(code == 1 and "recover" in out, out)
+
 **What can't be known.** Nodes have no keys to the archive, so a loss there after the last report is unknown until the next `idem archive`. Bytes that rot without a change of their object's version are found only by `verify` and `results`.
 Machines that go back to before they had an archive, asked by a folder that does not name it, leave nobody who knows of it. The cluster never has all of an input, so it can't supply one that no submitter archived.
 

@@ -112,7 +112,14 @@ record Archiver(Archive archive, @Nullable String cluster, Safeguards.@Nullable 
                     one.run().identity(),
                     one.hasInput() && now.doubtAboutResults(one.run()).isEmpty()));
             if (setting.isSet() && !setting.isDisputed() && (now.keepMs() > 0 || isWhole.containsValue(false))) {
-                client.noteArchived(setting.id(), isWhole);
+                // What is taken back goes first and alone, since a submitter's report of another's run is refused.
+                for (boolean whole : List.of(false, true)) {
+                    Map<String, Boolean> part = new HashMap<>(isWhole);
+                    part.values().retainAll(List.of(whole));
+                    if (!part.isEmpty()) {
+                        client.noteArchived(setting.id(), part);
+                    }
+                }
             } else if (now.keepMs() > 0) {
                 Errors.warn(err, "the retention rule waits until an operator has run `idem cluster set --archive`");
             }

@@ -2,6 +2,8 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cli.manifest.Manifest;
+import idem.cli.manifest.ManifestText;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.store.Folders;
 import idem.cluster.transport.ClusterConfig;
@@ -258,6 +260,21 @@ class SafeguardsTest extends ArchivedClusterFixture {
         assertThat(idem(0, "archive")).contains("lacks 1 of its input files");
 
         assertThat(copy).hasSameBinaryContentAs(jar);
+    }
+
+    @Test
+    void aRepairKeepsAManifestThatKnowsMoreThanTheCluster() throws IOException {
+        reportARun();
+        var archive = ArchiveOption.open(archive().toString());
+        var run = archive.runs().getFirst();
+        String text = archive.manifestOf(run);
+        Manifest full = ManifestText.parse("", text);
+        var withoutReceipt = new Manifest(full.identity(), full.checks(), full.provenance(), full.results(), null);
+        Path results = Files.move(archive().resolve("runs/" + run.identity() + "/results"), folder.resolve("results"));
+
+        archive.add(run, archive.contentsOf(run), new FolderInput(results), withoutReceipt, new byte[0]);
+
+        assertThat(archive.manifestOf(run)).isEqualTo(text);
     }
 
     private void reportARun() throws IOException {

@@ -11,6 +11,7 @@ import idem.cluster.transport.Principal;
 import idem.cluster.transport.Role;
 import idem.cluster.transport.Service;
 import idem.engine.run.RunState;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -132,7 +133,9 @@ public final class Permissions {
             when !ledger.deletions().recent().contains(identity) -> unlessOwn(submitter, identity, ledger);
             // The retention rule may then delete them.
             case Request.Archived archived ->
-                archived.isWhole().keySet().stream()
+                archived.isWhole().entrySet().stream()
+                        .filter(Map.Entry::getValue)
+                        .map(Map.Entry::getKey)
                         .flatMap(identity -> unlessOwn(submitter, identity, ledger).stream())
                         .findFirst();
             // A twin that is cancelled, or differs, fails its run.

@@ -130,6 +130,7 @@ class PermissionsTest {
                                 new Request.Cancel(1),
                                 new Request.Delete(ANNS),
                                 new Request.Archived(1, Map.of(ANNS, true)),
+                                new Request.Archived(1, Map.of(BOBS, false)),
                                 twinOf(ANNS),
                                 new Request.SkipRuns(1_000))
                         .map(objection))

@@ -122,7 +122,9 @@ public record Archive(ObjectStore store) {
                 .map(result -> Listed.of(result, contents.unconfirmed().contains(result.name())))
                 .toList();
         store.put(resultsKey(run) + JSON, new Gson().toJson(listed) + "\n");
-        store.put(manifestKey(run), ManifestText.format(manifest));
+        if (!hasFullerManifest(run, manifest)) {
+            store.put(manifestKey(run), ManifestText.format(manifest));
+        }
         store.put(checkedKey(run), fingerprintOfResults(run));
         store.put(INDEX + run.identity() + JSON, run.json().put("cluster", run.cluster()) + "\n");
     }
@@ -295,6 +297,18 @@ public record Archive(ObjectStore store) {
             return contentsOf(run).results().stream().collect(Collectors.toMap(SavedResult::name, SavedResult::sha256));
         }
         return store.find(manifestKey(run)).isPresent() ? parseManifestOf(run).results() : Map.of();
+    }
+
+    /** The cluster may have lost the receipt or the input's hashes since. */
+    private boolean hasFullerManifest(ArchivedRun run, Manifest later) throws IOException {
+        if (store.find(manifestKey(run)).isEmpty()) {
+            return false;
+        }
+        try {
+            return ManifestText.parse(manifestKey(run), manifestOf(run)).outweighs(later);
+        } catch (InvalidInputException damaged) {
+            return false;
+        }
     }
 
     private Manifest parseManifestOf(ArchivedRun run) throws IOException {
