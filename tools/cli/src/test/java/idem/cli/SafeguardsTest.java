@@ -7,6 +7,7 @@ import idem.cli.manifest.ManifestText;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.store.Folders;
 import idem.cluster.transport.ClusterConfig;
+import idem.verifier.FolderInput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
