@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -139,16 +140,28 @@ class OpenGroupBugsTest {
     @Test
     @OpenBug(name = "too-many-stale-disks", symptom = "was committed, and the leader of term")
     void votersThatAllGoBackWholeDoNotServeTheOlderState() {
+        restoreEveryVoter(server -> server.growth = ReconfigurationMarker.NONE);
+    }
+
+    @Test
+    @OpenBug(name = "too-many-stale-disks", symptom = "was committed, and the leader of term")
+    void norDoVotersOfWhichOnlyTheDataFoldersGoBack() {
+        restoreEveryVoter(_ -> {});
+    }
+
+    /** The simulator fails any second history. */
+    private static void restoreEveryVoter(Consumer<Server> besides) {
         Scene scene = idle(3);
         World world = scene.world;
         List<ModelDisk> backups =
                 world.servers.stream().map(server -> server.disk.copy()).toList();
         assertCommits(scene);
+        scene.pass(3);
 
         scene.cutPower();
         for (int i = 0; i < backups.size(); i++) {
             world.servers.get(i).disk = backups.get(i);
-            world.servers.get(i).growth = ReconfigurationMarker.NONE;
+            besides.accept(world.servers.get(i));
         }
         world.servers.forEach(world::boot);
 
