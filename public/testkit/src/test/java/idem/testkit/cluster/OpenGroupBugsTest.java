@@ -144,7 +144,6 @@ class OpenGroupBugsTest {
     }
 
     @Test
-    @OpenBug(name = "too-many-stale-disks", symptom = "was committed, and the leader of term")
     void norDoVotersOfWhichOnlyTheDataFoldersGoBack() {
         restoreEveryVoter(_ -> {});
     }
