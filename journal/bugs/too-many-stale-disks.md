@@ -1,6 +1,6 @@
 # Voters whose disks all go back serve the older state
 
-**This bug is open.** No fix is possible for machines that go back whole.
+**This bug is open.** No fix is possible for machines that go back whole. One is possible where only the data folders go back, and it is unfinished.
 
 **Found by** those who wrote the rules for stale disks, by reasoning.
 
@@ -14,4 +14,12 @@
 
 By 1 and 2, every byte in reach is what it would be had the power failed when the backups were made. By 3 the voters serve then, so they serve here.
 
-**Test.** `OpenGroupBugsTest.votersThatAllGoBackWholeDoNotServeTheOlderState`, which is expected to fail.
+**The proof does not cover the usual restore,** which leaves the cluster's folder alone. Commit `1109a53c` lets each voter's mark of growth follow its watermark, in one line of `WatermarkStore`. In the simulator the restored voters then stay closed. It costs one more sync a second, and misses the last second before the stop.
+
+It was taken out again, since the rest was not done:
+
+- `idem cluster up` on restored folders then fails after 90 s, where it should say at once that a recovery is needed. The one case of `RecoverCommandTest` that we ran failed so.
+- By reading, about a dozen tests stage a second history by restoring only data folders, in that class, `RunsInTroubleTest`, `ReturningDiskTest`, `StrandedResultsTest` and `RunsTest`. They would have to take back the `growth-` files and the memos too.
+- By reasoning, every recovery after a restore would make a new group. That ends the runs that were running in the backup, which now go on.
+
+**Test.** `OpenGroupBugsTest.votersThatAllGoBackWholeDoNotServeTheOlderState` and `norDoVotersOfWhichOnlyTheDataFoldersGoBack`, which are expected to fail. The second passes at that commit.

@@ -144,6 +144,7 @@ class OpenGroupBugsTest {
     }
 
     @Test
+    @OpenBug(name = "too-many-stale-disks", symptom = "was committed, and the leader of term")
     void norDoVotersOfWhichOnlyTheDataFoldersGoBack() {
         restoreEveryVoter(_ -> {});
     }

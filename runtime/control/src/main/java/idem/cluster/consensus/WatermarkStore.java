@@ -141,8 +141,6 @@ public final class WatermarkStore {
                 memoDueNs = loop.nanoTime() + MEMO_GAP.toNanos();
                 disk.keepMemo(new RestartMarker(growth));
             }
-            // The cluster's folder follows the watermark, so that a restore of every data folder shows.
-            growth = new ReconfigurationMarker(growth.voters(), LogPosition.max(growth.at(), synced.log()));
             if (!growth.equals(keptGrowth) && loop.nanoTime() - retryAtNs >= 0) {
                 retryAtNs = loop.nanoTime() + SYNC_GAP.toNanos();
                 disk.keepGrowth(growth);
