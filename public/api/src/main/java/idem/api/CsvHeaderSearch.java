@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,7 @@ final class CsvHeaderSearch {
         }
         long start = preamble.group().getBytes(UTF_8).length;
         for (byte separator : (declared == null ? SEPARATORS : declared).getBytes(UTF_8)) {
-            scan(new CsvScanner(file, start, file.size(), lines, separator, true, 1), separator, declared != null);
+            scan(new CsvScanner(file, start, file.size(), lines, separator, true, 1), separator);
         }
         if (candidates.isEmpty()) {
             throw noHeader();
@@ -66,12 +67,12 @@ final class CsvHeaderSearch {
         return required.size() > 1 ? header : withFittingSeparator(header);
     }
 
-    private void scan(CsvScanner rows, byte separator, boolean declared) {
+    private void scan(CsvScanner rows, byte separator) {
         int mostAbove = required.isEmpty() ? 0 : MAX_ROWS_ABOVE;
         try {
             for (int above = 0; above <= mostAbove && rows.linesPassed() < lastLine && rows.next(); above++) {
-                CsvHeader row = CsvHeader.of(rows, separator, declared);
-                if (rows.fields() > 1 && row.columns().stream().noneMatch(column -> column.contains("\""))) {
+                CsvHeader row = CsvHeader.of(rows, separator);
+                if (rows.fields() > 1 && !rows.hasStrayQuote()) {
                     divisions.add(new Division(row.line(), separator, rows.fields(), row.rowsBelow(file)));
                 }
                 if (lacking(row).isEmpty()) {
@@ -94,24 +95,39 @@ final class CsvHeaderSearch {
                 .orElse(candidates.getFirst());
     }
 
-    /** A title may have a required column's name in it. Then the header below has that too, among more names. */
+    /**
+     * A title may have a required column's name in it. The next row displaces it only if the file can't be read otherwise.
+     * A row that begins with a blank is no title, but a header whose index has no name.
+     */
     private CsvHeader belowTitle() {
         CsvHeader first = candidates.getFirst();
         for (CsvHeader later : candidates) {
-            if (later.names() <= first.names()) {
-                continue;
-            }
-            if (first.names() == 1 && !first.columns().getFirst().isBlank()) {
-                return later;
-            } else if (later.separator() == first.separator()) {
-                throw new InvalidInputException(
-                        file.name(),
-                        first.line(),
-                        "either this line or line " + later.line()
-                                + " could be the header; remove any title, and give each column a name");
+            if (later.names() > first.names()
+                    && (first.names() == 1 || later.separator() == first.separator())
+                    && !first.columns().getFirst().isBlank()
+                    && couldBeHeaderBelow(first, later)) {
+                if (fit(first.rowsBelow(file), first.columns().size())) {
+                    throw new InvalidInputException(
+                            file.name(),
+                            first.line(),
+                            "either this line or line " + later.line()
+                                    + " could be the header; remove any title, and give each column a name");
+                }
+                return first.names() == 1 ? later : first;
             }
         }
         return first;
+    }
+
+    /** {@return whether a row is the next after a title, has no number, and has rows below that fit it} */
+    private boolean couldBeHeaderBelow(CsvHeader title, CsvHeader row) {
+        CsvScanner between = row.scanner(file, title.end(), row.end(), title.lastLine());
+        return row.columns().stream()
+                        .allMatch(cell ->
+                                NumberStyle.plain(cell, NumberStyle.POINT).isEmpty())
+                && fit(row.rowsBelow(file), row.columns().size())
+                && between.next()
+                && between.line() == row.line();
     }
 
     /** One name does not prove a separator, as "Loss, EUR;Zone" shows. So the rows below must fit no other. */
@@ -120,17 +136,19 @@ final class CsvHeaderSearch {
             if (other.line() == header.line()
                     && other.separator() != header.separator()
                     && fit(other.rowsBelow(), other.width())) {
-                if (fit(header.rowsBelow(file), header.columns().size())) {
+                Optional<CsvHeader> rival = candidates.stream()
+                        .filter(row -> row.line() == other.line() && row.separator() == other.separator())
+                        .findFirst();
+                // A name is found whatever tabs are around it, so an undivided line may only seem to be that name.
+                boolean padded = rival.isPresent() && header.columns().size() == 1;
+                if (!padded && fit(header.rowsBelow(file), header.columns().size())) {
                     throw new InvalidInputException(
                             file.name(),
                             header.line(),
                             "either " + shown(header.separator()) + " or " + shown(other.separator())
                                     + " could separate the fields; say which in a first line such as sep=;");
                 }
-                return candidates.stream()
-                        .filter(row -> row.line() == other.line() && row.separator() == other.separator())
-                        .findFirst()
-                        .orElse(header);
+                return rival.orElse(header);
             }
         }
         return header;
