@@ -214,7 +214,7 @@ final class RecoveryHandler {
 
     /** Repeats what a disk knows. Every hold is first put where a deletion yields to it. */
     CompletableFuture<Reply> add(Tombstones found) {
-        return term.commit(new Entry.AdoptHolds(term.draw())).thenCompose(_ -> commit(new Entry.AddTombstones(found)));
+        return term.commit(new Entry.AdoptHolds()).thenCompose(_ -> commit(new Entry.AddTombstones(found)));
     }
 
     CompletableFuture<Reply> end() {

@@ -208,7 +208,7 @@ public sealed interface Entry {
 
     /** Adds to the {@link Holds} those that only the runs' own records show. */
     @Tag(39)
-    record AdoptHolds(@Tag(1) long leadersDraw) implements Entry {}
+    record AdoptHolds() implements Entry {}
 
     /** Sets {@link Lifecycle#hold}, unless that has a later change. */
     @Tag(32)

@@ -1,8 +1,11 @@
 package idem.cluster.ledger;
 
 import idem.cluster.transport.RunSerial;
+import idem.cluster.transport.Sha256;
 import idem.verifier.stored.Tag;
+import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,15 +36,20 @@ public record Holds(
     /** Lifts the holds that were placed on a run, and places another, unless the reason is empty. */
     Holds changed(RunRecord run, Optional<RunRecord> partner, String reason, long draw) {
         var change = new Holds(new TreeMap<>(), new TreeMap<>());
-        placedOn(run)
+        Stream.concat(placedOn(run), onlyInRecordOf(run).stream())
                 .forEach(hold -> change.releasedByDraw.merge(
                         hold.draw, NumberRanges.of(List.of(hold.number)), NumberRanges::plus));
         if (!reason.isEmpty()) {
-            long number = lastNumberOf(draw) + 1;
-            change.byRun.put(run.identity(), List.of(new Hold(draw, number, reason)));
-            partner.ifPresent(other -> change.byRun.put(other.identity(), List.of(new Hold(draw, number, ""))));
+            change.place(new Hold(draw, lastNumberOf(draw) + 1, reason), run, partner);
         }
         return plus(change);
+    }
+
+    /** Adds those that only the runs' own records show. */
+    Holds adopting(List<RunRecord> runs) {
+        var more = new Holds(new TreeMap<>(), new TreeMap<>());
+        runs.forEach(run -> onlyInRecordOf(run).ifPresent(hold -> more.place(hold, run, Twins.partnerOf(run, runs))));
+        return plus(more);
     }
 
     Holds plus(Holds more) {
@@ -70,6 +78,22 @@ public record Holds(
     RunRecord shownOn(RunRecord run, Holds before) {
         String reason = reasonFor(run);
         return reason.isEmpty() && before.reasonFor(run).isEmpty() ? run : run.withHold(reason);
+    }
+
+    private void place(Hold hold, RunRecord run, Optional<RunRecord> partner) {
+        byRun.put(run.identity(), List.of(hold));
+        partner.ifPresent(other -> byRun.put(other.identity(), List.of(new Hold(hold.draw, hold.number, ""))));
+    }
+
+    /** Names such a hold as every history does. No leader's draw is even. */
+    private Optional<Hold> onlyInRecordOf(RunRecord run) {
+        return Optional.of(run.lifecycle())
+                .filter(record -> record.isHeld() && reasonFor(run).isEmpty())
+                .map(record -> {
+                    String hash = Sha256.of((run.identity() + record.hold()).getBytes(StandardCharsets.UTF_8));
+                    return new Hold(
+                            HexFormat.fromHexDigitsToLong(hash, 0, 16) & ~1L, record.holdChangedAtMs(), record.hold());
+                });
     }
 
     private Stream<Hold> placedOn(RunRecord run) {

@@ -103,7 +103,10 @@ public record Ledger(
                         .map(run ->
                                 with(run.withHold(hold.reason())).changingHold(run, hold.reason(), hold.leadersDraw()))
                         .orElseGet(() -> with(roster));
-            case Entry.AdoptHolds adopt -> adoptHolds(adopt.leadersDraw());
+            case Entry.AdoptHolds _ ->
+                with(roster)
+                        .without(Tombstones.NONE.with(
+                                deletions.tombstones().holds().adopting(runs)));
             case Entry.Retain retain -> under(deletions.rule().keeping(retain.keepMs(), retain.awaitsArchive()));
             case Entry.Archived archived ->
                 archived.archive() == deletions.safeguards().archive().id()
@@ -230,17 +233,6 @@ public record Ledger(
     private Ledger changingHold(RunRecord run, String reason, long draw) {
         return without(Tombstones.NONE.with(
                 deletions.tombstones().holds().changed(run, Twins.partnerOf(run, runs), reason, draw)));
-    }
-
-    private Ledger adoptHolds(long draw) {
-        Ledger next = with(roster);
-        for (RunRecord run : runs) {
-            if (run.lifecycle().isHeld()
-                    && deletions.tombstones().holds().reasonFor(run).isEmpty()) {
-                next = next.changingHold(run, run.lifecycle().hold(), draw);
-            }
-        }
-        return next;
     }
 
     /** A run that a recovery has found may come with another history's last word on its hold. */

@@ -134,10 +134,24 @@ class DeletionsTest {
         submit("twin", Checks.CONFIRM.ofTwin("run"));
         Tombstones elsewhere = ledger.apply(new Entry.Delete("run")).deletions().tombstones();
 
-        apply(new Entry.Hold("twin", "audit", 10), new Entry.AdoptHolds(DRAW), new Entry.AddTombstones(elsewhere));
+        apply(new Entry.Hold("twin", "audit", 10), new Entry.AdoptHolds(), new Entry.AddTombstones(elsewhere));
         assertThat(identities()).containsExactly("run", "twin");
 
         apply(new Entry.ChangeHold("twin", "", DRAW));
+        assertThat(identities()).isEmpty();
+    }
+
+    @Test
+    void aHoldOfVersion020ThatAnotherHistoryReleasedKeepsNothing() {
+        submit("run", Phase.FINISHED);
+        apply(new Entry.Hold("run", "audit", 10));
+        Tombstones elsewhere = ledger.apply(new Entry.ChangeHold("run", "", DRAW))
+                .apply(new Entry.Delete("run"))
+                .deletions()
+                .tombstones();
+
+        apply(new Entry.AdoptHolds(), new Entry.AddTombstones(elsewhere));
+
         assertThat(identities()).isEmpty();
     }
 
