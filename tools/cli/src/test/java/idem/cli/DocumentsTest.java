@@ -90,12 +90,16 @@ class DocumentsTest {
 
     @Test
     void theKnownIssuesAreTheBugsThatTestsMarkAsOpen() {
-        String listed = read(ROOT.resolve("docs/known-issues.md"));
+        List<String> rows = matches("(?m)^\\| `([^`]+)` \\|", read(ROOT.resolve("docs/known-issues.md")));
+        List<String> lines = matches("(?m)^- `([^`]+)`: ", read(ROOT.resolve("README.md")));
         assertThat(SOURCES.stream()
                         .filter(source -> !source.startsWith(ROOT.resolve("testing/bugs")))
                         .flatMap(source -> matches("@OpenBug\\(\\s*name = \"([^\"]+)", read(source)).stream())
                         .distinct())
-                .containsExactlyInAnyOrderElementsOf(matches("(?m)^\\| `([^`]+)` \\|", listed));
+                .as("the marks, against docs/known-issues.md")
+                .containsExactlyInAnyOrderElementsOf(rows)
+                .as("the marks, against README.md")
+                .containsExactlyInAnyOrderElementsOf(lines);
     }
 
     /** Spells each heading as a link to it must. */
