@@ -1,5 +1,6 @@
 package idem.cluster.index;
 
+import java.util.function.Consumer;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.Tombstones;
@@ -18,14 +19,19 @@ record Reading(List<IndexUpdate> updates, boolean damaged, boolean unreadable) {
         return of(file, InventoryPart.WHOLE);
     }
 
-    static Reading of(RecordLog file, InventoryPart part) {
-        try {
-            RecordLog.Contents contents = file.readAll();
-            List<IndexUpdate> updates = new ArrayList<>();
+static Reading of(RecordLog file, InventoryPart part) {
+ List<IndexUpdate> updates = new ArrayList<>();
+ Reading rest = oneByOne(file, update -> within(part, update).ifPresent(updates::add));
+ return new Reading(updates, rest.damaged, rest.unreadable);
+}
+
+/** Hands the updates over instead of keeping them, since together they take several times the file's size. */
+static Reading oneByOne(RecordLog file, Consumer<IndexUpdate> taker) {
+ try { RecordLog.Contents contents = file.readAll();
             boolean damaged = contents.damaged();
             for (byte[] record : contents.records()) {
                 try {
-                    within(part, ResultIndex.UPDATES.decode(record)).ifPresent(updates::add);
+                    taker.accept(ResultIndex.UPDATES.decode(record));
                 } catch (MalformedException e) {
                     damaged = true;
                 }
@@ -33,7 +39,7 @@ record Reading(List<IndexUpdate> updates, boolean damaged, boolean unreadable) {
             if (contents.unreadable()) {
                 ResultIndex.ERRORS.report(file + " can't all be read; check this node's disk");
             }
-            return new Reading(updates, damaged, contents.unreadable());
+            return new Reading(List.of(), damaged, contents.unreadable());
         } catch (IOException e) {
             ResultIndex.ERRORS.report(file + " can't be read; check this node's disk: " + e);
             return new Reading(List.of(), false, true);

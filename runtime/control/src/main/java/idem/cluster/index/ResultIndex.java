@@ -83,10 +83,10 @@ public final class ResultIndex implements ResultNames {
     private ResultIndex(RecordLog file, Predicate<SavedResult> hasCopy) {
         this.file = file;
         this.hasCopy = hasCopy;
-        Reading reading = Reading.of(file);
-        reading.updates().forEach(this::absorb);
+        var records = new AtomicLong();
+Reading reading = Reading.oneByOne(file, update -> { absorb(update); records.incrementAndGet(); });
         unreadable = reading.unreadable();
-        incomplete = !reading.isWhole() || reading.updates().isEmpty();
+        incomplete = !reading.isWhole() || records.get() == 0;
     }
 
     /**
@@ -253,9 +253,7 @@ public final class ResultIndex implements ResultNames {
     /** Asks the leader for what the index lacks, after another try at any part that gave an error. */
     Request.UpdateIndex request(int node) {
         if (unreadable) {
-            Reading reading = Reading.of(file);
-            reading.updates().forEach(this::learn);
-            unreadable = reading.unreadable();
+            unreadable = Reading.oneByOne(file, this::learn).unreadable();
         }
         IndexSummary summary = summary();
         return new Request.UpdateIndex(node, positions(), summary.known(), summary.whole(), tombstones, holds());

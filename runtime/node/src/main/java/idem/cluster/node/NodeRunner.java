@@ -29,6 +29,7 @@ public final class NodeRunner implements NodeCondition, AutoCloseable {
     private final CompletableFuture<String> refusal = new CompletableFuture<>();
     private volatile @Nullable Node node;
     private volatile boolean failedToRestart;
+private int starts;
 
     private NodeRunner(NodeSettings settings) {
         this.settings = settings;
@@ -96,22 +97,24 @@ public final class NodeRunner implements NodeCondition, AutoCloseable {
 
     private synchronized void startNode() throws IOException {
         Node started = Node.start(settings);
-        node = started;
+        node = started; int start = ++starts;
         var _ = started.refusal().thenAccept(refusal::complete);
         var _ = started.laterGeneration()
-                .thenAccept(generation -> restart(
-                        started,
+                .thenAccept(generation -> restartApart(start,
                         "the cluster has been recovered, so this node joins its generation " + generation,
                         data -> enter(generation, data)));
         var _ = started.copied()
-                .thenRun(() -> restart(
-                        started,
+                .thenRun(() -> restartApart(start,
                         "a copy of this node's data folder is in the cluster, and may lack some of its results, so it joins as a new disk",
                         DataFolder::becomeAnotherDisk));
     }
 
-    private synchronized void restart(Node stopping, String why, Change change) {
-        if (!stopping.equals(node)) {
+    /** Uses a thread that has no reference to the old node, since the heap may have no room for its ledger and index beside the next. */
+private void restartApart(int start, String why, Change change) {
+ Thread.ofPlatform().name("restart").daemon().start(() -> restart(start, why, change));
+}
+
+private synchronized void restart(int start, String why, Change change) { if (node == null || start != starts) {
             return;
         }
         LOG.info("{}: {}", settings.address(), why);
@@ -121,7 +124,7 @@ public final class NodeRunner implements NodeCondition, AutoCloseable {
                 change.apply(data);
             }
             startNode();
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
             failedToRestart = true;
             refusal.complete(why + ", but it could not (" + e.getMessage() + "); mend that, and start it again");
         }
