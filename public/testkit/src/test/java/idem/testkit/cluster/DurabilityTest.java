@@ -220,6 +220,26 @@ class DurabilityTest {
                 .isZero();
     }
 
+    @Test
+    void aRestoredRunFillsTheGapsBetweenTheResultsThatARecoveryFound() {
+        var earlier = new Scene(Periods.on(2, 20), 3, 1);
+        earlier.finish();
+        RunListing all = earlier.world.history.ledger().runs().getFirst().listing();
+        RunListing last =
+                all.slice(15, 5).withoutStop().withBlobs(blob -> new BlobRef(blob.sha256(), blob.size(), List.of()));
+        var scene = new Scene(Periods.on(2, 20), 3, 1);
+
+        scene.await(
+                "the recovery", 10, scene.simulation.client.ask(new Request.Restore(last), Reply.Done.class)::isDone);
+        scene.cutPower();
+        scene.world.servers.forEach(scene.world::boot);
+        scene.awaitEnd();
+
+        assertThat(status(scene).runs().getFirst())
+                .extracting(RunStatus::error, RunStatus::phase, RunStatus::results)
+                .containsExactly("", Phase.FINISHED, 20);
+    }
+
     private static boolean isConfirmedOn(ModelDisk disk, SavedResult result) {
         return disk.index.readAll().records().stream()
                 .map(RecordCodec.of(IndexUpdate.class)::decode)

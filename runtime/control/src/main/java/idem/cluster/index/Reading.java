@@ -1,6 +1,5 @@
 package idem.cluster.index;
 
-import java.util.function.Consumer;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.Tombstones;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** All that can be had from an index's file. A record that can't be decoded costs only itself, as a damaged one does. */
@@ -19,15 +19,16 @@ record Reading(List<IndexUpdate> updates, boolean damaged, boolean unreadable) {
         return of(file, InventoryPart.WHOLE);
     }
 
-static Reading of(RecordLog file, InventoryPart part) {
- List<IndexUpdate> updates = new ArrayList<>();
- Reading rest = oneByOne(file, update -> within(part, update).ifPresent(updates::add));
- return new Reading(updates, rest.damaged, rest.unreadable);
-}
+    static Reading of(RecordLog file, InventoryPart part) {
+        List<IndexUpdate> updates = new ArrayList<>();
+        Reading rest = oneByOne(file, update -> within(part, update).ifPresent(updates::add));
+        return new Reading(updates, rest.damaged, rest.unreadable);
+    }
 
-/** Hands the updates over instead of keeping them, since together they take several times the file's size. */
-static Reading oneByOne(RecordLog file, Consumer<IndexUpdate> taker) {
- try { RecordLog.Contents contents = file.readAll();
+    /** Hands the updates over instead of keeping them, since together they take several times the file's size. */
+    static Reading oneByOne(RecordLog file, Consumer<IndexUpdate> taker) {
+        try {
+            RecordLog.Contents contents = file.readAll();
             boolean damaged = contents.damaged();
             for (byte[] record : contents.records()) {
                 try {

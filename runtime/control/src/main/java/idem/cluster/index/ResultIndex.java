@@ -84,7 +84,10 @@ public final class ResultIndex implements ResultNames {
         this.file = file;
         this.hasCopy = hasCopy;
         var records = new AtomicLong();
-Reading reading = Reading.oneByOne(file, update -> { absorb(update); records.incrementAndGet(); });
+        Reading reading = Reading.oneByOne(file, update -> {
+            absorb(update);
+            records.incrementAndGet();
+        });
         unreadable = reading.unreadable();
         incomplete = !reading.isWhole() || records.get() == 0;
     }

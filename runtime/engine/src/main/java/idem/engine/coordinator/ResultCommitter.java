@@ -59,6 +59,7 @@ final class ResultCommitter {
             savedChunks += results.get(countedResults).laterChunks().size();
         }
         openChunks = state.openChunks().size();
+        savedNames.passOver(state.outOfOrder());
         receipts.see(results);
     }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -22,8 +23,15 @@ final class SavedNames {
 
     private final Map<Long, Tally> talliesByObject = new HashMap<>();
 
+    private Set<String> outOfOrder = Set.of();
+
     /** So many of the first saved results were one object's. */
     private record Tally(long own, int among) {}
+
+    /** Has these results not counted, since they say nothing of how many of those before them are saved. */
+    void passOver(Set<String> restored) {
+        outOfOrder = restored;
+    }
 
     /** Takes the patterns that have come, and says whether all are known that these results need. */
     boolean learn(Map<String, Ordinal> offered) {
@@ -52,9 +60,14 @@ final class SavedNames {
         List<String> patterns = patternsByObject.getOrDefault(object, List.of());
         Tally last = talliesByObject.get(object);
         long own = last == null || saved.size() - last.among > last.own
-                ? patterns.stream().flatMap(this::matching).distinct().count()
+                ? patterns.stream()
+                        .flatMap(this::matching)
+                        .filter(name -> !outOfOrder.contains(name))
+                        .distinct()
+                        .count()
                 : last.own
                         + saved.subList(last.among, saved.size()).stream()
+                                .filter(result -> !outOfOrder.contains(result.name()))
                                 .filter(result -> patterns.stream()
                                         .anyMatch(pattern -> WiredPublisher.matches(pattern, result.name())))
                                 .count();

@@ -6,9 +6,11 @@ import idem.engine.trace.RunTrace;
 import idem.verifier.stored.Tag;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
@@ -27,6 +29,7 @@ import org.pcollections.PMap;
  * @param openChunks the chunks of results that are not yet saved, by their hashes
  * @param input the chunks of the files that its objects read; they stay for a while once it has stopped, for later runs
  * @param wiringInput what another build needs to wire it again: a list of the input's files, and then the chunks of those that only the wiring read; they are dropped when the run stops
+ * @param outOfOrder the names of the results that a recovery has added while it runs, which may have gaps between them
  */
 public record RunState(
         @Tag(1) Phase phase,
@@ -40,7 +43,8 @@ public record RunState(
         @Tag(9) String error,
         @Tag(10) Map<String, BlobRef> openChunks,
         @Tag(11) List<BlobRef> input,
-        @Tag(12) List<BlobRef> wiringInput) {
+        @Tag(12) List<BlobRef> wiringInput,
+        @Tag(13) Set<String> outOfOrder) {
 
     /** Ends the error of a run that a replay disagrees with. Stored errors are known by it, so it never changes. */
     public static final String EITHER_IS_WRONG = ", so the program or a machine is not deterministic; what was saved"
@@ -64,7 +68,8 @@ public record RunState(
                 "",
                 Map.of(),
                 List.of(),
-                List.of());
+                List.of(),
+                Set.of());
     }
 
     public RunState along(PlacementOrder firstLine) {
@@ -80,7 +85,8 @@ public record RunState(
                 error,
                 openChunks,
                 input,
-                wiringInput);
+                wiringInput,
+                outOfOrder);
     }
 
     public RunState withTrace(RunTrace nextTrace) {
@@ -96,17 +102,42 @@ public record RunState(
                 error,
                 openChunks,
                 input,
-                wiringInput);
+                wiringInput,
+                outOfOrder);
     }
 
     public RunState withInput(List<BlobRef> chunks) {
         return new RunState(
-                phase, plan, packs, line, execution, results, trace, outcome, error, openChunks, chunks, wiringInput);
+                phase,
+                plan,
+                packs,
+                line,
+                execution,
+                results,
+                trace,
+                outcome,
+                error,
+                openChunks,
+                chunks,
+                wiringInput,
+                outOfOrder);
     }
 
     public RunState withWiringInput(List<BlobRef> blobs) {
         return new RunState(
-                phase, plan, packs, line, execution, results, trace, outcome, error, openChunks, input, blobs);
+                phase,
+                plan,
+                packs,
+                line,
+                execution,
+                results,
+                trace,
+                outcome,
+                error,
+                openChunks,
+                input,
+                blobs,
+                outOfOrder);
     }
 
     /** Takes the run back to its beginning, with another plan. Its results stay, so what it publishes is compared with them. */
@@ -123,7 +154,8 @@ public record RunState(
                 error,
                 Map.of(),
                 input,
-                wiringInput);
+                wiringInput,
+                outOfOrder);
     }
 
     /** Returns the state in which the run would be submitted with its present plan, with other references to the same bytes. */
@@ -140,6 +172,7 @@ public record RunState(
     /** Does as {@link #rewired}, from a state that was {@link #submitted}, and even if the run has finished. It keeps its outcome. */
     public RunState restartedFrom(RunState start) {
         return start.with(execution.restarted(start.execution.shards().size()), results)
+                .withOutOfOrder(outOfOrder)
                 .withTrace(trace)
                 .foreseeing(outcome, error);
     }
@@ -158,7 +191,8 @@ public record RunState(
                 trouble,
                 openChunks,
                 input,
-                wiringInput);
+                wiringInput,
+                outOfOrder);
     }
 
     /** Says whether a result or the outcome has no holder, which is how a recovery marks what it did not find. */
@@ -173,7 +207,10 @@ public record RunState(
 
     /** Adds the results whose names are new. One that is known, but has no holder, takes that of the same bytes. */
     public RunState adding(List<SavedResult> more) {
-        return with(execution, ResultList.of(results).adding(more));
+        ResultList next = ResultList.of(results).adding(more);
+        Set<String> names = new HashSet<>(outOfOrder);
+        next.subList(results.size(), next.size()).forEach(result -> names.add(result.name()));
+        return with(execution, next).withOutOfOrder(names);
     }
 
     /** Changes the references to the results, the outcome and the input, which must go on naming the same bytes. */
@@ -194,7 +231,8 @@ public record RunState(
                 error,
                 open,
                 input.stream().map(change).toList(),
-                wiringInput.stream().map(change).toList());
+                wiringInput.stream().map(change).toList(),
+                outOfOrder);
     }
 
     /** Takes the run off all nodes. A coordinator places it again, from its checkpoints. */
@@ -221,7 +259,8 @@ public record RunState(
                 error,
                 Map.of(),
                 List.of(),
-                List.of());
+                List.of(),
+                outOfOrder);
     }
 
     /**
@@ -319,7 +358,19 @@ public record RunState(
         }
         open = open.minusAll(removed.stream().map(BlobRef::sha256).toList());
         return new RunState(
-                phase, plan, packs, line, execution, results, trace, outcome, error, open, input, wiringInput);
+                phase,
+                plan,
+                packs,
+                line,
+                execution,
+                results,
+                trace,
+                outcome,
+                error,
+                open,
+                input,
+                wiringInput,
+                outOfOrder);
     }
 
     private RunState with(ExecutionState nextExecution, List<SavedResult> nextResults) {
@@ -335,7 +386,25 @@ public record RunState(
                 error,
                 openChunks,
                 input,
-                wiringInput);
+                wiringInput,
+                outOfOrder);
+    }
+
+    private RunState withOutOfOrder(Set<String> names) {
+        return new RunState(
+                phase,
+                plan,
+                packs,
+                line,
+                execution,
+                results,
+                trace,
+                outcome,
+                error,
+                openChunks,
+                input,
+                wiringInput,
+                names);
     }
 
     private RunState stop(Phase last, @Nullable BlobRef finalOutcome, String why) {
@@ -351,6 +420,7 @@ public record RunState(
                 why,
                 Map.of(),
                 input,
-                List.of());
+                List.of(),
+                Set.of());
     }
 }

@@ -29,7 +29,7 @@ public final class NodeRunner implements NodeCondition, AutoCloseable {
     private final CompletableFuture<String> refusal = new CompletableFuture<>();
     private volatile @Nullable Node node;
     private volatile boolean failedToRestart;
-private int starts;
+    private int starts;
 
     private NodeRunner(NodeSettings settings) {
         this.settings = settings;
@@ -97,24 +97,28 @@ private int starts;
 
     private synchronized void startNode() throws IOException {
         Node started = Node.start(settings);
-        node = started; int start = ++starts;
+        node = started;
+        int start = ++starts;
         var _ = started.refusal().thenAccept(refusal::complete);
         var _ = started.laterGeneration()
-                .thenAccept(generation -> restartApart(start,
+                .thenAccept(generation -> restartApart(
+                        start,
                         "the cluster has been recovered, so this node joins its generation " + generation,
                         data -> enter(generation, data)));
         var _ = started.copied()
-                .thenRun(() -> restartApart(start,
+                .thenRun(() -> restartApart(
+                        start,
                         "a copy of this node's data folder is in the cluster, and may lack some of its results, so it joins as a new disk",
                         DataFolder::becomeAnotherDisk));
     }
 
     /** Uses a thread that has no reference to the old node, since the heap may have no room for its ledger and index beside the next. */
-private void restartApart(int start, String why, Change change) {
- Thread.ofPlatform().name("restart").daemon().start(() -> restart(start, why, change));
-}
+    private void restartApart(int start, String why, Change change) {
+        Thread.ofPlatform().name("restart").daemon().start(() -> restart(start, why, change));
+    }
 
-private synchronized void restart(int start, String why, Change change) { if (node == null || start != starts) {
+    private synchronized void restart(int start, String why, Change change) {
+        if (node == null || start != starts) {
             return;
         }
         LOG.info("{}: {}", settings.address(), why);

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -154,7 +155,8 @@ class SavedCopiesTest {
                 "",
                 Map.of(),
                 List.of(),
-                List.of());
+                List.of(),
+                Set.of());
         Request submit = new Request.Submit(name, new Origin(name, blob, "", blob, "", "", 0), end);
         InProcessCluster.await(() -> cluster.ask(submit) instanceof Reply.Submitted);
         return cluster.recorded().indexOf(name) + 1;
