@@ -260,7 +260,7 @@ public record RunState(
                 Map.of(),
                 List.of(),
                 List.of(),
-                outOfOrder);
+                Set.of());
     }
 
     /**
