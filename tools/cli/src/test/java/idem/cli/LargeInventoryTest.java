@@ -1,13 +1,13 @@
 package idem.cli;
 
-import idem.engine.run.Phase;
-import idem.engine.ports.BlobRef;
-import idem.engine.run.SavedResult;
-import idem.cluster.store.Folders;
-import idem.cluster.ledger.RunListing;
-import idem.cluster.index.ResultIndex;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.index.ResultIndex;
+import idem.cluster.ledger.RunListing;
+import idem.cluster.store.Folders;
+import idem.engine.ports.BlobRef;
+import idem.engine.run.Phase;
+import idem.engine.run.SavedResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,13 +32,17 @@ class LargeInventoryTest {
 
     @Test
     void aNodeIsRecoveredThoughItsHeapHasNoRoomForItsWholeInventory() throws IOException {
-        assertThat(Invocation.of("cluster", "up", "--nodes", 1, "--heap", "256m", "--cores", 1, "--cluster", cluster).exitCode()).isZero();
+        assertThat(Invocation.of("cluster", "up", "--nodes", 1, "--heap", "160m", "--cores", 1, "--cluster", cluster)
+                        .exitCode())
+                .isZero();
         succeed("down");
         var index = new ResultIndex(cluster.resolve("node-0/data/index"));
         for (int run = 1; run <= RUNS; run++) {
             // A holder lists a result when it is stored, when it is confirmed, and when the follower brings it.
             RunListing saved = saved(run);
-            index.keep(saved.results().stream().map(result -> saved.only(List.of(), List.of(result))).toList());
+            index.keep(saved.results().stream()
+                    .map(result -> saved.only(List.of(), List.of(result)))
+                    .toList());
             index.keep(List.of(saved, saved));
         }
         Folders.delete(cluster.resolve("node-0/data/control"));

@@ -112,6 +112,7 @@ class ModuleRulesTest {
                         "WarmUp",
                         "WarmUpRun",
                         "Workers",
+                        "NodeRunner",
                         "MemoryGuard",
                         "LogBuffer",
                         "CheckProcess",
