@@ -22,6 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(300)
 class OtherFormatTest {
     private static final int FIRST_THAT_STARTS_AGAIN = 7;
+    private static final int FIRST_THAT_LISTS_HALTS = 2;
+    private static final String WITH_A_HALT = "1005";
 
     @TempDir
     Path folder;
@@ -39,6 +41,7 @@ class OtherFormatTest {
 
         succeed("cluster", "up", "--cluster", old.folder());
         succeed("submit", "hello", "--cluster", old.folder(), "--out", folder.resolve("new"));
+        awaitFailure(old, WITH_A_HALT);
 
         List<Run> before = old.runs();
         List<Run> after =
@@ -53,7 +56,9 @@ class OtherFormatTest {
                 assertThat(after.get(place).phase()).isEqualTo("failed");
                 assertThat(after.get(place).error()).contains("was begun by", "its saved results stand");
             } else {
-                assertThat(after.get(place)).isEqualTo(run);
+                boolean wasCalledFinished =
+                        format < FIRST_THAT_LISTS_HALTS && run.number().equals(WITH_A_HALT);
+                assertThat(after.get(place)).isEqualTo(wasCalledFinished ? withItsHalt(run) : run);
                 assertSameTrace(old, run);
             }
             assertSameResults(old, run, "--cluster");
@@ -129,6 +134,29 @@ class OtherFormatTest {
             String manifest = run.number() + ".manifest";
             List<String> lines = Files.readAllLines(old.shown().resolve(manifest));
             assertThat(Files.readAllLines(out.resolveSibling(manifest))).containsAll(lines.subList(1, lines.size()));
+        }
+    }
+
+    /** The earliest builds listed a run as finished though one of its objects had halted. */
+    private static Run withItsHalt(Run run) {
+        String error =
+                "helper-5/2 halted in constructor at Reactor.java:211: java.lang.IllegalStateException: stillborn";
+        return new Run(
+                run.number(),
+                run.identity(),
+                run.name(),
+                "failed",
+                run.submitted(),
+                run.results(),
+                run.recoveries(),
+                error);
+    }
+
+    private static void awaitFailure(OldCluster old, String run) throws InterruptedException {
+        while (!Invocation.of("status", run, "--json", "--cluster", old.folder())
+                .out()
+                .contains("\"phase\":\"failed\"")) {
+            Thread.sleep(200);
         }
     }
 
