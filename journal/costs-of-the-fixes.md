@@ -124,3 +124,13 @@ These do more work than before:
 `bench/run flood --nodes 8 --heap 2g --seed 5` ran alternately on an idle AMD EPYC with 32 cores. It took 28.7, 28.6 and 26.9 s at `b6d3a6d5`, and 30.2, 30.4 and 27.5 s at `44d91aa4`.
 The core-seconds were 642, 647 and 609 against 679, 667 and 618. Every byte was right. So it is 2% to 6% slower. The changes were not timed apart, and the cause was not sought:
 they include the new rewrites and flag against C2, five copies of each result, and the splitting of the engine's classes.
+
+## From 0.2.0 to `4abb8b81`
+`bench/run WORKLOAD --nodes 8 --heap 2g --seed 1` ran alternately on an idle AMD EPYC with 32 cores. It showed no cost. The fixes were not timed apart, and neither workload reads CSV or deletes a run.
+
+| Workload | Commit | Seconds | Core-seconds | Peak MiB |
+| --- | --- | --- | --- | --- |
+| `medium` | `0922da71` | 10.6, 7.7, 8.0 | 220, 167, 172 | 958 |
+| `medium` | `4abb8b81` | 7.4, 7.5, 7.5 | 167, 166, 168 | 843 |
+| `flood` | `0922da71` | 29.7, 28.9, 27.7 | 688, 675, 650 | 1,268 |
+| `flood` | `4abb8b81` | 28.2, 26.7, 26.6 | 652, 633, 632 | 1,225 |

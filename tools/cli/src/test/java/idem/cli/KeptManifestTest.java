@@ -9,30 +9,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A manifest may be the last copy of a run's record, so no command takes it from the results that it describes. */
 @Timeout(240)
-class KeptManifestTest {
-    @TempDir
-    Path folder;
-
-    private OneNode node;
-
-    @BeforeEach
-    void startNode() throws IOException {
-        node = new OneNode(folder);
-    }
-
-    @AfterEach
-    void stopNode() throws IOException {
-        node.close();
-    }
-
+class KeptManifestTest extends OnOneNode {
     @Test
     void aRepeatThatFailsLeavesTheManifest() throws IOException {
         node.idem(0, "submit", "hello", "--key=k", "--out", out());

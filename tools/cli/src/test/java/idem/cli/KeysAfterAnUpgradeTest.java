@@ -11,30 +11,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.spi.ToolProvider;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A process of another build submits a run with a key. This process, whose node has taken over the cluster, gives the key again. */
 @Timeout(300)
-class KeysAfterAnUpgradeTest {
-    @TempDir
-    Path folder;
-
-    private OneNode node;
-
-    @BeforeEach
-    void startNode() throws IOException {
-        node = new OneNode(folder);
-    }
-
-    @AfterEach
-    void stopNode() throws IOException {
-        node.close();
-    }
-
+class KeysAfterAnUpgradeTest extends OnOneNode {
     @Test
     void aKeyFollowsTheClassesAndNotTheJar() throws Exception {
         Path jar = folder.resolve("model.jar");

@@ -20,30 +20,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A key stands for one program, one input and at least the checks that are asked for, and a true retry finds its run. */
 @Timeout(240)
-class KeysTest {
-    @TempDir
-    Path folder;
-
-    private OneNode node;
-
-    @BeforeEach
-    void startNode() throws IOException {
-        node = new OneNode(folder);
-    }
-
-    @AfterEach
-    void stopNode() throws IOException {
-        node.close();
-    }
-
+class KeysTest extends OnOneNode {
     @Test
     void aRunIsNotTakenForOneWithACheckThatItLacks() {
         node.idem(0, "submit", "hello", "--key=bare", "--no-spot-checks");

@@ -12,30 +12,12 @@ import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The commands as a scheduler uses them: it retries, polls, and reads JSON. */
 @Timeout(240)
-class ScheduledRunsTest {
-    @TempDir
-    Path folder;
-
-    private OneNode node;
-
-    @BeforeEach
-    void startNode() throws IOException {
-        node = new OneNode(folder);
-    }
-
-    @AfterEach
-    void stopNode() throws IOException {
-        node.close();
-    }
-
+class ScheduledRunsTest extends OnOneNode {
     @Test
     void aRetryFollowsTheFirstRunAndTopsUpItsFolder() throws IOException {
         Path out = folder.resolve("out");

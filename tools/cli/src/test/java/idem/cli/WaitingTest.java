@@ -12,30 +12,12 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** What a scheduler sees of {@code wait} when the cluster is down, and of any command that it has mistyped. */
 @Timeout(170)
-class WaitingTest {
-    @TempDir
-    Path folder;
-
-    private OneNode node;
-
-    @BeforeEach
-    void startNode() throws IOException {
-        node = new OneNode(folder);
-    }
-
-    @AfterEach
-    void stopNode() throws IOException {
-        node.close();
-    }
-
+class WaitingTest extends OnOneNode {
     @Test
     void aWaitThatBeginsInAnOutageOutlastsIt() throws Exception {
         node.idem(0, "submit", "hello", "--detach");
