@@ -3,10 +3,14 @@ package idem.reference;
 import static idem.reference.HotJvm.assertAnswer;
 
 import idem.corpus.Scenario;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.zip.CRC32;
@@ -601,6 +605,56 @@ class MiscompiledTest {
         }
     }
 
+    /** The JDK makes an array for what it reads or formats, though there is nothing. */
+    public static final class HotNothings extends Scenario {
+        private static final byte[] NONE = {};
+
+        private long sum;
+
+        private static final class Ended extends Reader {
+            @Override
+            public int read(char[] buffer, int offset, int length) {
+                return -1;
+            }
+
+            @Override
+            public void close() {}
+        }
+
+        @Override
+        public Object compute() {
+            int[] wrong = new int[2];
+            Reader ended = new Ended();
+            for (int i = 0; i < 100_000; i++) {
+                wrong[0] += reads(20, ended) > 0 ? 0 : 1;
+                wrong[1] += formats(20) > 0 ? 0 : 1;
+            }
+            return Arrays.toString(wrong) + " " + (sum < 0);
+        }
+
+        private int reads(int count, Reader reader) {
+            char[] marks = new char[20];
+            try {
+                for (int i = 0; i < count; i++) {
+                    marks[i] = 1;
+                    sum += reader.read();
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            return marks[0];
+        }
+
+        private int formats(int count) {
+            byte[] marks = new byte[20];
+            for (int i = 0; i < count; i++) {
+                marks[i] = 1;
+                sum += HexFormat.of().formatHex(NONE).length();
+            }
+            return marks[0];
+        }
+    }
+
     /** Each of these reads bytes through an intrinsic, between two stores to them. */
     public static final class HotBytes extends Scenario {
         private final byte[] code = new byte[6];
@@ -701,6 +755,11 @@ class MiscompiledTest {
     @Test
     void norDoesAScratchArrayThatTheJdkLeavesUnused() throws Exception {
         assertAnswer(HotJdkScratch.class, "[0, 0, 0, 0, 0] true", "-XX:+UseSerialGC", "-XX:InlineSmallCode=20000");
+    }
+
+    @Test
+    void norDoesOneForNothingToReadOrFormat() throws Exception {
+        assertAnswer(HotNothings.class, "[0, 0] true", "-XX:+UseSerialGC", "-XX:InlineSmallCode=20000");
     }
 
     @Test
