@@ -61,6 +61,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [deep-overload-evicts-a-healthy-node](deep-overload-evicts-a-healthy-node.md): An overload that delayed answers by over 12 s evicted healthy nodes.
 - [deep-value-report-differs](deep-value-report-differs.md): A cyclic value was reported with a line on a cluster, and without one on the reference.
 - [default-method-opens-the-jdk](default-method-opens-the-jdk.md): A default method gave a program the JDK's forbidden methods.
+- [delete-frees-nothing-on-a-full-disk](delete-frees-nothing-on-a-full-disk.md): On a full disk with a large index, `delete` freed nothing.
 - [deleted-data-stays-on-disk](deleted-data-stays-on-disk.md): Parts of a deleted run stay on a disk.
 - [detached-run-hides-what-threw](detached-run-hides-what-threw.md): No command said what had thrown in a run that was not waited for.
 - [dismissal-becomes-the-programs-exception](dismissal-becomes-the-programs-exception.md): A dismissal or a lack of memory became the program's own exception.
@@ -158,6 +159,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [lease-opens-a-seat-of-another-history](lease-opens-a-seat-of-another-history.md): A lease opened a seat whose disk was of another history.
 - [lending-test-rewards-a-slow-calm-run](lending-test-rewards-a-slow-calm-run.md): A test of lending rewarded a slow run without faults.
 - [library-declares-an-absent-type](library-declares-an-absent-type.md): A library was rejected for a type that it only declares.
+- [log-hole-brings-a-deleted-run-back](log-hole-brings-a-deleted-run-back.md): A hole in a voter's log brought a deleted run back.
 - [log-of-changes-can-lose-records](log-of-changes-can-lose-records.md): A change is made though no disk has its record.
 - [log-pages-out-of-order](log-pages-out-of-order.md): A half-written log entry cost the seat if its later page reached the disk first.
 - [lone-founder-rolled-back-simulated](lone-founder-rolled-back-simulated.md): The simulator no longer drew the fault that began a second history.
@@ -359,6 +361,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [tasks-pile-up-behind-an-endless-one](tasks-pile-up-behind-an-endless-one.md): Tasks that piled up behind an endless one stopped their shard.
 - [too-many-stale-disks](too-many-stale-disks.md): Voters whose disks all go back serve the older state.
 - [trap-in-an-initializer-is-silent](trap-in-an-initializer-is-silent.md): A forbidden call in a library's initializer silently changed the answer.
+- [twin-names-the-wrong-object](twin-names-the-wrong-object.md): A disagreement with a twin named an object that was only sent the difference.
 - [twin-nodes-empty-the-queue](twin-nodes-empty-the-queue.md): Idle nodes for twins let every run out of the queue.
 - [two-confirmed-hashes-hold-up-every-drain](two-confirmed-hashes-hold-up-every-drain.md): Two confirmed hashes for one name held up every drain, and all collection, for good.
 - [two-machines-go-back-whole](two-machines-go-back-whole.md): Two machines that go back whole revive the three voters of their time.
@@ -391,6 +394,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [vector-loop-swaps-two-stores](vector-loop-swaps-two-stores.md): A hot loop did two stores into one array in the wrong order.
 - [vector-loop-throws-on-a-guarded-null-table](vector-loop-throws-on-a-guarded-null-table.md): A hot loop threw on a null table that it tested for.
 - [verify-blames-the-caller](verify-blames-the-caller.md): `verify` blamed the caller of the object that replied otherwise.
+- [verify-cannot-locate-some-differences](verify-cannot-locate-some-differences.md): `verify` notices some differences that it can't locate.
 - [verify-cant-check-a-stopped-run](verify-cant-check-a-stopped-run.md): `verify` failed, or never ended, on a run that was stopped.
 - [verify-fills-the-heap-with-late-allocation](verify-fills-the-heap-with-late-allocation.md): `verify` of a stopped run started too much work if that took its memory late, or too little.
 - [verify-gives-up-10-s-after-a-hog](verify-gives-up-10-s-after-a-hog.md): `verify` of a stopped run gave up ten seconds after any object ran out of memory.
