@@ -2,6 +2,7 @@ package idem.testkit.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.RunOptions;
 import idem.cluster.ledger.RunRecord;
@@ -129,6 +130,21 @@ class QueueTest {
         assertThat(run(2).state().error()).isEqualTo("the heap is full");
         assertThat(run(1).isAdmitted()).isTrue();
         assertThat(run(1).ticket().attempt()).isZero();
+    }
+
+    @Test
+    @OpenBug(name = "greedy-run-stays-queued", symptom = "its neighbour still runs")
+    void soDoesOneBesideARunThatHoldsMuch() {
+        begin(600);
+        world.heapPercentPerRun = 40;
+        submit("greedy", RunOptions.NONE);
+        while (run(2).isRunning()) {
+            scene.pass(0.5);
+            world.servers.forEach(server -> server.node.runOutOfMemory(2));
+        }
+
+        assertThat(run(2).state().error()).isEqualTo("the heap is full");
+        assertThat(run(1).isRunning()).as("its neighbour still runs").isTrue();
     }
 
     @Test

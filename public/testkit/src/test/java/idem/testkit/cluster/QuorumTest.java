@@ -3,6 +3,7 @@ package idem.testkit.cluster;
 import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.transport.ClusterConfig;
@@ -46,6 +47,36 @@ class QuorumTest {
         scene.pass(afterS);
 
         scene.restart(scene.world.leader());
+    }
+
+    @Test
+    void aDrainingVoterKeepsItsReplicaIfNoOtherNodeCanTakeIt() {
+        Scene scene = idle(3);
+
+        assertKeepsItsReplicaInADrain(scene, scene.followers().getFirst());
+    }
+
+    /** A new leader would forget the removal. */
+    @Test
+    @OpenBug(name = "successor-loses-its-seat-at-a-drain", symptom = "the voters after the drain")
+    void soDoesOneAtTheAddressOfARemovedNode() {
+        Scene scene = idle(3);
+        Server successor = scene.followers().getFirst();
+        scene.remove(successor);
+        scene.world.kill(successor, true);
+        successor.disk = scene.world.newDisk();
+        scene.pass(5);
+        scene.world.boot(successor);
+        scene.await("its replica", 200, () -> scene.voters().contains(successor));
+
+        assertKeepsItsReplicaInADrain(scene, successor);
+    }
+
+    private static void assertKeepsItsReplicaInADrain(Scene scene, Server voter) {
+        var draining = scene.simulation.client.ask(new Request.Drain(voter.address, true), Reply.Done.class);
+        scene.await("the drain", 30, draining::isDone);
+        scene.pass(30);
+        assertThat(scene.voters()).as("the voters after the drain").contains(voter);
     }
 
     @Test

@@ -2,6 +2,7 @@ package idem.testkit.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.ledger.Checks;
 import idem.cluster.ledger.RunOptions;
 import idem.cluster.ledger.RunRecord;
@@ -71,6 +72,39 @@ class TwinTest {
         });
 
         assertThat(verdict.violations()).isEmpty();
+    }
+
+    /** The run keeps none of its wiring's input, so no node can wire its twin. */
+    @Test
+    @OpenBug(name = "run-waits-for-a-twin-that-never-comes", symptom = "the run without a twin has ended")
+    void aRunEndsIfNeitherAClientNorANodeCanGiveItATwin() {
+        boolean ended = ClusterSimulation.onOwnThread(() -> {
+            ClusterSimulation simulation = cluster(SHORT, Conditions.standard(4), 1);
+            assertThat(simulation.start()).isTrue();
+            simulation.await(
+                    "the first pair did not come",
+                    60 * Timeline.SECOND,
+                    () -> simulation.world.history.ledger().run(2).isPresent());
+            RunRecord first = run(simulation, 1);
+            RunState state = RunState.submitted(
+                    first.state().plan(),
+                    first.state().packs(),
+                    simulation.world.layout.submission().shards());
+            var accepted =
+                    simulation.client.ask(new Request.Submit("alone", first.origin(), state), Reply.Submitted.class);
+            simulation.await("it was not accepted", 60 * Timeline.SECOND, accepted::isDone);
+            long alone = accepted.join().run();
+            simulation.await(
+                    "it stayed queued",
+                    600 * Timeline.SECOND,
+                    () -> !run(simulation, alone).isQueued());
+            boolean stopped = simulation.holdsWithin(
+                    120 * Timeline.SECOND, () -> !run(simulation, alone).isRunning());
+            assertThat(simulation.world.violations).isEmpty();
+            return stopped;
+        });
+
+        assertThat(ended).as("the run without a twin has ended").isTrue();
     }
 
     /** A flip may be lost with its node before anybody has seen its effect, and the run is then right. */

@@ -4,6 +4,7 @@ import static idem.testkit.simulation.Timeline.MS;
 import static idem.testkit.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.engine.host.HostSettings;
 import idem.examples.stencil.Stencil;
 import org.junit.jupiter.api.Test;
@@ -24,5 +25,25 @@ class EndingTest {
 
         assertThat(script.state().execution().nodes()).isEqualTo(owners);
         assertThat(script.finish().violations()).isEmpty();
+    }
+
+    @Test
+    @OpenBug(name = "faults-put-off-the-end", symptom = "the run has ended")
+    void aRunThatHasSavedItsLastResultEndsThoughEachCommitIsFollowedByALoss() {
+        var script =
+                new Script(Workload.sized(Stencil.class, "width=3", "height=3", "steps=20", "report_every=20"), 7, 4);
+        script.runUntilSaved(1);
+
+        for (int loss = 0; loss < 20 && !script.state().execution().ended(); loss++) {
+            int recoveries = script.state().recoveries();
+            script.restart(script.cluster.nodes.get(script.state().ownerOf(0)).machine);
+            var _ = script.reaches(() -> script.state().recoveries() > recoveries);
+            long epoch = script.state().committedEpoch();
+            var _ = script.reaches(() -> script.state().committedEpoch() > epoch);
+        }
+
+        boolean ended = script.state().execution().ended();
+        assertThat(script.finish().violations()).isEmpty();
+        assertThat(ended).as("the run has ended").isTrue();
     }
 }

@@ -70,6 +70,57 @@ final class Floods {
         }
     }
 
+    /** Sixteen sources send a MiB each to one sink, which publishes when it has served all. */
+    public static final class Converging implements Program {
+        private static final int SOURCES = 16;
+
+        @Override
+        public void wire(Wiring wiring) {
+            Sink sink = wiring.declare("sink", Sink.class);
+            List<Sender> senders = new ArrayList<>();
+            for (int source = 0; source < SOURCES; source++) {
+                Source each = wiring.create("source-" + source, Source.class, () -> {
+                    var noise = new Random(1);
+                    for (int i = 0; i < 256; i++) {
+                        sink.put(noise.longs(BLOCK_BYTES / Long.BYTES).toArray());
+                    }
+                    sink.done();
+                });
+                senders.add(wiring.sender(each));
+                each.start();
+            }
+            wiring.define(sink, new SharedSink(new SlowSink("sum", wiring.publisher("sum")), senders));
+        }
+
+        private static final class SharedSink implements Sink, Selective {
+            private final SlowSink sum;
+            private final List<Sender> senders;
+            private int finished;
+
+            SharedSink(SlowSink sum, List<Sender> senders) {
+                this.sum = sum;
+                this.senders = senders;
+            }
+
+            @Override
+            public Sender nextSender() {
+                return senders.get(finished % SOURCES);
+            }
+
+            @Override
+            public void put(long[] block) {
+                sum.put(block);
+            }
+
+            @Override
+            public void done() {
+                if (++finished == SOURCES) {
+                    sum.done();
+                }
+            }
+        }
+    }
+
     /** First one queue must hold {@code waiting} blocks. Once they have been served, other sources start. */
     public static final class AfterADeepQueue implements Program {
         private static final int PAIRS = 20;

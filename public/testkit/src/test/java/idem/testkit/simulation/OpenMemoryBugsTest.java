@@ -115,6 +115,27 @@ class OpenMemoryBugsTest {
         assertThat(peakBytes(script, 10 * MS)).as(FULLEST).isLessThan(1000L * Floods.BLOCK_BYTES);
     }
 
+    /** Each of the other nodes logs up to its backlog's limit of 2 MiB. */
+    @Test
+    @OpenBug(name = "replays-ignore-credit", symptom = "the peak during the replay")
+    void aReplayIsHeldToItsCredit() {
+        var script = new Script(
+                        Workload.sized(Floods.Converging.class),
+                        new Conditions(
+                                17, 17, new HostSettings(1, 2 * MIB, Script.TUNING), MS / 10, MS, MS, MS, SECOND, 0, 0))
+                .withoutCheckpoints();
+        long beforeBytes = 0;
+        while (script.state().results().isEmpty()) {
+            pass(script, SECOND);
+            beforeBytes = Math.max(beforeBytes, Footprint.bytesOnFullestNode(script.cluster));
+        }
+
+        script.restart(script.machineOf("sink"));
+        script.cluster.lost = _ -> false;
+
+        assertThat(peakBytes(script, 100 * MS)).as("the peak during the replay").isLessThan(2 * beforeBytes);
+    }
+
     @Test
     void anObjectThatOutrunsItsTasksIsHeldBack() {
         var script = onSmallNode(Workload.sized(Floods.OfTasks.class));

@@ -10,6 +10,7 @@ import idem.api.RequestFailedException;
 import idem.api.Selective;
 import idem.api.Sender;
 import idem.api.Wiring;
+import idem.bugs.OpenBug;
 import idem.engine.shard.Tuning;
 import idem.verifier.outcome.Outcome;
 import java.util.ArrayList;
@@ -78,6 +79,20 @@ class SameTraceTest {
                 .containsSubsequence(
                         "which came from curve, request 40: loss from portfolio",
                         "its own stack was not kept; this is that of curve, request 1: loss from portfolio");
+    }
+
+    @Test
+    @OpenBug(name = "failure-report-shows-other-frames", symptom = "the callers of the kept exception")
+    void anExceptionThatIsKeptAndThrownLaterHasTheCallersThatMadeIt() {
+        Subject subject = Workload.sized(Deferring.class).subject();
+        var simulation = new Simulation(subject, Conditions.calm(3, 3, new Tuning(0, 1, 1 << 20, true)), 1);
+        assertThat(simulation.finish().violations()).isEmpty();
+        assertThat(subject.outcome().reportWithTraces()).anyMatch(line -> line.contains("Deferring.review"));
+
+        assertThat(simulation.outcome())
+                .extracting(Outcome::reportWithTraces)
+                .as("the callers of the kept exception")
+                .isEqualTo(subject.outcome().reportWithTraces());
     }
 
     @Test
@@ -263,6 +278,26 @@ class SameTraceTest {
         @SuppressWarnings("DoNotCallSuggester")
         private static Future<Integer> refuse(int year) {
             throw new IllegalArgumentException("year " + year);
+        }
+    }
+
+    public static final class Deferring implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Loss table = wiring.create("table", Loss.class, Future::of);
+            wiring.create("portfolio", Runner.class, () -> {
+                        throw review(table);
+                    })
+                    .run();
+        }
+
+        private static IllegalStateException review(Loss table) {
+            return objection(table);
+        }
+
+        private static IllegalStateException objection(Loss table) {
+            int year = table.loss(31).get();
+            return new IllegalStateException("no rate in year " + year);
         }
     }
 

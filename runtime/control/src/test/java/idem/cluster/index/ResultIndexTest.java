@@ -3,6 +3,7 @@ package idem.cluster.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.bugs.OpenBug;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.IndexFeed;
 import idem.cluster.ledger.IndexUpdate;
@@ -10,6 +11,7 @@ import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.Tombstones;
+import idem.cluster.store.DurableFiles;
 import idem.cluster.store.ResultLabel;
 import idem.cluster.transport.RunSerial;
 import idem.engine.ports.BlobRef;
@@ -98,6 +100,32 @@ class ResultIndexTest {
             assertThat(opened.summary().known()).containsOnlyKeys("same number in another history");
             assertThat(opened.tombstones()).isEqualTo(tombstoneOfRun());
         }
+    }
+
+    @Test
+    void norAreTheyAfterARestartThatFindsThemOnTheDisk() throws IOException {
+        assertThat(namesADeletedBlobAfterARestart()).isFalse();
+    }
+
+    @Test
+    @OpenBug(name = "deleted-data-stays-on-disk", symptom = "the deleted run's blob is kept")
+    void evenIfTheIndexWasDamagedBeforeTheRun() throws IOException {
+        Files.writeString(folder.resolve("index"), "what is left of a record");
+
+        assertThat(namesADeletedBlobAfterARestart())
+                .as("the deleted run's blob is kept")
+                .isFalse();
+    }
+
+    private boolean namesADeletedBlobAfterARestart() throws IOException {
+        String hash = "a".repeat(64);
+        var blobs = new DurableFiles(folder);
+        ResultIndex index = ResultIndex.open(folder.resolve("index"), blobs);
+        Files.createFile(Files.createDirectory(folder.resolve("copies")).resolve(hash));
+        label(index, "run", 5, hash);
+        index.keepTombstones(tombstoneOfRun());
+        assertThat(index.compact()).containsExactly("run");
+        return ResultIndex.open(folder.resolve("index"), blobs).names(hash);
     }
 
     @Test

@@ -2,6 +2,7 @@ package idem.cluster.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.transport.RunSerial;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
@@ -126,6 +127,20 @@ class DeletionsTest {
         apply(new Entry.Submit("new", Origin.UNKNOWN, stopped, DRAW, new SubmitStamp(DRAW, 200, 200)));
 
         assertThat(identities()).containsExactly("new");
+    }
+
+    @Test
+    @OpenBug(name = "submitter-chooses-identity-and-origin", symptom = "the runs with a deleted run's identity")
+    void aNewSubmissionCannotTakeTheIdentityOfARunThatWasDeletedLongAgo() {
+        for (int run = 1; run <= 300; run++) {
+            submit("run " + run, Phase.FINISHED);
+            apply(new Entry.Delete("run " + run));
+        }
+        var stopped = RunState.stopped(Phase.CANCELLED, List.of(), null, "");
+
+        apply(new Entry.Submit("run 1", Origin.UNKNOWN, stopped, DRAW, new SubmitStamp(DRAW, 300, 300)));
+
+        assertThat(identities()).as("the runs with a deleted run's identity").isEmpty();
     }
 
     @Test

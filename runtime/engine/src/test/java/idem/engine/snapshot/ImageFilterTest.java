@@ -4,6 +4,7 @@ import static idem.engine.snapshot.NoExternals.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.bugs.OpenBug;
 import idem.engine.ports.BlobRef;
 import idem.verifier.ProgramLoader;
 import idem.verifier.heap.Layout;
@@ -12,6 +13,7 @@ import idem.verifier.heap.StaticObjects;
 import java.io.File;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -71,6 +73,23 @@ class ImageFilterTest {
     void rejectsTheJdksOwnTables() throws Exception {
         assertRejected(RawFields.getStatic(Base64.Encoder.class.getDeclaredField("toBase64")), "all runs share");
         assertRejected(RawFields.getStatic(ZoneOffset.class.getDeclaredField("ID_CACHE")), "all runs share");
+    }
+
+    @Test
+    @OpenBug(name = "shared-decoder-table-is-open", symptom = "Expecting code to raise a throwable")
+    void rejectsTheRowThatAllDecodersShare() throws Exception {
+        Object row = RawFields.getStatic(Class.forName("sun.nio.cs.DoubleByte").getDeclaredField("B2C_UNMAPPABLE"));
+
+        assertRejected(row, "all runs share");
+    }
+
+    @Test
+    @OpenBug(name = "submitter-is-not-sandboxed", symptom = "Expecting code to raise a throwable")
+    void rejectsAFieldThatNoConstructorWouldSet() {
+        Duration time = Duration.ofSeconds(7);
+        RawFields.putInt(time, offsetIn(time, "nanos"), -1);
+
+        assertRejected(time, "java.time.Duration");
     }
 
     private void assertRejected(Object state, String why) {

@@ -1,6 +1,7 @@
 package idem.cluster.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.api.Input;
@@ -8,6 +9,7 @@ import idem.api.InputFile;
 import idem.api.InvalidInputException;
 import idem.api.Program;
 import idem.api.Wiring;
+import idem.bugs.OpenBug;
 import idem.cluster.input.WiringFiles;
 import idem.cluster.transport.Sha256;
 import idem.engine.plan.SecondCheck;
@@ -105,6 +107,15 @@ class WiringUploadTest {
         assertThatThrownBy(() -> wireAgain(first))
                 .isInstanceOf(InvalidInputException.class)
                 .hasMessageContainingAll("is not in the cluster", "256 MiB");
+    }
+
+    /** A node must wire a run again when the run moves to another build. */
+    @Test
+    @OpenBug(name = "some-runs-fail-in-an-upgrade", symptom = "is not in the cluster")
+    void aRunCanBeWiredAgainHoweverMuchItsWiringRead() throws IOException {
+        CheckedProgram first = check(RecordedInput.MOST_KEPT_BYTES);
+
+        assertThatCode(() -> wireAgain(first)).doesNotThrowAnyException();
     }
 
     private CheckedProgram wireAgain(CheckedProgram program) {

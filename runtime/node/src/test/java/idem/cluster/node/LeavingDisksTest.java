@@ -3,6 +3,9 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.api.Program;
+import idem.api.Wiring;
+import idem.bugs.OpenBug;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.DiskReconciliation;
 import idem.cluster.ledger.NodeIdentity;
@@ -66,13 +69,7 @@ class LeavingDisksTest {
     @Test
     void aDrainWaitsForAMachineThatStaysAndIsDown() throws IOException {
         try (var cluster = new InProcessCluster(root, 3)) {
-            List<Address> down = cluster.addresses().subList(2, 3);
-            cluster.kill(down);
-            cluster.awaitStatus(status -> status.live().size() == 2);
-            squares(cluster);
-            Address leaving = cluster.addresses().getFirst();
-
-            cluster.client.drain(leaving, true);
+            Address leaving = drainWhileTheLastIsDown(cluster);
             InProcessCluster.await(() -> {
                 Reply reply = cluster.ask(new Request.Drained(leaving));
                 assertThat(reply).isNotEqualTo(new Reply.Done());
@@ -82,6 +79,70 @@ class LeavingDisksTest {
                 assertThat(cluster.ask(new Request.Drained(leaving))).isNotEqualTo(new Reply.Done());
             }
         }
+    }
+
+    @Test
+    @OpenBug(name = "last-removal-waits-for-dead-nodes", symptom = "why the drain waits")
+    void itSaysWhichMachineItWaitsFor() throws IOException {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            Address leaving = drainWhileTheLastIsDown(cluster);
+
+            InProcessCluster.await(() -> {
+                if (cluster.ask(new Request.Drained(leaving)) instanceof Reply.NotYet(String why)
+                        && why.contains("have read back")) {
+                    assertThat(why)
+                            .as("why the drain waits")
+                            .contains(cluster.addresses().getLast().toString());
+                    return true;
+                }
+                return false;
+            });
+        }
+    }
+
+    /** Returns the draining node, which has results that the stopped one lacks. */
+    private static Address drainWhileTheLastIsDown(InProcessCluster cluster) {
+        List<Address> down = cluster.addresses().subList(2, 3);
+        cluster.kill(down);
+        cluster.awaitStatus(status -> status.live().size() == 2);
+        squares(cluster);
+        Address leaving = cluster.addresses().getFirst();
+        cluster.client.drain(leaving, true);
+        return leaving;
+    }
+
+    public static final class Greeting implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            wiring.create("greeter", RunsTest.Task.class, () -> System.out.println("hello"))
+                    .start();
+        }
+    }
+
+    @Test
+    @OpenBug(name = "program-logs-can-be-lost", symptom = "the log on the node that stays", sometimes = true)
+    void aProgramsLogIsCopiedBeforeItsNodeLeaves() throws IOException {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Address leaving = cluster.addresses().getFirst();
+            String run = cluster.client
+                    .await(RunsTest.submit(cluster, Greeting.class), _ -> {}, _ -> {})
+                    .identity();
+            InProcessCluster.await(() -> logOn(cluster, leaving, run).contains("hello"));
+            Address staying = cluster.newAddress();
+            cluster.start(List.of(staying));
+            cluster.awaitSettled(2);
+
+            cluster.client.drain(leaving, true);
+            cluster.client.awaitDrained(leaving);
+
+            assertThat(logOn(cluster, staying, run))
+                    .as("the log on the node that stays")
+                    .contains("hello");
+        }
+    }
+
+    private static String logOn(InProcessCluster cluster, Address node, String run) {
+        return cluster.send(node, new Request.ReadLog(run, "", 0)).join().toString();
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.bugs.OpenBug;
 import idem.cluster.consensus.ratis.MirroredFile;
+import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
@@ -101,22 +102,7 @@ class ReturningDiskTest {
     @ValueSource(booleans = {true, false})
     void aDiskWithARecoveryOfItsOwnHaltsTheGroupOnlyIfThatHasHadNoneSince(boolean since) throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
-            List<Address> founder = cluster.addresses();
-            recover(cluster);
-            Path backup = cluster.backUp(founder.getFirst());
-            for (int run = 0; run < 20; run++) {
-                cluster.record("abandoned " + run);
-            }
-            recover(cluster);
-            Address returning = cluster.newAddress();
-            awaitRecoveredMark(cluster.data(founder.getFirst()));
-            cluster.kill(founder);
-            cluster.restore(returning, cluster.data(founder.getFirst()));
-            MirroredFile.delete(cluster.data(returning).resolve("identity"));
-            Folders.delete(DataFolder.controlIn(cluster.data(returning)));
-            cluster.restore(founder.getFirst(), backup);
-            cluster.start(founder);
-            cluster.awaitSettled(1);
+            Address returning = restoreBehindARecoveredDisk(cluster);
             if (since) {
                 recover(cluster);
             }
@@ -129,6 +115,28 @@ class ReturningDiskTest {
                 InProcessCluster.await(() -> cluster.ask(new Request.Status()) instanceof Reply.NotYet(String why)
                         && why.contains("halted"));
             }
+        }
+    }
+
+    @Test
+    @OpenBug(name = "returning-disk-still-halts-the-group", symptom = "the control group has halted", sometimes = true)
+    void norDoesItHaltARecoveredGroupIfItHasLostItsRecordOfLeaders() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Address returning = restoreBehindARecoveredDisk(cluster);
+            recover(cluster);
+            MirroredFile.delete(cluster.data(returning).resolve("leaders"));
+
+            cluster.start(List.of(returning));
+
+            InProcessCluster.await(() -> {
+                Reply reply = cluster.ask(new Request.Status());
+                if (reply instanceof Reply.NotYet(String why)) {
+                    assertThat(why).doesNotContain("halted");
+                }
+                return reply instanceof Reply.Status(ClusterStatus status)
+                        && status.settled()
+                        && status.live().size() == 2;
+            });
         }
     }
 
@@ -157,6 +165,27 @@ class ReturningDiskTest {
             Folders.delete(data);
             Folders.copy(root.resolve("backup"), data);
         }
+    }
+
+    /** Restores the founder from before its second recovery, and returns the address of a stopped disk that knows of that. */
+    private static Address restoreBehindARecoveredDisk(InProcessCluster cluster) throws Exception {
+        List<Address> founder = cluster.addresses();
+        recover(cluster);
+        Path backup = cluster.backUp(founder.getFirst());
+        for (int run = 0; run < 20; run++) {
+            cluster.record("abandoned " + run);
+        }
+        recover(cluster);
+        Address returning = cluster.newAddress();
+        awaitRecoveredMark(cluster.data(founder.getFirst()));
+        cluster.kill(founder);
+        cluster.restore(returning, cluster.data(founder.getFirst()));
+        MirroredFile.delete(cluster.data(returning).resolve("identity"));
+        Folders.delete(DataFolder.controlIn(cluster.data(returning)));
+        cluster.restore(founder.getFirst(), backup);
+        cluster.start(founder);
+        cluster.awaitSettled(1);
+        return returning;
     }
 
     private static void recover(InProcessCluster cluster) throws IOException, InterruptedException {

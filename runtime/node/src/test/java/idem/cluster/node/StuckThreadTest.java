@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.api.Program;
 import idem.api.Wiring;
+import idem.bugs.OpenBug;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.local.LocalCluster;
 import idem.cluster.local.NodeOptions;
@@ -15,6 +16,7 @@ import java.math.BigInteger;
 import java.time.Duration;
 import java.util.Map;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.parallel.Execution;
@@ -54,11 +56,7 @@ class StuckThreadTest {
                         1, NodeOptions.sharing(1).withCores(1).withHeapMiB(128));
                 var client = ClusterClient.connect(cluster.config())) {
             ProcessHandle process = cluster.node(0).process().orElseThrow();
-            long stuck = submit(client, endless);
-            InProcessCluster.await(() -> client.counters(stuck).values().stream()
-                    .anyMatch(counters -> counters.getOrDefault("shards", 0L) > 0));
-            Duration before = cpuOf(process);
-            InProcessCluster.await(() -> cpuOf(process).minus(before).toSeconds() >= 3);
+            long stuck = getStuck(client, process, endless);
             long neighbour = submit(client, RunsTest.Steps.class);
 
             client.cancel(stuck);
@@ -68,6 +66,32 @@ class StuckThreadTest {
             assertThat(cluster.node(0).log()).content().contains("restarts", "run " + stuck);
             assertThat(cluster.node(0).process()).contains(process);
         }
+    }
+
+    @Test
+    @OpenBug(name = "jdk-call-keeps-the-only-thread", symptom = "the neighbour's results", sometimes = true)
+    void aNeighbourGetsATurnThoughNobodyCancelsTheRun() throws Exception {
+        try (var cluster = LocalCluster.start(
+                        1, NodeOptions.sharing(1).withCores(1).withHeapMiB(128));
+                var client = ClusterClient.connect(cluster.config())) {
+            var _ = getStuck(client, cluster.node(0).process().orElseThrow(), Backtracker.class);
+
+            long neighbour = submit(client, LostGroupTest.Squares.class);
+            InProcessCluster.await(
+                    () -> client.watch(neighbour, 0, Duration.ZERO).status().placeInQueue() == 0);
+            Thread.sleep(Duration.ofSeconds(5));
+
+            assertThat(client.results(neighbour)).as("the neighbour's results").isNotEmpty();
+        }
+    }
+
+    private static long getStuck(ClusterClient client, ProcessHandle process, Class<? extends Program> endless) {
+        long stuck = submit(client, endless);
+        InProcessCluster.await(() ->
+                client.counters(stuck).values().stream().anyMatch(counters -> counters.getOrDefault("shards", 0L) > 0));
+        Duration before = cpuOf(process);
+        InProcessCluster.await(() -> cpuOf(process).minus(before).toSeconds() >= 3);
+        return stuck;
     }
 
     private static Duration cpuOf(ProcessHandle process) {

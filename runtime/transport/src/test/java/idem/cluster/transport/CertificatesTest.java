@@ -3,6 +3,7 @@ package idem.cluster.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.bugs.OpenBug;
 import idem.cluster.transport.Ends.End;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -159,6 +160,22 @@ class CertificatesTest {
         assertThat(Revocations.notedIn(bob.folder()))
                 .containsExactly(ann.principal().serial());
         assertThat(seenAs(ends.client(ann), node(late, 2))).contains("has been revoked");
+    }
+
+    @Test
+    @OpenBug(name = "revocation-binds-only-who-heard", symptom = "whom the returning node admits")
+    void aNodeThatWasDownAdmitsNoRevokedCertificateBeforeItHasCaughtUp() throws Exception {
+        ClusterConfig ann = issue("ann", Role.READER);
+        ClusterConfig late = issue("c", Role.NODE);
+        node(issue("a", Role.NODE), 0)
+                .transport()
+                .revocations()
+                .add(List.of(ann.principal().serial()));
+        ends.close();
+
+        assertThat(seenAs(ends.client(ann), node(late, 2)))
+                .as("whom the returning node admits")
+                .doesNotContain("name=ann");
     }
 
     @Test
