@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** All that can be had from an index's file. A record that can't be decoded costs only itself, as a damaged one does. */
@@ -19,13 +20,19 @@ record Reading(List<IndexUpdate> updates, boolean damaged, boolean unreadable) {
     }
 
     static Reading of(RecordLog file, InventoryPart part) {
+        List<IndexUpdate> updates = new ArrayList<>();
+        Reading rest = oneByOne(file, update -> within(part, update).ifPresent(updates::add));
+        return new Reading(updates, rest.damaged, rest.unreadable);
+    }
+
+    /** Hands the updates over instead of keeping them, since together they take several times the file's size. */
+    static Reading oneByOne(RecordLog file, Consumer<IndexUpdate> taker) {
         try {
             RecordLog.Contents contents = file.readAll();
-            List<IndexUpdate> updates = new ArrayList<>();
             boolean damaged = contents.damaged();
             for (byte[] record : contents.records()) {
                 try {
-                    within(part, ResultIndex.UPDATES.decode(record)).ifPresent(updates::add);
+                    taker.accept(ResultIndex.UPDATES.decode(record));
                 } catch (MalformedException e) {
                     damaged = true;
                 }
@@ -33,7 +40,7 @@ record Reading(List<IndexUpdate> updates, boolean damaged, boolean unreadable) {
             if (contents.unreadable()) {
                 ResultIndex.ERRORS.report(file + " can't all be read; check this node's disk");
             }
-            return new Reading(updates, damaged, contents.unreadable());
+            return new Reading(List.of(), damaged, contents.unreadable());
         } catch (IOException e) {
             ResultIndex.ERRORS.report(file + " can't be read; check this node's disk: " + e);
             return new Reading(List.of(), false, true);
