@@ -7,6 +7,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [a-pause-fills-the-disks-for-good](a-pause-fills-the-disks-for-good.md): The copies that were made while one node was paused filled the other disks.
 - [abandoned-history-is-elected-after-a-recovery](abandoned-history-is-elected-after-a-recovery.md): A disk of an abandoned history was elected, and denied a saved run.
 - [absent-nodes-shards-fill-a-survivor](absent-nodes-shards-fill-a-survivor.md): The shards of absent nodes filled the nodes that were up.
+- [archived-run-with-a-spaced-set-fails-verify](archived-run-with-a-spaced-set-fails-verify.md): An archived run failed `verify` if a key of `--set` had a space around it.
 - [asking-for-loans-starves-a-task](asking-for-loans-starves-a-task.md): A shard that had nothing to lend was asked so often that its task never ran.
 - [backup-copied-over-a-folder](backup-copied-over-a-folder.md): A backup that was copied over a newer data folder left a node that could not join, or a seat that could not log.
 - [broken-link-and-restart-of-three](broken-link-and-restart-of-three.md): One cut link, and a restart of its ends, stopped three nodes.
@@ -18,7 +19,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [charset-without-a-name](charset-without-a-name.md): A reader for some charsets could be saved, and never restored.
 - [check-accepts-what-cannot-travel](check-accepts-what-cannot-travel.md): The check accepted two values that no executor can send.
 - [check-calls-a-constant-map](check-calls-a-constant-map.md): The check called a constant map's methods, and blamed an initializer.
+- [checkpoint-age-shows-zero](checkpoint-age-shows-zero.md): A checkpoint's age showed as 0 while no node with shards answered.
 - [checkpoint-copies-shared-records](checkpoint-copies-shared-records.md): A checkpoint copied a shared list for each holder.
+- [checkpoint-lost-under-churn](checkpoint-lost-under-churn.md): A checkpoint that loses all of its holders costs only time.
 - [child-waits-only-on-cluster](child-waits-only-on-cluster.md): A child was left waiting only on a cluster.
 - [chunks-with-one-hash](chunks-with-one-hash.md): Two arrays with one XXH3 hash became one array.
 - [churn-outruns-checkpoints](churn-outruns-checkpoints.md): Machines that went one at a time took a run's committed checkpoint.
@@ -28,16 +31,24 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [closed-voter-floods-its-log](closed-voter-floods-its-log.md): A restored voter that stayed closed flooded its log.
 - [cluster-runs-unchecked-program](cluster-runs-unchecked-program.md): The nodes ran a program that nobody checked.
 - [code-compiled-before-the-flags](code-compiled-before-the-flags.md): Code that was compiled before Idem was loaded kept its faults.
+- [collector-parts-compare-as-the-same](collector-parts-compare-as-the-same.md): == on the parts of collectors, and on two of a formatter's queries.
 - [commit-too-large-for-the-log](commit-too-large-for-the-log.md): A commit that was too large for the log.
 - [constructors-escape-static-state](constructors-escape-static-state.md): A hand-made constructor could change a constant that all objects share.
 - [copies-destroyed-between-check-and-commit](copies-destroyed-between-check-and-commit.md): Copies can be destroyed between the leader's check and the commit.
 - [copy-keeps-the-seat-of-a-pair](copy-keeps-the-seat-of-a-pair.md): A copy keeps the seat of a pair.
 - [counted-loops-are-never-paused](counted-loops-are-never-paused.md): A nested loop was not paused for minutes.
+- [csv-changes-released-programs](csv-changes-released-programs.md): Programs for 0.1.0 may read a CSV file otherwise since 0.2.0.
+- [csv-data-row-becomes-the-header](csv-data-row-becomes-the-header.md): A row of data was taken for a CSV file's header.
 - [csv-decimal-mark-from-other-columns](csv-decimal-mark-from-other-columns.md): A code in another column made 250.000 a thousand times too small.
 - [csv-misreads-silently](csv-misreads-silently.md): `Csv` misread text that is not UTF-8, and dropped the rest of a damaged gzip file.
+- [csv-quote-in-header-drops-decimals](csv-quote-in-header-drops-decimals.md): With a quote in a column's name, 1,5 was read as 1.
+- [csv-refuses-thousands-in-a-comma-file](csv-refuses-thousands-in-a-comma-file.md): A file with commas and `"250,000"` was refused.
+- [csv-refuses-what-tablewriter-wrote](csv-refuses-what-tablewriter-wrote.md): A file of one column that `TableWriter` wrote was refused.
+- [csv-sep-line-is-not-obeyed](csv-sep-line-is-not-obeyed.md): `sep=;` was passed over, so 250.000 was read as 250.
 - [currency-symbol-race](currency-symbol-race.md): Two objects that formatted money at once could get "null" for the symbol.
 - [cyclic-deep-to-string-fails-the-run](cyclic-deep-to-string-fails-the-run.md): The text of two arrays that held each other failed the run.
 - [damaged-index-goes-unreported](damaged-index-goes-unreported.md): `results --data` and `recover` said nothing of a damaged index.
+- [damaged-parquet-reads-as-other-values](damaged-parquet-reads-as-other-values.md): A changed bit in a Parquet file could be read as other values.
 - [dashboard-and-client-give-stale-answers](dashboard-and-client-give-stale-answers.md): The dashboard and the Java client answered as if all were well beside such a disk.
 - [dashboard-calls-unconfirmed-results-saved](dashboard-calls-unconfirmed-results-saved.md): The dashboard listed unconfirmed results with no mark.
 - [dashboard-shows-another-runs-receipt](dashboard-shows-another-runs-receipt.md): A dashboard that stayed open showed one run with another run's receipt.
@@ -57,6 +68,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [drain-returns-with-one-copy](drain-returns-with-one-copy.md): A drain ended with one copy on the nodes that stay, if another was down.
 - [drained-node-and-bad-disk-stop-saves](drained-node-and-bad-disk-stop-saves.md): With one of three nodes drained, an unwritable disk stopped all saves in silence.
 - [draws-lag-behind-a-snapshot](draws-lag-behind-a-snapshot.md): A seat that was taking in a snapshot could pass for one of another history.
+- [dropped-log-count-too-high](dropped-log-count-too-high.md): The count of dropped log messages can exceed those that are missing.
 - [dropped-voter-cannot-stand-in](dropped-voter-cannot-stand-in.md): A voter that was dropped can't stand in for one that dies.
 - [empty-seat-never-votes](empty-seat-never-votes.md): A new seat with an empty log refused every candidate.
 - [failed-add-leaves-its-address](failed-add-leaves-its-address.md): A failed `cluster add` left its address on the roll, and killed the nodes that had started.
@@ -86,6 +98,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [gathered-ring-is-spread-again](gathered-ring-is-spread-again.md): A ring that has been gathered is spread again.
 - [grown-cluster-unreachable-without-founder](grown-cluster-unreachable-without-founder.md): No command reached a grown cluster whose founder was down (open in part).
 - [growth-is-noted-too-late](growth-is-noted-too-late.md): A group that had only just grown could be revived by two old disks.
+- [growth-mark-has-a-window](growth-mark-has-a-window.md): Two disks from just before a fourth voter was proposed revived the three.
+- [gzip-cut-between-members](gzip-cut-between-members.md): A gzip file that was cut between two members was read as whole.
 - [handler-guard-names-a-hidden-class](handler-guard-names-a-hidden-class.md): A multi-catch crashed only the reference.
 - [hashmap-subclass-gains-callbacks](hashmap-subclass-gains-callbacks.md): A subclass of HashMap had callbacks that the check did not know.
 - [hashmap-subclass-sequenced-views](hashmap-subclass-sequenced-views.md): A HashMap subclass's own `sequencedKeySet` became its `keySet`.
@@ -221,6 +235,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [pause-ends-a-healthy-run](pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
 - [pauses-leave-long-timeouts](pauses-leave-long-timeouts.md): Voters that were paused again and again had no leader for a minute afterwards.
 - [power-cut-while-founding](power-cut-while-founding.md): A power cut just after the first election left no leader for good.
+- [program-logs-can-be-lost](program-logs-can-be-lost.md): A program's log goes with the three nodes that have it.
+- [python-float-setting-read-a-thousandfold](python-float-setting-read-a-thousandfold.md): A Python setting of 1.125 was read as 1125.
 - [queued-arrays-fill-the-heap](queued-arrays-fill-the-heap.md): Arrays in requests took several times their size.
 - [rare-count-depends-on-one-deal](rare-count-depends-on-one-deal.md): A count of rare faults depended on one deal of the schedules.
 - [recover-after-a-restore-races-the-halt](recover-after-a-restore-races-the-halt.md): A recovery after a restore waited for a node that had halted the group.
@@ -238,6 +254,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recover-takes-over-the-submitted-file](recover-takes-over-the-submitted-file.md): After root had recovered a cluster, its owner's runs were no longer noted.
 - [recovered-twin-asks-for-recoveries](recovered-twin-asks-for-recoveries.md): A recovered twin kept asking for another recovery.
 - [recovery-adds-results-to-a-cancelled-run](recovery-adds-results-to-a-cancelled-run.md): A recovery added results to a run that was cancelled before the backup.
+- [recovery-cannot-fence-a-cut-off-majority](recovery-cannot-fence-a-cut-off-majority.md): A majority that is cut off from a recovery goes on serving.
 - [recovery-ends-a-run-whose-results-are-gone](recovery-ends-a-run-whose-results-are-gone.md): A recovery ended a restored run that would have computed its lost results again.
 - [recovery-fails-queued-runs](recovery-fails-queued-runs.md): A recovery failed runs that were waiting in the queue.
 - [recovery-forgets-a-damaged-seat](recovery-forgets-a-damaged-seat.md): A recovery's report left out a seat that it could not read.
@@ -286,8 +303,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [retention-deletes-an-unarchived-run](retention-deletes-an-unarchived-run.md): The retention rule deletes runs that the archive lacks.
 - [retry-passes-off-doubted-results](retry-passes-off-doubted-results.md): A retry, `--input-from` and `archive` took part of a run for all of it.
 - [returning-disk-halts-a-recovered-cluster](returning-disk-halts-a-recovered-cluster.md): After a restore and its recovery, a disk that returned halted the working cluster.
+- [revived-seat-without-a-mark](revived-seat-without-a-mark.md): A replica kept another history's entries, and stayed a voter.
 - [rewrites-break-generic-signatures](rewrites-break-generic-signatures.md): The check broke the generic signatures that it then read.
 - [rewrites-differ-from-java-unlisted](rewrites-differ-from-java-unlisted.md): In corners of the JDK, accepted code gave another answer than plain Java.
+- [rollback-within-one-round](rollback-within-one-round.md): A voter that is rolled back while its leader is paused undoes no commit.
 - [run-keep-reuses-a-forgotten-number](run-keep-reuses-a-forgotten-number.md): After a restore, `run --keep` gave a forgotten run's number again, and an earlier run passed for the latest.
 - [run-keep-then-recover-in-a-copy-founds-again](run-keep-then-recover-in-a-copy-founds-again.md): `run --keep` and then `recover` in a copy founded an empty cluster.
 - [run-waits-for-a-twin-that-never-comes](run-waits-for-a-twin-that-never-comes.md): A confirmed run never ends if its client dies before the twin is submitted.
@@ -303,6 +322,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [second-recovery-renumbers-a-restored-run](second-recovery-renumbers-a-restored-run.md): A second recovery gave a restored run a new number, if only a seat's log knew it.
 - [second-restore-lets-a-disk-halt-the-cluster](second-restore-lets-a-disk-halt-the-cluster.md): After a second restore, a returning disk halted the recovered cluster.
 - [sending-foreach-differs-from-java](sending-foreach-differs-from-java.md): A `forEach` that sends could give another answer than Java.
+- [set-changes-how-other-rows-are-read](set-changes-how-other-rows-are-read.md): `--set` of one row made another a thousand times smaller.
+- [set-garbles-non-ascii-without-a-locale](set-garbles-non-ascii-without-a-locale.md): Without a locale, `--set region=Zürich` was garbled, and a wrong total was saved.
+- [settled-group-does-not-outlive-a-zone](settled-group-does-not-outlive-a-zone.md): With one server stopped, a settled group in three zones did not outlive a zone.
 - [shards-settle-slowly-after-a-fault](shards-settle-slowly-after-a-fault.md): A fault can cost a pipelined job more than its target.
 - [shared-range-caches-its-size](shared-range-caches-its-size.md): A constant range of a TreeSet was shared, though reading it changes it.
 - [shared-tasks-fill-the-heap](shared-tasks-fill-the-heap.md): Large tasks that followed small ones ran on all cores at once, and failed their run.
@@ -335,6 +357,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [task-results-fill-the-heap](task-results-fill-the-heap.md): Tasks filled the heap while their reader waited for a commit.
 - [tasks-have-no-flow-control](tasks-have-no-flow-control.md): Waiting tasks were not bounded.
 - [tasks-pile-up-behind-an-endless-one](tasks-pile-up-behind-an-endless-one.md): Tasks that piled up behind an endless one stopped their shard.
+- [too-many-stale-disks](too-many-stale-disks.md): Voters whose disks all go back serve the older state.
 - [trap-in-an-initializer-is-silent](trap-in-an-initializer-is-silent.md): A forbidden call in a library's initializer silently changed the answer.
 - [twin-nodes-empty-the-queue](twin-nodes-empty-the-queue.md): Idle nodes for twins let every run out of the queue.
 - [two-confirmed-hashes-hold-up-every-drain](two-confirmed-hashes-hold-up-every-drain.md): Two confirmed hashes for one name held up every drain, and all collection, for good.
@@ -345,6 +368,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [two-old-founders-of-a-grown-cluster](two-old-founders-of-a-grown-cluster.md): Two old disks among the first three voters revived that group.
 - [two-ups-lose-the-nodes](two-ups-lose-the-nodes.md): After two `cluster up`s at once, `down` could not stop the nodes.
 - [unacked-batches-store-large-values](unacked-batches-store-large-values.md): Small batches that were not yet acked made checkpoints store large values.
+- [unborn-child-escapes-the-replay-check](unborn-child-escapes-the-replay-check.md): The futures of a child that a replay is slow to spawn are not compared.
 - [unknown-object-is-no-bad-usage](unknown-object-is-no-bad-usage.md): `status --object` exited with 1 for a name that the run does not have.
 - [unlike-jdk-objects-are-the-same](unlike-jdk-objects-are-the-same.md): == was true for some of the JDK's objects that are not the same.
 - [unread-digest-empties-the-ledger](unread-digest-empties-the-ledger.md): One error in reading a snapshot's digest left a voter with an empty ledger.
@@ -353,6 +377,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [unreadable-copy-counts-as-sound](unreadable-copy-counts-as-sound.md): A copy that gave an I/O error was never replaced.
 - [unreadable-index-lets-results-be-collected](unreadable-index-lets-results-be-collected.md): One read error in an index let the last copies be deleted.
 - [unreadable-input-link-dropped](unreadable-input-link-dropped.md): An input that was a broken link was left out.
+- [unsettled-cluster-bears-fewer-losses](unsettled-cluster-bears-fewer-losses.md): A new voter votes before it has copies.
 - [unwritable-disk-shown-as-ok](unwritable-disk-shown-as-ok.md): A node that could store nothing was shown as `ok`.
 - [unwritten-output-is-done](unwritten-output-is-done.md): A command that could not write its answer exited with 0.
 - [up-fails-after-a-remove-from-a-copy](up-fails-after-a-remove-from-a-copy.md): `cluster up` failed for good after a `remove` that was made with a copy of the folder.
@@ -380,6 +405,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [wait-gives-up-in-an-outage](wait-gives-up-in-an-outage.md): `wait` gave up if an outage had already begun.
 - [waiting-client-skips-results-after-a-restore](waiting-client-skips-results-after-a-restore.md): After a restore, a waiting `submit --out` left results out.
 - [warm-up-ends-before-it-begins](warm-up-ends-before-it-begins.md): On a busy machine a node's warm-up ended before its program had run.
+- [what-no-check-can-catch](what-no-check-can-catch.md): Four limits of checking, and why they stay.
 - [whole-audit-in-parts-passes-altered-record](whole-audit-in-parts-passes-altered-record.md): An audit in parts, and `replay`, passed altered records.
 - [withdrawn-pins-stall-a-run](withdrawn-pins-stall-a-run.md): Forgetting a long chain of values made a run crawl.
 - [zeroed-sector-cuts-the-log](zeroed-sector-cuts-the-log.md): A sector of zeros in a voter's log took the confirmed entries after it.

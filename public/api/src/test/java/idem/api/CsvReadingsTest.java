@@ -17,14 +17,15 @@ class CsvReadingsTest {
             day;value/n31.12;250.000                              ! t.csv:2: value is "250.000"
             perils;value/n1,2;1.250                               ! t.csv:2: value is "1.250"
             host|value/n192.168.100.200|1.250                     ! t.csv:2: value is "1.250"
-            version,value/n4.10,"1,250"                           ! t.csv:2: value is "1,250"
+            zone,value/n4.10,"1,250"/nsouth,7                     ! t.csv:2: value is "1,250"
             key;value/nversion;4.10/nlimit;250.000                ! t.csv:3: value is "250.000"
             Key;Value/nrate;1,5/nfactor;1.125                     ! t.csv:3: value is "1.125"
             name;value/nlimit;250.000/nversion;4.10/nzone;north   ! t.csv:2: value is "250.000"
-            value/n250.000/n120.000                               ! t.csv:2: value is "250.000"
             sep=;/nvalue/n250.000                                 ! t.csv:3: value is "250.000"
             Value, EUR;Zone/n1,5;north/n2,5;south                 ! t.csv:1: either "," or ";" could separate the fields
             Sum of,Value,/nvalue,id,name/n1,2,a                   ! t.csv:1: either this line or line 2 could be the header
+            Value,,/n,,/nid,value,name/n1,2,a                     ! t.csv:1: either this line or line 3 could be the header
+            Value/nid;value/n1;2                                  ! t.csv:1: either this line or line 2 could be the header
             sep=:/nvalue/n1                                       ! t.csv:1: sep= must name a comma
             """)
     void refusesWhatCouldBeMisread(String text, String message) {
@@ -34,20 +35,23 @@ class CsvReadingsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '!', quoteCharacter = '`', textBlock = """
-            zone;value/n4.10;250.000/nsouth;1,5          ! [250000.0, 1.5]
-            zone;value/n4.10;250.000/nsouth;1.000.000    ! [250000.0, 1000000.0]
-            perils;value/n1,2;1.250/nall;0.5             ! [1.25, 0.5]
             key;value/nrate;1,5/nfactor;0.125            ! [1.5, 0.125]
             id;value/n1;1,5/n2;1.234E+05                 ! [1.5, 123400.0]
-            value/n1.250/n0.500                          ! [1.25, 0.5]
+            value/n1.125/n2.375                          ! [1.125, 2.375]
+            zone;value/nnorth;250.000/nsouth;1,5         ! [250000.0, 1.5]
+            zone;value/nnorth;250.000/nsouth;1.000.000   ! [250000.0, 1000000.0]
+            zone;value/n4.10;1.250/nsouth;0.5            ! [1.25, 0.5]
+            zone;value/n4.10;2,5                         ! [2.5]
             sep=,/nvalue/n1.250                          ! [1.25]
             sep=;/nvalue/n1,5                            ! [1.5]
             "sep=,"/nvalue,a;b/n1,2;3                    ! [1.0]
             value,a;b/n1,2                               ! [1.0]
             value,"a;b"/n1,"2;3"                         ! [1.0]
-            Value/nid;value/n1;2                         ! [2.0]
-            Value,,/n,,/nid,value,name/n1,2,a            ! [2.0]
             value;note/n1;a,value,b/n2;c,3,d             ! [1.0, 2.0]
+            Value/n/nid,value/n1,2                       ! [2.0]
+            ,kind,value/n0,value,100/n1,value,250        ! [100.0, 250.0]
+            kind,value,/nvalue,1,x/ncost,2,y             ! [1.0, 2.0]
+            value,share/n"250,000",0.25/n"120,000",1     ! [250000.0, 120000.0]
             value,kind/n1,value/n2,cost                  ! [1.0, 2.0]
             """)
     void readsWhatHasOneReading(String text, String values) {
@@ -57,10 +61,33 @@ class CsvReadingsTest {
 
     @Test
     void aWholeNumberTakesNoMarkFromAnotherColumn() {
-        for (String text : new String[] {"zone;n/n4.10;1.000", "zone,n/n4.10,1.000"}) {
+        for (String text : new String[] {"zone;n/n4.10;1.000", "zone,n/n4.10,1.000/nsouth,2"}) {
             assertThatThrownBy(() -> Table.open(file(text)).longIntegers("n"))
                     .hasMessageContaining("decimals or thousands");
         }
+    }
+
+    @Test
+    void aRowOfDataNeverDisplacesTheHeader() {
+        assertThat(Table.open(file("flood/nriver/nFlood; other/nsea; tide"), "flood")
+                        .texts("flood"))
+                .containsExactly("river", "Flood; other", "sea; tide");
+        assertThat(Table.open(file("flood/nFlood; other/nriver"), "flood").texts("flood"))
+                .containsExactly("Flood; other", "river");
+        assertThatThrownBy(() -> Table.open(file("flood/nriver/nFlood,other/nsea,tide"), "flood")
+                        .texts("flood"))
+                .hasMessageStartingWith("t.csv:3: expected 1 fields");
+    }
+
+    @Test
+    void aTabBesideTheOnlyNameIsTheSeparator() {
+        assertThat(whole("value\t/n1\t")).containsExactly(1);
+        assertThat(Table.open(file("\tkind/n0\tx"), "kind").texts("kind")).containsExactly("x");
+    }
+
+    @Test
+    void aQuoteWithinAQuotedNameDoesNotHideASeparator() {
+        assertThatThrownBy(() -> whole("Value, EUR;\"Pipe 12\"\"\"/n1,5;a")).hasMessageContaining("could separate");
     }
 
     @Test
@@ -73,6 +100,14 @@ class CsvReadingsTest {
     @Test
     void aCommaInAColumnsNameIsNoSeparatorIfTheRowsLackIt() {
         assertThat(Table.open(file("Zone;Loss, net/nnorth;2")).columns()).containsExactly("Zone", "Loss, net");
+    }
+
+    /** A split's components are in the history of the object that gets it, and so in released receipts. */
+    @Test
+    void aSplitIsTheValueThatItWasInTheLastRelease() {
+        assertThat(Table.splits(file("sep=;/nzone;value/n4.10;7"), 1).getFirst().toString())
+                .endsWith("header=CsvHeader[columns=[zone, value], separator=59, spaced=false, line=2, lastLine=2,"
+                        + " end=17], decimalMark=46, start=17, end=23, linesBefore=2, firstRow=0, rows=1]");
     }
 
     private static double[] whole(String text) {

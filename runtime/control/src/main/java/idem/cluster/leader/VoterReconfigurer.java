@@ -2,7 +2,6 @@ package idem.cluster.leader;
 
 import idem.cluster.consensus.Quorum;
 import idem.cluster.consensus.VoterDisk;
-import idem.cluster.consensus.WatermarkStore;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Roster;
@@ -59,7 +58,6 @@ final class VoterReconfigurer {
     private final Term term;
     private final CurrentPolicy policy;
     private final VoterDisk disk;
-    private final WatermarkStore mark;
     private final Calls calls;
     private final AwakeClock clock;
     /** What each replica's node last said of it. */
@@ -83,11 +81,9 @@ final class VoterReconfigurer {
     private long offeredServedAtMs;
     private long retryAtMs;
 
-    VoterReconfigurer(
-            Term term, CurrentPolicy policy, VoterDisk disk, WatermarkStore mark, Calls calls, AwakeClock clock) {
+    VoterReconfigurer(Term term, CurrentPolicy policy, VoterDisk disk, Calls calls, AwakeClock clock) {
         this.policy = policy;
         this.disk = disk;
-        this.mark = mark;
         this.term = term;
         this.calls = calls;
         this.clock = clock;
@@ -392,9 +388,6 @@ final class VoterReconfigurer {
         CompletableFuture<?> noted =
                 replicas.size() == 1 ? keepPartner(replica.address()) : CompletableFuture.completedFuture(null);
         CompletableFuture<?> taken = noted.thenCompose(_ -> sendOffer(replica));
-        if (!addresses().contains(replica.address())) {
-            taken = taken.thenRunAsync(() -> mark.expectVoter(term.voter().applied()), disk.io());
-        }
         // A pair that has lost one meanwhile could not end the change, and in a change no moved folder answers for a
         // replica.
         return replicas.size() == 2
