@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>So both ends of a channel are held to the same bytes, and parts that together cover all objects show what a whole run would.
  * No tape has the value of a future that was passed on, so an object is live too if a live one is given a future of its making.
  * Nor has one the requests that were never served, so the senders of a live object that was left waiting are live too.
+ * Nor has one any marks, so a live sender must get far enough for a merge to have served all that is on its tape.
  */
 final class Part {
     private static final int WIRING = (int) ObjectIds.WIRING;
@@ -43,6 +44,7 @@ final class Part {
     private final List<TapedChannel> outgoing = new ArrayList<>();
     private final Map<Integer, TapedChannel> fromWiring = new HashMap<>();
     private final Map<TapedChannel, String> wrongRequests = new ConcurrentHashMap<>();
+    private final Map<TapedChannel, Long> firstUnservedKeys = new ConcurrentHashMap<>();
 
     Part(CheckedProgram program, BitSet picked, Tapes tapes, Reference.Troubled troubled, RequestTypes requestTypes) {
         this.troubled = troubled;
@@ -115,7 +117,7 @@ final class Part {
     }
 
     /** Lists where the live objects have departed from the tapes. Ask at the end. */
-    List<String> differences() {
+    List<String> differences(Run run) {
         List<String> lines = new ArrayList<>();
         followers.forEach(
                 (object, follower) -> follower.difference().ifPresent(how -> lines.add(nameOf(object) + " " + how)));
@@ -125,9 +127,27 @@ final class Part {
             } else if (channel.hasMore()) {
                 lines.add(nameOf(channel.sender) + " sends " + nameOf(channel.receiver) + " only " + channel.taken()
                         + " requests, but that one's tape has more");
+            } else if (isMerged(channel.receiver) && holdsBackTheMerge(channel, laneOf(channel, run))) {
+                lines.add("the tape of " + nameOf(channel.receiver) + " has a request that must wait for "
+                        + nameOf(channel.sender));
             }
         }
         return lines;
+    }
+
+    /** A merge serves by ascending key and sender, so a lane that lets its last request pass has let all pass. */
+    private boolean holdsBackTheMerge(TapedChannel channel, Lane lane) {
+        TapeEntry last = channel.lastOfAnySender().orElse(null);
+        if (last == null || (lane.isExhausted() && !firstUnservedKeys.containsKey(channel))) {
+            return false;
+        }
+        long front = firstUnservedKeys.getOrDefault(channel, lane.frontKey());
+        long served = requestOf(last, channel, true).key();
+        return front < served || (front == served && channel.sender < last.sender());
+    }
+
+    private boolean isMerged(int object) {
+        return Merged.class.isAssignableFrom(program.objects().get(object).type());
     }
 
     private void followChannelsFrom(BitSet senders, BitSet wanted) {
@@ -173,8 +193,7 @@ final class Part {
 
     private void feed(TapedChannel channel, Lane lane, Motion motion) {
         String receiver = nameOf(channel.receiver);
-        boolean isKeyed = Merged.class.isAssignableFrom(
-                program.objects().get(channel.receiver).type());
+        boolean isKeyed = isMerged(channel.receiver);
         standIn(channel, motion, () -> {
             while (channel.hasMore()) {
                 if (lane.add(
@@ -216,6 +235,7 @@ final class Part {
         if (!channel.hasMore()
                 && (troubled.halted().get(channel.receiver)
                         || troubled.waiting().get(channel.receiver))) {
+            firstUnservedKeys.putIfAbsent(channel, request.key());
             return;
         }
         if (!channel.hasMore() || !channel.take().is(request)) {

@@ -48,7 +48,12 @@ public final class Reference {
      */
     public record PartialOutcome(BitSet repeated, Outcome outcome, List<String> differences) {}
 
-    /** The wired objects that a record says have halted, or were left waiting. Only a request to one of those may be on no tape. */
+    /**
+     * The wired objects that a record says are in trouble. Only a request to one of those may be on no tape.
+     *
+     * @param halted those whose own repeat is held to that claim
+     * @param waiting those that were left waiting, or of which the record leaves open whether they halted
+     */
     public record Troubled(BitSet halted, BitSet waiting) {}
 
     private final CheckedProgram program;
@@ -104,7 +109,7 @@ public final class Reference {
         var run = new Run(program, results, perturbation, tracers, relief, log);
         requestTypes = run.requestTypes;
         Part part = run.restrictTo(picked, tapes, troubled);
-        return new PartialOutcome(part.live(), run.toEnd(), part.differences());
+        return new PartialOutcome(part.live(), run.toEnd(), part.differences(run));
     }
 
     /** Counts the requests that have been served so far. Any thread may ask. */

@@ -1,5 +1,6 @@
 package idem.reference;
 
+import idem.verifier.program.ObjectIds;
 import java.nio.IntBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -11,6 +12,7 @@ import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One sender's requests on the tape of their receiver, with their replies. It is read once, from the front. */
 final class TapedChannel {
@@ -26,6 +28,7 @@ final class TapedChannel {
 
     private int size;
     private int taken;
+    private @Nullable TapeEntry lastOfAnySender;
 
     private TapedChannel(int sender, int receiver, IntBuffer tape) {
         this.sender = sender;
@@ -38,10 +41,14 @@ final class TapedChannel {
         Map<Integer, TapedChannel> bySender = new HashMap<>();
         IntStream.of(senders).forEach(sender -> bySender.put(sender, new TapedChannel(sender, receiver, tape)));
         Deque<IntConsumer> unanswered = new ArrayDeque<>();
+        TapeEntry last = null;
         for (var entry = new TapeEntry(tape, 0); entry.exists(); entry = entry.next()) {
             if (entry.isReply()) {
                 unanswered.pop().accept(entry.at());
                 continue;
+            }
+            if (entry.sender() != receiver && entry.sender() != (int) ObjectIds.WIRING) {
+                last = entry;
             }
             TapedChannel channel = bySender.get(entry.sender());
             int index = channel == null ? 0 : channel.add(entry.at());
@@ -49,7 +56,15 @@ final class TapedChannel {
                 unanswered.push(channel == null ? _ -> {} : reply -> channel.places[2 * index + 1] = reply);
             }
         }
+        for (TapedChannel channel : bySender.values()) {
+            channel.lastOfAnySender = last;
+        }
         return bySender.values();
+    }
+
+    /** Returns the last request that the receiver took from another object. */
+    Optional<TapeEntry> lastOfAnySender() {
+        return Optional.ofNullable(lastOfAnySender);
     }
 
     Stream<TapeEntry> replies() {

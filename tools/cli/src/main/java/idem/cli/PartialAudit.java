@@ -93,7 +93,10 @@ record PartialAudit(int repeated, List<String> differences, Optional<String> abo
         Reference.PartialOutcome part;
         try (var _ = new ProgressLine(err, () -> ReferenceProgress.served(reference))) {
             part = reference.runPart(
-                    picked, new TapeFolder(results, manifest, program), troubles.troubled(), published::add);
+                    troubles.withOtherOwners(picked),
+                    new TapeFolder(results, manifest, program),
+                    troubles.troubled(),
+                    published::add);
         } catch (TapeFolder.AlteredException e) {
             return failing(String.valueOf(e.getMessage()));
         } catch (IndexOutOfBoundsException | NoSuchElementException | IllegalStateException e) {

@@ -12,8 +12,8 @@ import java.util.regex.Pattern;
 final class Troubles {
     private static final Pattern LOCATION = Pattern.compile(" at \\S+:\\d+(?=: | for )");
     private static final Pattern REST = Pattern.compile("([\\d,]+) more (halted|were left waiting)");
-    private static final Pattern WITHOUT_MESSAGE = Pattern.compile(".* halted in [^:]+: [\\w.$]+");
-    private static final Pattern MESSAGE = Pattern.compile("(?s)( halted in .+?: [\\w.$]+):.*");
+    private static final Pattern WITHOUT_MESSAGE = Pattern.compile(".* halted in [^:]+: [^\\s:]+");
+    private static final Pattern MESSAGE = Pattern.compile("(?s)( halted in .+?: [^\\s:]+):.*");
     private static final String CUT = "...";
 
     private Troubles() {}
