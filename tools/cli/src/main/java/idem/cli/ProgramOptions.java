@@ -195,6 +195,14 @@ final class ProgramOptions {
         orderSettingsAs(recorded.isEmpty() ? settingsAsTyped() : recorded);
     }
 
+    /** Merges the settings as an earlier build did, if that gives the input of its record. It must come before the check. */
+    synchronized void mergeSettingsAsIn(Map<String, String> recordedHashes) {
+        if (!settings.isEmpty()) {
+            overlay = SettingsOverlay.literal(files(), settingsInOrder(), recordedHashes)
+                    .orElse(null);
+        }
+    }
+
     boolean hasSeveralSettings() {
         return settings.size() > 1;
     }

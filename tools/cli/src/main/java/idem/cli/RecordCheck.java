@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.api.InvalidInputException;
 import idem.cli.manifest.Hashes;
 import idem.cli.manifest.InputHasher;
 import idem.cli.manifest.Manifest;
@@ -7,6 +8,7 @@ import idem.cli.manifest.ProgramMatch;
 import idem.cli.manifest.Provenance;
 import idem.cli.report.Table;
 import idem.cluster.ledger.InputHashes;
+import idem.cluster.transport.Build;
 import idem.verifier.FolderInput;
 import idem.verifier.program.CheckedProgram;
 import java.nio.file.Files;
@@ -16,10 +18,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Compares all that takes no run with a manifest: the settings, the input, the results' files and the program. */
-record RecordCheck(CheckedProgram program, ProgramMatch match, List<String> notes) {
+/**
+ * Compares all that takes no run with a manifest: the settings, the input, the results' files and the program.
+ *
+ * @param advice what to add to the verdict if the run does not repeat; it is empty unless all of those hold and the build is another
+ */
+record RecordCheck(CheckedProgram program, ProgramMatch match, List<String> notes, String advice) {
+    /** The end of a refusal says how to change the file, which would then no longer be the run's. */
+    private static final Pattern HOW_TO_EDIT = Pattern.compile("; [^;\"]*$");
+
     /**
      * Checks and wires the program as the manifest describes it.
      *
@@ -34,6 +44,35 @@ record RecordCheck(CheckedProgram program, ProgramMatch match, List<String> note
         Provenance made = recorded.provenance();
         program.setByDefault(made.settings());
         program.chooseByDefault(made.entry());
+        if (made.build().equals(Build.describe())) {
+            return compare(recorded, program, results, allowsChangedExample, onDifferences);
+        }
+        String advice = "; the run was made by " + made.nameOfBuild()
+                + ", which may read tables or compute otherwise; leave the files as they are, and verify it with that build";
+        // A file that can't be read at all is no matter of builds.
+        var _ = program.startHashing().join();
+        List<String> differences = new ArrayList<>();
+        try {
+            program.mergeSettingsAsIn(made.inputs());
+            RecordCheck check = compare(
+                    recorded, program, results, allowsChangedExample, onDifferences.andThen(differences::addAll));
+            return differences.isEmpty() ? new RecordCheck(check.program, check.match, check.notes, advice) : check;
+        } catch (InvalidInputException e) {
+            if (!differences.isEmpty()) {
+                throw e;
+            }
+            String problem = HOW_TO_EDIT.matcher(String.valueOf(e.getMessage())).replaceFirst("");
+            throw CommandException.badUsage("this build refuses " + problem + advice);
+        }
+    }
+
+    private static RecordCheck compare(
+            Manifest recorded,
+            ProgramOptions program,
+            @Nullable Path results,
+            boolean allowsChangedExample,
+            Consumer<List<String>> onDifferences) {
+        Provenance made = recorded.provenance();
         InputHashes given = program.inputHashes();
         // A manifest of an earlier release names no settings.
         if (!made.settings().isEmpty() && !Set.copyOf(made.settings()).equals(Set.copyOf(given.settings()))) {
@@ -64,7 +103,7 @@ record RecordCheck(CheckedProgram program, ProgramMatch match, List<String> note
             notes.add("the run is disputed, since a replay on the cluster disagreed with it");
         }
         notes.forEach(note -> program.stderr().println(Table.printable("note: " + note)));
-        return new RecordCheck(candidate.program(), match, notes);
+        return new RecordCheck(candidate.program(), match, notes, "");
     }
 
     private static Map<String, String> hashesIn(Path folder) {

@@ -58,7 +58,8 @@ final class ReplayCommand extends Subcommand {
             log.finish();
         }
         if (differs) {
-            stdout().println("different: the reference does not confirm this record of " + object);
+            stdout().println("different: the reference does not confirm this record of " + object
+                    + Table.printable(check.advice()));
             return ExitCode.RUN_FAILED;
         }
         stdout().printf(

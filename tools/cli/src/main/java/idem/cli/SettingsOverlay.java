@@ -28,11 +28,17 @@ final class SettingsOverlay implements RandomAccessInput {
     private static final String VALUE = "value";
 
     private final RandomAccessInput base;
+    private final boolean takesKeysLiterally;
     private final List<String> files;
     private final byte[] table;
 
     SettingsOverlay(RandomAccessInput base, Map<String, String> settings) {
+        this(base, settings, false);
+    }
+
+    private SettingsOverlay(RandomAccessInput base, Map<String, String> settings, boolean takesKeysLiterally) {
         this.base = base;
+        this.takesKeysLiterally = takesKeysLiterally;
         Optional<InputFile> own = base.has(FILE) ? Optional.of(base.file(FILE)) : Optional.empty();
         files = Stream.concat(
                         base.files().stream().filter(file -> own.isEmpty() || !isSpellingOfSettings(file)),
@@ -40,6 +46,16 @@ final class SettingsOverlay implements RandomAccessInput {
                 .sorted()
                 .toList();
         table = merge(own, settings).getBytes(StandardCharsets.UTF_8);
+    }
+
+    /**
+     * Merges as version 0.2.0 did, which gave a key a row of its own unless it was spelled just as in the file. Returns nothing unless
+     * that makes the very file that a run's record has.
+     */
+    static Optional<SettingsOverlay> literal(
+            RandomAccessInput base, Map<String, String> settings, Map<String, String> recordedHashes) {
+        return Optional.of(new SettingsOverlay(base, settings, true))
+                .filter(overlay -> Sha256.of(overlay.table).equals(recordedHashes.get(FILE)));
     }
 
     @Override
@@ -69,7 +85,7 @@ final class SettingsOverlay implements RandomAccessInput {
         List<Map<String, String>> rows = new ArrayList<>();
         Map<String, Map<String, String>> wanted = new LinkedHashMap<>();
         settings.forEach((key, value) -> {
-            if (wanted.put(key.strip(), Map.of(KEY, key, VALUE, value)) != null) {
+            if (wanted.put(takesKeysLiterally ? key : key.strip(), Map.of(KEY, key, VALUE, value)) != null) {
                 throw CommandException.badUsage("--set names " + key.strip() + " twice; give it once");
             }
         });
@@ -91,6 +107,9 @@ final class SettingsOverlay implements RandomAccessInput {
                     if (given.equals(key)) {
                         row.put(VALUE, setting.getOrDefault(VALUE, ""));
                         unused.remove(key);
+                    } else if (takesKeysLiterally) {
+                        // An archive's file has the added row already.
+                        unused.remove(given, Map.of(KEY, csv.text(KEY), VALUE, csv.text(VALUE)));
                     } else if (letters(given).equalsIgnoreCase(letters(key))) {
                         misspelt.put(
                                 given,

@@ -114,6 +114,7 @@ final class VerifyCommand extends Subcommand {
         }
         Archive source = ArchiveOption.open(archive);
         ArchivedRun run = RunOption.naming(program.name()).find(source);
+        source.requireConsistent(run);
         try (var scratch = new ScratchFolder()) {
             program.replaceWith(source.copy(run, scratch.path()), scratch.path().resolve("input"));
             results = Objects.requireNonNullElse(results, scratch.path().resolve("results"));
@@ -148,7 +149,9 @@ final class VerifyCommand extends Subcommand {
         }
         fast.reportIn(json);
         json.print(
-                conclusion(recorded).stream().map(Table::printable).collect(Collectors.joining(System.lineSeparator())),
+                conclusion(recorded, check).stream()
+                        .map(Table::printable)
+                        .collect(Collectors.joining(System.lineSeparator())),
                 verdict.put("identity", recorded.identity())
                         .put("notes", check.notes())
                         .put("differences", differences));
@@ -328,11 +331,11 @@ final class VerifyCommand extends Subcommand {
                         finding.alternatives().stream().map(Divergence::object).toList());
     }
 
-    private List<String> conclusion(Manifest recorded) {
+    private List<String> conclusion(Manifest recorded, RecordCheck check) {
         Account account = recorded.account();
         if (!differences.isEmpty()) {
             return List.of("different: the reference does not confirm this record of " + program.name()
-                    + (isJudgedByResults ? "; the example has changed since the run" : ""));
+                    + (isJudgedByResults ? "; the example has changed since the run" : "") + check.advice());
         }
         if (!aboutPart.isEmpty()) {
             return aboutPart;

@@ -128,8 +128,25 @@ public record Archive(ObjectStore store) {
             return Optional.empty();
         }
         Manifest manifest = parseManifestOf(run);
+        if (!isConsistent(run, manifest)) {
+            return Optional.empty();
+        }
         String jar = manifest.provenance().jarSha256();
         return jar.equals(NO_JAR) || store.find(programKey(jar)).isPresent() ? Optional.of(manifest) : Optional.empty();
+    }
+
+    /** Fails unless a run's entry in the index, its manifest and its list of results agree. */
+    public void requireConsistent(ArchivedRun run) throws IOException {
+        if (!isConsistent(run, parseManifestOf(run))) {
+            throw damaged("runs/" + run.identity(), "has another run's manifest, or lists of results that disagree");
+        }
+    }
+
+    /** The index is written last, so it may count fewer results while a recovered run is archived again. */
+    private boolean isConsistent(ArchivedRun run, Manifest manifest) throws IOException {
+        return run.identity().equals(manifest.identity())
+                && run.results() <= manifest.results().size()
+                && recordedHashes(run).equals(manifest.results());
     }
 
     /** Lists the runs in the order of their submission. */

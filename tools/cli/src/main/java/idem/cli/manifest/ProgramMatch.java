@@ -32,8 +32,7 @@ public record ProgramMatch(Provenance recorded, Provenance given) {
             notes.add("the manifest calls the program " + recorded.name());
         }
         if (isOtherBuild()) {
-            notes.add("the run used " + (recorded.build().isEmpty() ? "an earlier build of Idem" : recorded.build())
-                    + "; this is " + given.build());
+            notes.add("the run used " + recorded.nameOfBuild() + "; this is " + given.build());
         }
         if (!recorded.jdk().equals(given.jdk())) {
             notes.add("the run used JDK " + recorded.jdk() + ", and this is " + given.jdk());

@@ -26,4 +26,8 @@ public record Provenance(
     public Provenance {
         inputs = new TreeMap<>(inputs);
     }
+
+    public String nameOfBuild() {
+        return build.isEmpty() ? "an earlier build of Idem" : build;
+    }
 }
