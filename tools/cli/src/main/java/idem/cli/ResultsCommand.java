@@ -150,6 +150,7 @@ final class ResultsCommand extends Subcommand {
     private int readFrom(Archive source) throws IOException {
         ArchivedRun found = run.find(source);
         json.nameRun(found.run(), found.identity());
+        source.requireConsistent(found);
         Archive.Contents contents = source.contentsOf(found);
         if (out != null) {
             out.mayHold(contents.results());
