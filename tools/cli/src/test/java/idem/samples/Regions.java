@@ -30,7 +30,7 @@ public final class Regions implements Program {
     public void wire(Wiring wiring) {
         Map<String, String> settings = new TreeMap<>();
         for (Csv csv = Csv.open(wiring.input(), "settings.csv", "key", "value"); csv.next(); ) {
-            settings.put(csv.text("key"), csv.text("value"));
+            settings.put(csv.text("key"), csv.trimmed("value"));
         }
         long claims = Long.parseLong(settings.getOrDefault("claims", "2"));
         long mark = Long.parseLong(settings.getOrDefault("mark", "99"));
