@@ -6,7 +6,7 @@
 
 **Cause.** The replaced row was the only evidence of the file's decimal mark.
 
-**Fix.** In a table of keys and values, no row can make a mark in another stand for thousands, so `--set` can't change any other's value. It came with the fix of [the decimal mark](csv-decimal-mark-from-other-columns.md).
+**Fix.** In a table of keys and values, no row is evidence for another, so `--set` can't change how any other is read. It came with the fix of [the decimal mark](csv-decimal-mark-from-other-columns.md).
 
 **Test.** The cases with `key;value` in `CsvReadingsTest`.
 

@@ -216,18 +216,9 @@ public final class Csv extends Table {
         } else if (decimalMark(field) == NumberStyle.COMMA && !commaSeparated) {
             return withComma.orElseThrow(() -> mustBe(column, rule + " with a decimal comma, as in the first rows"));
         } else if (withPoint.isPresent() && withComma.isPresent()) {
-            return withComma.filter(_ -> hasDecimalComma(text)).orElseThrow(() -> ambiguous(field, column));
+            throw ambiguous(field, column);
         }
         return withPoint.or(() -> withComma).orElseThrow();
-    }
-
-    /** Another key's value is weak evidence, but enough where the separator agrees: semicolons go with decimal commas. */
-    private boolean hasDecimalComma(String number) {
-        return number.contains(",") && separator() == ';' && hasKeysAndValues() && markOfFile() == NumberStyle.COMMA;
-    }
-
-    private boolean hasKeysAndValues() {
-        return has("key") && has("value");
     }
 
     private InvalidInputException ambiguous(int field, String column) {
@@ -265,7 +256,7 @@ public final class Csv extends Table {
         if (commaSeparated) {
             return IntStream.range(0, width);
         }
-        return hasKeysAndValues() ? IntStream.empty() : IntStream.of(field);
+        return has("key") && has("value") ? IntStream.empty() : IntStream.of(field);
     }
 
     private byte markOfFile() {

@@ -20,7 +20,7 @@ class CsvReadingsTest {
             zone,value/n4.10,"1,250"/nsouth,7                     ! t.csv:2: value is "1,250"
             key;value/nversion;4.10/nlimit;250.000                ! t.csv:3: value is "250.000"
             key;value/nshare;0.5/nload;1,125                      ! t.csv:3: value is "1,125"
-            key|value/nlayers|1,2/nlimit|250,000                  ! t.csv:3: value is "250,000"
+            key;value/nlayers;1,2/nlimit;250,000                  ! t.csv:3: value is "250,000"
             Key;Value/nrate;1,5/nfactor;1.125                     ! t.csv:3: value is "1.125"
             name;value/nlimit;250.000/nversion;4.10/nzone;north   ! t.csv:2: value is "250.000"
             sep=;/nvalue/n250.000                                 ! t.csv:3: value is "250.000"
@@ -37,7 +37,6 @@ class CsvReadingsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '!', quoteCharacter = '`', textBlock = """
-            key;value/nshare;0,5/nload;1,125             ! [0.5, 1.125]
             key;value/nrate;1,5/nfactor;0.125            ! [1.5, 0.125]
             id;value/n1;1,5/n2;1.234E+05                 ! [1.5, 123400.0]
             value/n1.125/n2.375                          ! [1.125, 2.375]
