@@ -11,6 +11,7 @@ import idem.verifier.program.WiredPublisher;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
@@ -56,10 +57,15 @@ final class RemoteOut {
                     .filter(WiredPublisher::isResultName)
                     .collect(Collectors.toMap(file -> name + "/" + file, results::open));
             Set<String> own = Set.copyOf(byKey.keySet());
-            requireOnly(own);
             byKey.keySet().removeAll(held);
-            Transfers.upload(byKey, ObjectStore.overwritingNothingAt(parent.toString()));
-            requireOnly(own);
+            ObjectStore store = ObjectStore.overwritingNothingAt(parent.toString());
+            // Names that are taken go first, so that other bytes there are found before anything is added.
+            Map<String, FileContent> taken = new HashMap<>(byKey);
+            taken.keySet().retainAll(requireOnly(own));
+            Transfers.upload(taken, store);
+            byKey.keySet().removeAll(taken.keySet());
+            Transfers.upload(byKey, store);
+            var _ = requireOnly(own);
         }
     }
 
@@ -87,13 +93,17 @@ final class RemoteOut {
         return name + ".manifest";
     }
 
-    private void requireOnly(Set<String> keys) throws IOException {
+    /** Returns those of them that are there. */
+    private Set<String> requireOnly(Set<String> keys) throws IOException {
+        Set<String> there = new HashSet<>();
         for (ObjectStore.Item item : parent.list(name + "/")) {
             if (!keys.contains(item.key())) {
                 throw CommandException.runFailed("something else has written " + parent + "/" + item.key()
                         + " among the results; give each run a prefix of its own");
             }
+            there.add(item.key());
         }
+        return there;
     }
 
     private boolean holds(ObjectStore.Item item, SavedResult result) throws IOException {

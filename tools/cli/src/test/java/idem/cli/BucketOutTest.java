@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.cli.archive.Minio;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -42,6 +43,55 @@ class BucketOutTest {
 
     @Test
     void aSlowRunLeavesAloneWhatAnotherHasDeliveredMeanwhile() throws Exception {
+        Process slow = startSlowRun();
+        finish(0, start("reference", "hello", OUT));
+        node.idem(0, "cancel", 1);
+
+        assertThat(finish(1, slow)).contains("something else has written");
+        assertThat(filesUnderThePrefix("seen")).containsOnlyKeys("hello.txt");
+    }
+
+    @Test
+    void norDoesItAddItsOtherResultsIfItHasAllOfThoseNames() throws Exception {
+        Process slow = startSlowRun();
+        finish(
+                0,
+                start(
+                        "submit",
+                        "stencil",
+                        "--set=width=4",
+                        "--set=height=3",
+                        "--set=steps=100000",
+                        "--set=report_every=100000",
+                        OUT));
+        Map<String, String> delivered = filesUnderThePrefix("before");
+        while (!Invocation.of("results", 1, "--cluster", node.cluster()).out().contains("step-000200000")) {
+            Thread.sleep(100);
+        }
+        node.idem(0, "cancel", 1);
+
+        assertThat(finish(1, slow)).contains("something else has written");
+        assertThat(filesUnderThePrefix("after")).isEqualTo(delivered);
+    }
+
+    @Test
+    void resultsDoNotGoAmongTheInput() throws Exception {
+        finish(0, start("reference", "hello", OUT));
+
+        assertThat(finish(2, start("reference", "hello", "--input=s3://runs/totals/", OUT + "/monday")))
+                .contains("would become part of the input");
+        finish(0, start("reference", "hello", "--input=s3://runs/totals", OUT + "-monday"));
+    }
+
+    private Map<String, String> filesUnderThePrefix(String out) throws IOException, InterruptedException {
+        finish(0, start("reference", "hello", "--input=s3://runs/totals", "--out=" + folder.resolve(out)));
+        return LoadedManifest.read(folder.resolve(out + ".manifest"))
+                .manifest()
+                .provenance()
+                .inputs();
+    }
+
+    private Process startSlowRun() throws IOException {
         Process slow = start(
                 "submit",
                 "stencil",
@@ -55,25 +105,7 @@ class BucketOutTest {
                 .filter(line -> line.contains("is run 1"))
                 .findFirst()
                 .orElseThrow();
-        finish(0, start("reference", "hello", OUT));
-        node.idem(0, "cancel", 1);
-
-        assertThat(finish(1, slow)).contains("something else has written");
-        finish(0, start("reference", "hello", "--input=s3://runs/totals", "--out=" + folder.resolve("seen")));
-        assertThat(LoadedManifest.read(folder.resolve("seen.manifest"))
-                        .manifest()
-                        .provenance()
-                        .inputs())
-                .containsOnlyKeys("hello.txt");
-    }
-
-    @Test
-    void resultsDoNotGoAmongTheInput() throws Exception {
-        finish(0, start("reference", "hello", OUT));
-
-        assertThat(finish(2, start("reference", "hello", "--input=s3://runs/totals/", OUT + "/monday")))
-                .contains("would become part of the input");
-        finish(0, start("reference", "hello", "--input=s3://runs/totals", OUT + "-monday"));
+        return slow;
     }
 
     private Process start(String... arguments) throws IOException {
