@@ -1,7 +1,9 @@
 package idem.cluster.health;
 
 import idem.cluster.ledger.NodeRecord;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -24,6 +26,14 @@ final class BaselineProbes {
     /** However late others answer, nobody is waited for longer than this. */
     private static final long LONGEST_PATIENCE_MS = 60_000;
 
+    /** Rounds follow each other closely while a node is accused, so the latest few may all fall into one lull of an overload. */
+    private static final long LONGEST_LULL_MS = 10_000;
+
+    /** Rounds in a lull are taken to be at most this many times as quick, so an overload that is over delays no verdict. */
+    private static final int DEEPEST_LULL = 4;
+
+    private record Round(long endedMs, long tookMs) {}
+
     private final Set<Integer> awaited = new HashSet<>();
     private int answers;
     private int accused;
@@ -31,8 +41,8 @@ final class BaselineProbes {
     private int next;
     private long begunMs;
 
-    /** How long the latest rounds took. The longest counts, since one round may have been lucky. */
-    private final long[] tookMs = new long[ROUNDS_REMEMBERED];
+    /** The rounds that still count, latest first. */
+    private final Deque<Round> ended = new ArrayDeque<>();
 
     private int rounds;
 
@@ -86,9 +96,14 @@ final class BaselineProbes {
         return (long) (LONGEST_ROUND_MS * Math.clamp(3 * (share - 0.25), 0, 1));
     }
 
-    /** Returns how long it takes three quarters of the nodes to answer. */
+    /** Returns how long it takes three quarters of the nodes to answer. The longest round counts, since others may have been lucky. */
     long usualDelayMs(long nowMs) {
-        return LongStream.of(tookMs).reduce(awaited.isEmpty() ? 0 : nowMs - begunMs, Math::max);
+        long latestMs = ended.stream()
+                .limit(ROUNDS_REMEMBERED)
+                .mapToLong(Round::tookMs)
+                .reduce(awaited.isEmpty() ? 0 : nowMs - begunMs, Math::max);
+        long longestMs = ended.stream().mapToLong(Round::tookMs).reduce(latestMs, Math::max);
+        return Math.min(longestMs, DEEPEST_LULL * latestMs);
     }
 
     /** Takes note of how long a live node took to answer its challenge, whether or not it was called in a round. */
@@ -106,7 +121,10 @@ final class BaselineProbes {
 
     private void end(long nowMs) {
         awaited.clear();
-        tookMs[rounds++ % ROUNDS_REMEMBERED] = nowMs - begunMs;
-        slowestMs[rounds % ROUNDS_REMEMBERED] = 0;
+        ended.addFirst(new Round(nowMs, nowMs - begunMs));
+        while (ended.size() > ROUNDS_REMEMBERED && nowMs - ended.getLast().endedMs() > LONGEST_LULL_MS) {
+            ended.removeLast();
+        }
+        slowestMs[++rounds % ROUNDS_REMEMBERED] = 0;
     }
 }

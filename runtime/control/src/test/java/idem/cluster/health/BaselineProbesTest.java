@@ -38,4 +38,29 @@ class BaselineProbesTest {
 
         assertThat(baselineProbes.usualDelayMs(800)).isEqualTo(usualDelayMs);
     }
+
+    @ParameterizedTest
+    @CsvSource({
+        "a lull, 4, 300, 775",
+        "a long lull, 30, 300, 775",
+        "a lighter load that lasts, 40, 300, 300",
+        "the end of the overload, 4, 0, 0"
+    })
+    void aSlowRoundCountsThroughALullButNoLonger(String what, int rounds, long tookMs, long usualDelayMs) {
+        var baselineProbes = new BaselineProbes();
+        answerRound(baselineProbes, 0, 775);
+        long nowMs = 775;
+        for (int i = 0; i < rounds; i++) {
+            answerRound(baselineProbes, nowMs, tookMs);
+            nowMs += 300;
+        }
+
+        assertThat(baselineProbes.usualDelayMs(nowMs)).as(what).isEqualTo(usualDelayMs);
+    }
+
+    private static void answerRound(BaselineProbes baselineProbes, long begunMs, long tookMs) {
+        baselineProbes
+                .begin(LIVE, _ -> true, 0, begunMs)
+                .forEach(node -> baselineProbes.strikeOff(node.node(), true, begunMs + tookMs));
+    }
 }
