@@ -30,6 +30,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [client-prints-a-trace-as-it-closes](client-prints-a-trace-as-it-closes.md): A client could print a stack trace as it closed.
 - [closed-voter-floods-its-log](closed-voter-floods-its-log.md): A restored voter that stayed closed flooded its log.
 - [cluster-runs-unchecked-program](cluster-runs-unchecked-program.md): The nodes ran a program that nobody checked.
+- [cluster-set-leaves-no-mark](cluster-set-leaves-no-mark.md): A restore silently undid `cluster set --confirm true`.
 - [code-compiled-before-the-flags](code-compiled-before-the-flags.md): Code that was compiled before Idem was loaded kept its faults.
 - [collector-parts-compare-as-the-same](collector-parts-compare-as-the-same.md): == on the parts of collectors, and on two of a formatter's queries.
 - [commit-too-large-for-the-log](commit-too-large-for-the-log.md): A commit that was too large for the log.
@@ -192,6 +193,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [multi-release-library-runs-old-code](multi-release-library-runs-old-code.md): A multi-release library ran its oldest classes.
 - [name-server-outage-stops-a-node-for-good](name-server-outage-stops-a-node-for-good.md): A node whose name could not be resolved exited with 2, and was never started again.
 - [names-of-deep-children-fill-the-heap](names-of-deep-children-fill-the-heap.md): The names in a long chain of children filled the heap.
+- [naming-the-own-archive-takes-no-report-back](naming-the-own-archive-takes-no-report-back.md): The rule deleted a run that `idem archive` had found damaged.
 - [nested-futures-resend-history](nested-futures-resend-history.md): A chain of futures was sent whole with every message.
 - [new-folder-taken-for-an-old-one](new-folder-taken-for-an-old-one.md): A data folder that was just being made could be refused as another build's.
 - [new-folders-vanish-in-a-power-cut](new-folders-vanish-in-a-power-cut.md): A power cut could take a new data folder, with all that was synced inside it.

@@ -23,18 +23,21 @@ final class ArchiveOption {
 
     /** Is for a cluster that lasts for one run. */
     Optional<Archiver> named() {
-        return Optional.ofNullable(place).map(given -> new Archiver(open(given), null, null));
+        return Optional.ofNullable(place).map(given -> new Archiver(open(given), null, null, false));
     }
 
     Optional<Archiver> orThatOf(ClusterOption cluster, ClusterClient client) throws IOException {
         String name = ArchiveWitness.nameOf(cluster.load());
-        if (place != null) {
-            return Optional.of(new Archiver(open(place), name, null));
-        }
         ClusterSafeguards.Choice own = cluster.safeguards().choiceOf(client);
+        if (place != null) {
+            Archive given = open(place);
+            boolean mayBeOwn = own.setting().isSet()
+                    && new ArchiveWitness(given.store(), cluster.load(), own.setting()).isLabelled();
+            return Optional.of(new Archiver(given, name, mayBeOwn ? own.setting() : null, false));
+        }
         return own.store()
                 .map(store -> new Archiver(
-                        new Archive(store), name, own.another() ? Safeguards.Setting.UNSET : own.setting()));
+                        new Archive(store), name, own.another() ? Safeguards.Setting.UNSET : own.setting(), true));
     }
 
     /** Makes the place if it is a folder, and returns it as any working folder can name it. */

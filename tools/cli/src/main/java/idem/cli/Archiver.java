@@ -32,8 +32,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cluster see {@link ArchivedRun#cluster}
  * @param setting by which the cluster knows this archive as its own, or null if it is another
+ * @param isSurelyOwn false for a place that a command names, which may be a copy with the same label, and so can only take reports back
  */
-record Archiver(Archive archive, @Nullable String cluster, Safeguards.@Nullable Setting setting) {
+record Archiver(Archive archive, @Nullable String cluster, Safeguards.@Nullable Setting setting, boolean isSurelyOwn) {
     /** What came of archiving a run: whether anything of it was added, and whether the archive has its input too. */
     record Archived(RunStatus run, boolean wasAdded, boolean hasInput) {}
 
@@ -115,7 +116,7 @@ record Archiver(Archive archive, @Nullable String cluster, Safeguards.@Nullable 
                     one.hasInput() && now.doubtAboutResults(one.run()).isEmpty()));
             if (setting.isSet() && !setting.isDisputed() && (now.keepMs() > 0 || isWhole.containsValue(false))) {
                 // What is taken back goes first and alone, since a submitter's report of another's run is refused.
-                for (boolean whole : List.of(false, true)) {
+                for (boolean whole : isSurelyOwn ? List.of(false, true) : List.of(false)) {
                     Map<String, Boolean> part = new HashMap<>(isWhole);
                     part.values().retainAll(List.of(whole));
                     if (!part.isEmpty()) {

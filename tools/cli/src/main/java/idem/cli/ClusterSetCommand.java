@@ -39,6 +39,8 @@ final class ClusterSetCommand extends Subcommand {
             if (archive != null || confirm != null) {
                 change(client);
             }
+            // Only now, since the change may replace a witness that is gone.
+            client.consult(cluster.safeguards());
             Safeguards now = client.status().safeguards();
             json.print(
                     "archive: " + (now.hasArchive() ? now.archive().value() : OFF) + "; confirm: " + now.confirms(),

@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.SortedMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No outdated folder switches a protection off, and the retention rule takes nothing that the archive lacks. */
 class SafeguardsTest extends ArchivedClusterFixture {
@@ -276,6 +278,43 @@ class SafeguardsTest extends ArchivedClusterFixture {
         archive.add(run, archive.contentsOf(run), new FolderInput(results), withoutReceipt, new byte[0]);
 
         assertThat(archive.manifestOf(run)).isEqualTo(text);
+    }
+
+    @Test
+    void namingTheClustersOwnArchiveTakesAReportBackToo() throws Exception {
+        found(1, archive());
+        idem(0, "retention", "1d");
+        idem(0, "submit", "tally", "--set=reports=3");
+        Folders.delete(archive().resolve("inputs"));
+
+        idem(0, "archive", "--archive", Files.createSymbolicLink(folder.resolve("link"), archive()));
+
+        assertThatTheRuleKeepsTheRun();
+    }
+
+    @Test
+    void aRunIsKeptIfItsListOfResultsIsCutShort() throws Exception {
+        reportARun();
+        String run = ArchiveOption.open(archive().toString()).runs().getFirst().identity();
+        Files.writeString(archive().resolve("runs/" + run + "/results.json"), "[{");
+
+        assertThat(idem(1, "archive")).contains("results.json");
+
+        assertThatTheRuleKeepsTheRun();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theWitnessNoticesThatASettingHasBeenUndone(boolean setsTheArchiveToo) throws IOException {
+        found(3, archive());
+        idem(0, "status");
+        backUp();
+        start(0, 1, 2);
+        idem(0, "cluster", "set", "--confirm=true", setsTheArchiveToo ? "--archive=" + archive() : "--json");
+
+        restore();
+
+        assertThat(idem(1, "cluster", "set")).contains("were restored");
     }
 
     private void reportARun() throws IOException {
