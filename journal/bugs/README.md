@@ -178,6 +178,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [lost-initial-state-hangs-silently](lost-initial-state-hangs-silently.md): A run whose initial state was lost hung, and said nothing.
 - [lost-leaders-log-renumbers-runs](lost-leaders-log-renumbers-runs.md): A dead leader's uncommitted entries renumbered saved runs.
 - [lost-seat-counts-until-replaced](lost-seat-counts-until-replaced.md): A lost seat counts as missing until it has been replaced.
+- [lull-in-an-overload-evicts-a-healthy-node](lull-in-an-overload-evicts-a-healthy-node.md): A lull in an overload evicted a healthy node.
 - [manifest-forges-the-verdict](manifest-forges-the-verdict.md): A manifest could make `verify` display "identical".
 - [manifest-hashes-other-input](manifest-hashes-other-input.md): A manifest could name an input that the results did not come from.
 - [manifest-into-a-pipe-hangs](manifest-into-a-pipe-hangs.md): `--manifest /dev/stdout` into a pipe never returned.
