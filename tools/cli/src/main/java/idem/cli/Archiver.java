@@ -94,7 +94,8 @@ record Archiver(Archive archive, @Nullable String cluster, Safeguards.@Nullable 
         }
         try {
             report(client, List.of(add(client, stopped, err)), List.of(), err);
-        } catch (IOException e) {
+        } catch (IOException | CommandException e) {
+            report(client, List.of(), List.of(stopped), err);
             throw CommandException.runFailed(
                     "run " + stopped.id() + " is over, but still needs `idem archive`: " + Errors.describe(e), e);
         }
@@ -112,8 +113,15 @@ record Archiver(Archive archive, @Nullable String cluster, Safeguards.@Nullable 
             archived.forEach(one -> isWhole.put(
                     one.run().identity(),
                     one.hasInput() && now.doubtAboutResults(one.run()).isEmpty()));
-            if (setting.isSet() && (now.keepMs() > 0 || isWhole.containsValue(false))) {
-                client.noteArchived(setting.id(), isWhole);
+            if (setting.isSet() && !setting.isDisputed() && (now.keepMs() > 0 || isWhole.containsValue(false))) {
+                // What is taken back goes first and alone, since a submitter's report of another's run is refused.
+                for (boolean whole : List.of(false, true)) {
+                    Map<String, Boolean> part = new HashMap<>(isWhole);
+                    part.values().retainAll(List.of(whole));
+                    if (!part.isEmpty()) {
+                        client.noteArchived(setting.id(), part);
+                    }
+                }
             } else if (now.keepMs() > 0) {
                 Errors.warn(err, "the retention rule waits until an operator has run `idem cluster set --archive`");
             }
