@@ -3,9 +3,14 @@ package idem.testkit.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunRecord;
+import idem.cluster.ledger.RunStart;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
 import idem.cluster.store.RetentionClass;
 import idem.cluster.transport.Sha256;
+import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.testkit.simulation.Subject;
 import java.util.List;
@@ -58,6 +63,53 @@ class UpgradeTest {
                     .singleElement()
                     .matches(earlier -> earlier.build().equals("build-0") && earlier.results() > 0);
         });
+    }
+
+    @Test
+    void aFinishedRunIsNotRepeatedOnAnotherBuild() {
+        var scene = new Scene(Periods.on(2, 5), 3, 1);
+        RunStart start = RunStart.of(run(scene));
+        scene.finish();
+        RunListing found = withBytesLost(run(scene));
+        restartOn(1, scene.world.servers, scene);
+        scene.await("the restart", 60, scene.simulation::isSettled);
+
+        recover(scene, new Request.Restore(found, start, false));
+
+        assertEndsAs(found, scene);
+    }
+
+    @Test
+    void aRestoredRunThatHadFinishedDoesNotGoOnWithAnotherBuild() {
+        var earlier = new Scene(Periods.on(2, 300), 3, 1);
+        earlier.finish();
+        RunListing found = withBytesLost(run(earlier));
+        var scene = new Scene(Periods.on(2, 300), 3, 1);
+        recover(scene, new Request.Restore(found));
+        assertThat(run(scene).isRunning()).isTrue();
+
+        restartOn(1, scene.world.servers, scene);
+
+        assertEndsAs(found, scene);
+    }
+
+    private static RunListing withBytesLost(RunRecord run) {
+        RunListing whole = run.listing();
+        return whole.withResults(
+                whole.withBlobs(blob -> new BlobRef(blob.sha256(), blob.size(), List.of()))
+                        .confirmed(),
+                List.of());
+    }
+
+    private static void recover(Scene scene, Request.Restore restore) {
+        scene.await("the recovery", 10, scene.simulation.client.ask(restore, Reply.Done.class)::isDone);
+    }
+
+    private static void assertEndsAs(RunListing found, Scene scene) {
+        scene.await("the end", 300, () -> !run(scene).isRunning());
+        assertThat(run(scene).origin().build()).isEqualTo("build-0");
+        assertThat(run(scene).listing().stop()).isEqualTo(found.stop());
+        assertThat(run(scene).state().lacksBytes()).isTrue();
     }
 
     @Test

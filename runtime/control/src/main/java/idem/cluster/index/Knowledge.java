@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -16,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What one disk knows of one run. It is thread-safe. */
 final class Knowledge {
-    private final Set<String> results = new HashSet<>();
+    /** The latest {@link SavedResult#cutDigest} of each confirmed result, by its name. */
+    private final Map<String, Integer> results = new HashMap<>();
+
     private final Map<String, SavedResult> unconfirmedByName = new HashMap<>();
     private final Map<String, SavedResult> disputedByName = new HashMap<>();
 
@@ -34,7 +37,7 @@ final class Knowledge {
         lifecycle = lifecycle.merge(listing.lifecycle());
         booking = listing.origin() == null ? booking : listing.origin().booking();
         for (SavedResult result : listing.confirmed()) {
-            if (results.add(result.name()) && !inTurn) {
+            if (results.put(result.name(), result.cutDigest()) == null && !inTurn) {
                 outOfTurn.add(result.name());
             } else if (inTurn) {
                 outOfTurn.remove(result.name());
@@ -44,7 +47,7 @@ final class Knowledge {
         }
 
         listing.unconfirmed().stream()
-                .filter(result -> !results.contains(result.name()))
+                .filter(result -> !results.containsKey(result.name()))
                 .forEach(result -> unconfirmedByName.put(result.name(), result));
         RunListing.Stop stop = listing.stop();
         if (stop != null && stop.isConfirmed()) {
@@ -82,7 +85,9 @@ final class Knowledge {
     }
 
     synchronized List<SavedResult> notYetConfirmed(List<SavedResult> saved) {
-        return saved.stream().filter(result -> !results.contains(result.name())).toList();
+        return saved.stream()
+                .filter(result -> !Objects.equals(results.get(result.name()), result.cutDigest()))
+                .toList();
     }
 
     synchronized IndexProgress extent(Predicate<SavedResult> hasCopy) {

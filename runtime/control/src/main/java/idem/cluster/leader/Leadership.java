@@ -209,7 +209,7 @@ public final class Leadership implements BlobCatalogue {
             case Request.UpdateIndex update -> recovery.updateIndex(update);
             case Request.SkipRuns skip -> recovery.commit(new Entry.SkipRuns(skip.lastRun()));
             case Request.Restore restore ->
-                recovery.commit(new Entry.Restore(restore.run(), null, restore.start(), restore.moreFollows()));
+                recovery.commit(new Entry.Restore(restore.run(), null, restore.start(), restore.moreFollows(), true));
             case Request.Listing listing -> recovery.list(listing);
             case Request.Unanswered silent -> recovery.commit(new Entry.Unanswered(silent.nodes()));
             case Request.EndRecovery _ -> recovery.end();

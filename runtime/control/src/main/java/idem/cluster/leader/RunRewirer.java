@@ -120,6 +120,10 @@ final class RunRewirer {
                             + "; start those that are down, on any build, or `idem cluster remove` those that are gone for good";
             return;
         }
+        if (run.recomputing()) {
+            giveUpRecomputing(run, stuck);
+            return;
+        }
         Attempt attempt = stuck.attempt;
         if (attempt == null
                 || !attempt.build().equals(build)
@@ -138,6 +142,21 @@ final class RunRewirer {
                     run.id(),
                     new RunCommand.Fail(
                             refusal.get() + "; its saved results stand, but submit it again for the rest")));
+        }
+    }
+
+    /** The manifest of a run that has finished names its build, and another build may give other bytes. */
+    private void giveUpRecomputing(RunRecord run, Stuck stuck) {
+        stuck.abandon();
+        String why = "it had finished on " + run.origin().build()
+                + ", and no other build may compute its lost results again";
+        if (run.isRepeat()) {
+            LOG.warn("run {} stops: {}", run.id(), why);
+            stuck.blockedReason = why;
+            var _ = term.commit(new Entry.Advance(run.id(), new RunCommand.Cancel()));
+        } else {
+            // A recovery in format 7 did not give the ledger its end.
+            stuck.blockedReason = why + "; run `idem cluster recover` to have it listed as finished";
         }
     }
 

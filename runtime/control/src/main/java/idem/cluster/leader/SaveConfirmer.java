@@ -47,6 +47,9 @@ final class SaveConfirmer {
     /** The runs that have been running in this term, until they have stopped and all their results are confirmed. */
     private final Set<Long> growing = new LinkedHashSet<>();
 
+    /** The runs that are confirmed afresh once they stop, since they may have cut their results anew. */
+    private final Set<Long> recomputing = new HashSet<>();
+
     private final Set<Round> rounds = new LinkedHashSet<>();
 
     private Tombstones deleted = Tombstones.NONE;
@@ -69,7 +72,12 @@ final class SaveConfirmer {
     }
 
     void tick(Ledger ledger) {
-        ledger.running().forEach(run -> growing.add(run.id()));
+        for (RunRecord run : ledger.running()) {
+            growing.add(run.id());
+            if (run.recomputing()) {
+                recomputing.add(run.id());
+            }
+        }
         List.copyOf(rounds).forEach(Round::judge);
         if (!deleted.equals(ledger.deletions().tombstones())) {
             deleted = ledger.deletions().tombstones();
@@ -80,6 +88,9 @@ final class SaveConfirmer {
 
     /** Completes on the control thread, once a client may be told of all the results in this record, and of its end. */
     CompletableFuture<Void> of(RunRecord run) {
+        if (!run.isRunning() && recomputing.remove(run.id())) {
+            byRun.remove(run.id());
+        }
         Tally tally = byRun.computeIfAbsent(run.id(), _ -> new Tally());
         var waiter = new Waiter(run.state().results().size(), hasEnd(run), new CompletableFuture<>());
         tally.waiters.add(waiter);

@@ -85,16 +85,18 @@ public sealed interface Entry {
      * @param queued what logs of format 7 have in place of a {@code start}: the state of a run that waited for its first turn
      * @param start given if the run is to wait in the queue again, or if what has no holder in {@code run} is to be computed again
      * @param moreFollows whether later entries bring more of its confirmed results
+     * @param keepsEnd whether a run that had finished keeps that end while it makes good a loss; false in logs of format 7
      */
     @Tag(10)
     record Restore(
             @Tag(1) RunListing run,
             @Tag(2) @Nullable RunState queued,
             @Tag(3) @Nullable RunStart start,
-            @Tag(4) boolean moreFollows)
+            @Tag(4) boolean moreFollows,
+            @Tag(5) boolean keepsEnd)
             implements Entry {
         public Restore(RunListing run, @Nullable RunStart start) {
-            this(run, null, start, false);
+            this(run, null, start, false, true);
         }
 
         public Restore(RunListing run) {

@@ -26,7 +26,7 @@ public final class IndexFeed {
             Digests digests = old != null && old.areOf(run) ? old : new Digests(run);
             current.put(run.identity(), digests);
             Position known = held.getOrDefault(run.identity(), Position.START);
-            if (room > 0 && !known.equals(digests.end)) {
+            if (room > 0 && !digests.endAt(known)) {
                 IndexUpdate update = digests.after(known, room);
                 updates.add(update);
                 room -= update.to().results() - update.from().results() + 1;
@@ -38,7 +38,10 @@ public final class IndexFeed {
 
     /** Gives the position after any number of a run's results. */
     private static final class Digests {
-        final Position end;
+        private final Position end;
+
+        /** The end as indexes of format 7 have it, whose digests leave out the cuts. */
+        private final Position endWithoutCuts;
 
         private final RunRecord run;
         private final RunListing whole;
@@ -51,12 +54,20 @@ public final class IndexFeed {
             whole = run.listing();
             sums = new int[run.state().results().size() + 1];
             int count = 0;
+            int cuts = 0;
             for (SavedResult result : whole.results()) {
                 sums[count + 1] = FACTOR * (FACTOR * sums[count] + result.name().hashCode())
-                        + result.sha256().hashCode();
+                        + result.sha256().hashCode()
+                        + result.cutDigest();
+                cuts = FACTOR * FACTOR * cuts + result.cutDigest();
                 count++;
             }
             end = positionAt(count);
+            endWithoutCuts = new Position(count, end.digest() - cuts, end.stopped());
+        }
+
+        boolean endAt(Position known) {
+            return known.equals(end) || (known.equals(endWithoutCuts) && !run.recomputing());
         }
 
         @SuppressWarnings("ReferenceEquality") // Versions of the ledger share the records that have not changed.

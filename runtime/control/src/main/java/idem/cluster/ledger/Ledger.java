@@ -358,7 +358,11 @@ public record Ledger(
         String identity = entry.run().identity();
         boolean arriving = entry.moreFollows()
                 && runWithIdentity(identity).map(RunRecord::isArriving).orElse(true);
-        Ledger next = restore(entry.run(), entry.startInAnyFormat());
+        Ledger added = restore(entry.run(), entry.startInAnyFormat());
+        Ledger next = added.runWithIdentity(identity)
+                .filter(run -> entry.keepsEnd() && run.isRunning() && run.recomputing())
+                .map(run -> added.holding(Recomputation.knowingEnd(run, entry.run())))
+                .orElse(added);
         return next.runWithIdentity(identity)
                 .filter(run -> arriving && run.cutShort())
                 .map(run -> next.holding(run.arriving()))
@@ -391,7 +395,9 @@ public record Ledger(
 
     private Ledger rewire(Entry.Rewire rewire) {
         return run(rewire.run())
-                .filter(run -> run.isAdmitted() && run.origin().earlierBuilds().size() == rewire.earlierBuilds())
+                .filter(run -> run.isAdmitted()
+                        && !run.isRepeat()
+                        && run.origin().earlierBuilds().size() == rewire.earlierBuilds())
                 .map(run -> with(run.after(rewire.rewiring())).withoutUnwantedMoves(this))
                 .orElseGet(() -> with(roster));
     }

@@ -20,8 +20,10 @@ final class Recomputation {
         if (known.isTwin() || !start.suits(known.origin()) || (start.isWaiting() && lost.isEmpty())) {
             return known.completedBy(found);
         }
-        RunRecord bereft = known.withSavedBlobs(
-                blob -> lost.contains(blob.sha256()) ? new BlobRef(blob.sha256(), blob.size(), List.of()) : blob);
+        RunRecord bereft = known.with(known.state()
+                        .withResults(found.markLossesIn(known.state().results())))
+                .withSavedBlobs(blob ->
+                        lost.contains(blob.sha256()) ? new BlobRef(blob.sha256(), blob.size(), List.of()) : blob);
         RunRecord run = bereft.completedBy(found);
         QueueTicket next = known.ticket().startedOver();
         RunState beginning = Objects.requireNonNull(start.state());
@@ -35,10 +37,21 @@ final class Recomputation {
             run = run.with(run.state().restartedFrom(beginning))
                     .with(run.isQueued() ? next : next.admitted(run.ticket().shared()));
         }
+        return run;
+    }
+
+    /** Gives a restored run the end that was found. It stops at once if it is from before its last change of builds. */
+    static RunRecord knowingEnd(RunRecord run, RunListing found) {
         RunListing.Stop end = found.stop();
-        return run.recomputing() && end != null && run.state().results().size() >= end.results()
-                ? run.with(run.state().foreseeing(end.outcome(), end.why()))
-                : run;
+        if (end == null
+                || end.phase() != Phase.FINISHED
+                || run.state().results().size() < end.results()) {
+            return run;
+        }
+        Origin last = Objects.requireNonNullElse(found.origin(), run.origin());
+        return last.earlierBuilds().size() > run.origin().earlierBuilds().size()
+                ? run.stoppedAs(found)
+                : run.with(run.state().foreseeing(end.outcome(), end.why()));
     }
 
     /**

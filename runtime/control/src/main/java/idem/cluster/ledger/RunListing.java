@@ -144,6 +144,21 @@ public record RunListing(
                 .filter(blob -> blob.holders().isEmpty());
     }
 
+    /** Takes the holders from those of some results that this lists as missing, but in other chunks. */
+    public List<SavedResult> markLossesIn(List<SavedResult> others) {
+        Map<String, SavedResult> lost = confirmed.stream()
+                .filter(SavedResult::isMissing)
+                .collect(Collectors.toMap(SavedResult::name, result -> result, (one, _) -> one));
+        return others.stream()
+                .map(other -> {
+                    SavedResult own = lost.get(other.name());
+                    return own != null && own.sha256().equals(other.sha256()) && own.cutDigest() != other.cutDigest()
+                            ? other.withChunks(chunk -> new BlobRef(chunk.sha256(), chunk.size(), List.of()))
+                            : other;
+                })
+                .toList();
+    }
+
     /** Lists every blob that it names. */
     public Stream<BlobRef> blobs() {
         return Stream.of(

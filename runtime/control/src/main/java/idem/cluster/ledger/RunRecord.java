@@ -285,6 +285,10 @@ public record RunRecord(
                 return recomputingIn(completed);
             }
         }
+        return stoppedAs(found);
+    }
+
+    RunRecord stoppedAs(RunListing found) {
         RunRecord merged = restored(id, RunListing.merge(List.of(listing(), found)));
         return merged.with(state.stoppedAs(merged.state));
     }

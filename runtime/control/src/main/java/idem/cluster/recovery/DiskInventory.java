@@ -8,12 +8,14 @@ import idem.cluster.protocol.DiskContents;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -22,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds up what some disks hold. A run that any of them knows to have been deleted is left out, unless it is held. */
 public final class DiskInventory {
+    /** Two readings must agree on the chunks that a lost result lacks, in whatever order they come to the disks. */
+    private static final Comparator<SavedResult> BEST_CUT_FIRST = Comparator.comparing(SavedResult::isMissing)
+            .thenComparingInt(result -> result.isMissing() ? result.cutDigest() : 0);
+
     private final Map<String, List<Integer>> holders = new HashMap<>();
 
     /** Includes the deleted runs, since a later disk may know of a hold. */
@@ -90,8 +96,7 @@ public final class DiskInventory {
                 .collect(Collectors.groupingBy(
                         SavedResult::name, Collectors.mapping(SavedResult::sha256, Collectors.toSet())));
         Map<String, SavedResult> best = all.stream()
-                .collect(Collectors.toMap(
-                        SavedResult::name, result -> result, (one, other) -> one.isMissing() ? other : one));
+                .collect(Collectors.toMap(SavedResult::name, result -> result, BinaryOperator.minBy(BEST_CUT_FIRST)));
         Predicate<SavedResult> agreed =
                 result -> hashes.getOrDefault(result.name(), Set.of()).size() == 1;
         Function<List<SavedResult>, Stream<SavedResult>> chosen = some -> some.stream()

@@ -56,7 +56,8 @@ public record FoundRun(
 
         Set<String> names = kept.results().stream().map(SavedResult::name).collect(Collectors.toSet());
         return new FoundRun(
-                kept.withBlobs(blob -> found.getOrDefault(blob.sha256(), blob)),
+                kept.withResults(listing.markLossesIn(kept.confirmed()), kept.unconfirmed())
+                        .withBlobs(blob -> found.getOrDefault(blob.sha256(), blob)),
                 disputed.stream()
                         .filter(result -> !names.contains(result.name()))
                         .toList(),

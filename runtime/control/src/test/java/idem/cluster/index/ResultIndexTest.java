@@ -22,6 +22,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -62,6 +64,37 @@ class ResultIndexTest {
 
         assertThat(ResultIndex.read(file).map(part -> part.confirmed().size())).containsExactly(1000, 1000, 500);
         assertThat(new IndexFeed().between(new ResultIndex(file).positions(), ledgerWith(2500)))
+                .isEmpty();
+    }
+
+    @Test
+    void aResultThatIsCutAnewIsSentAgain() throws IOException {
+        var index = new ResultIndex(folder.resolve("index"));
+        catchUp(index, ledgerWith(cutInto("a", "bc")));
+
+        catchUp(index, ledgerWith(cutInto("ab", "c")));
+
+        assertThat(List.of("ab", "c")).allMatch(index::names);
+    }
+
+    @Test
+    void aResultThatIsCutAnewIsConfirmedOnceMore() throws IOException {
+        Path file = folder.resolve("index");
+        var index = new ResultIndex(file);
+        for (List<SavedResult> cut : List.of(cutInto("a", "bc"), cutInto("ab", "c"), cutInto("ab", "c"))) {
+            index.confirm(1, "run", RunSerial.NONE, cut);
+        }
+
+        assertThat(ResultIndex.read(file).map(RunListing::confirmed))
+                .containsExactly(cutInto("a", "bc"), cutInto("ab", "c"));
+    }
+
+    @Test
+    void anIndexOfFormat7IsNotSentItsRunsAgain() {
+        int digest = 31 * (31 * Objects.hash(1L, true, 1) + "large".hashCode()) + "abc".hashCode();
+        var held = Map.of("run", new IndexUpdate.Position(1, digest, false));
+
+        assertThat(new IndexFeed().between(held, ledgerWith(cutInto("a", "bc"))))
                 .isEmpty();
     }
 
@@ -159,6 +192,16 @@ class ResultIndexTest {
         List<SavedResult> saved = IntStream.range(0, results)
                 .mapToObj(n -> new SavedResult("r" + n, new BlobRef("hash" + n, n, List.of())))
                 .toList();
+        return ledgerWith(saved);
+    }
+
+    private static List<SavedResult> cutInto(String... hashes) {
+        List<BlobRef> chunks =
+                Stream.of(hashes).map(hash -> new BlobRef(hash, 1, List.of())).toList();
+        return List.of(SavedResult.of("large", String.join("", hashes), chunks));
+    }
+
+    private static Ledger ledgerWith(List<SavedResult> saved) {
         RunState state = RunState.stopped(Phase.RUNNING, saved, null, "");
         return Ledger.EMPTY.apply(new Entry.Submit("run", Origin.UNKNOWN, state));
     }

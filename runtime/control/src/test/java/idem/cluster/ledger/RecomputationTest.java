@@ -69,6 +69,30 @@ class RecomputationTest {
         assertThat(run()).isEqualTo(before);
     }
 
+    @Test
+    void aRestoredRunThatEndedOnAnotherBuildKeepsThatEndAndOrigin() {
+        Ledger backup = ledger;
+        ledger = ledger.apply(
+                new Entry.Rewire(1, 0, new Rewiring("new", "", "", blob("plan", 1), List.of(), 1, SUBMITTED.line())));
+        RunListing found = finishAndLoseTheResult();
+
+        ledger = backup.apply(new Entry.Restore(found));
+
+        assertThat(run().isRunning()).isFalse();
+        assertThat(run().listing()).isEqualTo(found);
+    }
+
+    @Test
+    void aLossIsSeenThoughTheRecoveryNamesOtherChunks() {
+        save(blob("bytes", 1));
+        advance(new RunCommand.Finish(blob("outcome", 1)));
+        var cutOtherwise = SavedResult.of("result", "bytes", List.of(blob("by"), blob("tes")));
+
+        ledger = ledger.apply(new Entry.Restore(run().listing().withResults(List.of(cutOtherwise), List.of()), start));
+
+        assertThat(run().isRepeat()).isTrue();
+    }
+
     private RunListing finishAndLoseTheResult() {
         save(blob("bytes", 1));
         advance(new RunCommand.FinishInTrouble(blob("outcome", 1), "halted"));

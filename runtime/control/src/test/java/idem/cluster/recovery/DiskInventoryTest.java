@@ -54,6 +54,20 @@ class DiskInventoryTest {
     }
 
     @Test
+    void aLostResultIsReportedWhicheverOfItsCutsTheLedgerHas() {
+        List<SavedResult> cuts = List.of(chunked(List.of(0), "a", "bc"), chunked(List.of(0), "ab", "c"));
+        add(0, run("a", CANCELLED, cuts, List.of()));
+
+        for (SavedResult cut : cuts) {
+            assertThat(findings.runs()
+                            .getFirst()
+                            .keptAs(run("a", CANCELLED, List.of(cut), List.of()))
+                            .missing())
+                    .hasSize(1);
+        }
+    }
+
+    @Test
     void whatAStoppedRunStoredButNeverSavedIsNoResult() {
         add(0, run("a", null, List.of(), List.of(result("saved", "1"), result("late", "2"))), "1", "2");
         assertThat(findings.runs().getFirst().listing().unconfirmed()).hasSize(2);

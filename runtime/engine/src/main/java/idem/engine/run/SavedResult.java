@@ -48,6 +48,13 @@ public record SavedResult(
                 : Stream.concat(Stream.of(firstChunk), laterChunks.stream()).toList();
     }
 
+    /** Returns a digest of how it is cut into chunks, which is 0 if it is in one. Indexes store it, so it never changes. */
+    public int cutDigest() {
+        return laterChunks.isEmpty()
+                ? 0
+                : chunks().stream().map(BlobRef::sha256).toList().hashCode();
+    }
+
     /** Says whether some chunk has no holder, which is how a recovery marks one that it did not find. */
     public boolean isMissing() {
         return chunks().stream().anyMatch(chunk -> chunk.holders().isEmpty());
