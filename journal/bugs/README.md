@@ -270,6 +270,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recovery-forgets-a-damaged-seat](recovery-forgets-a-damaged-seat.md): A recovery's report left out a seat that it could not read.
 - [recovery-report-omits-a-lost-receipt](recovery-report-omits-a-lost-receipt.md): A recovery's report said nothing of a lost receipt.
 - [recovery-shows-a-finished-run-as-failed](recovery-shows-a-finished-run-as-failed.md): During a recovery, a waiting client was told that a finished run had failed.
+- [recut-result-never-reaches-the-index](recut-result-never-reaches-the-index.md): A result that is computed again in other chunks never reaches an index.
 - [reference-deep-recursion-with-a-wait](reference-deep-recursion-with-a-wait.md): The reference failed on a deep recursion that waits at its bottom.
 - [reference-rewalks-forwarded-futures](reference-rewalks-forwarded-futures.md): The reference walked a chain of forwarded futures at every reading.
 - [reference-runs-deleted-default](reference-runs-deleted-default.md): The check deleted a default method that a reference runs.
@@ -292,6 +293,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [repair-runs-a-node-out-of-memory](repair-runs-a-node-out-of-memory.md): Repair filled a returning node's heap, and another run failed.
 - [repair-slows-with-the-results](repair-slows-with-the-results.md): Repair took a time that grew with the square of the number of results.
 - [repair-stops-on-a-large-disk](repair-stops-on-a-large-disk.md): Repair stopped looking at a disk with a few hundred thousand blobs.
+- [repeat-on-another-build-fails-a-finished-run](repeat-on-another-build-fails-a-finished-run.md): A recovery repeats a finished run on another build.
 - [repeated-recovery-loses-sight-of-nodes](repeated-recovery-loses-sight-of-nodes.md): A recovery that was run again left running nodes out.
 - [replay-disagrees-unnoticed](replay-disagrees-unnoticed.md): A replay could give a future another value, or a result another name, unnoticed.
 - [replay-hoards-its-results](replay-hoards-its-results.md): A replay kept all its results in memory.
