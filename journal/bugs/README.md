@@ -252,6 +252,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recover-leaves-out-the-node-that-halted-the-group](recover-leaves-out-the-node-that-halted-the-group.md): A recovery did not ask the running node for which the group had halted.
 - [recover-of-another-build-founds-a-second-group](recover-of-another-build-founds-a-second-group.md): A recovery took the nodes of another build for dead.
 - [recover-on-a-new-build-deletes-results](recover-on-a-new-build-deletes-results.md): Another build's folders counted as damage.
+- [recover-runs-the-nodes-out-of-heap](recover-runs-the-nodes-out-of-heap.md): `cluster recover` ran the nodes out of heap.
 - [recover-skips-a-run-in-the-backup](recover-skips-a-run-in-the-backup.md): A recovery left out the later results of a run that was running in the backup.
 - [recover-takes-over-the-submitted-file](recover-takes-over-the-submitted-file.md): After root had recovered a cluster, its owner's runs were no longer noted.
 - [recovered-twin-asks-for-recoveries](recovered-twin-asks-for-recoveries.md): A recovered twin kept asking for another recovery.
@@ -294,6 +295,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [restore-changes-decoded-text](restore-changes-decoded-text.md): A restored reader of Shift_JIS decoded the same bytes to other text.
 - [restore-copies-shared-value](restore-copies-shared-value.md): A restore copied a shared value for each holder.
 - [restored-objects-look-at-every-borrowed-value](restored-objects-look-at-every-borrowed-value.md): After a restore, each object looked at every borrowed value.
+- [restored-results-with-gaps-fail-the-run](restored-results-with-gaps-fail-the-run.md): Results that a recovery found with gaps failed a sound run.
 - [result-before-the-checkpoint-is-not-recomputed](result-before-the-checkpoint-is-not-recomputed.md): A lost result from before a restored run's checkpoint was not computed again.
 - [result-name-escapes-out](result-name-escapes-out.md): A result's name could make the client write outside `--out`.
 - [results-data-exits-0-for-a-failed-run](results-data-exits-0-for-a-failed-run.md): `results --data --out` exited with 0 for a run that a recovery had failed.
