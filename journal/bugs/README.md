@@ -234,6 +234,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [oversized-entry-hangs-the-run](oversized-entry-hangs-the-run.md): A long name kept a run from ever saving.
 - [own-code-taken-for-a-library](own-code-taken-for-a-library.md): A program's own call of Math.random was accepted in another root package.
 - [pair-with-a-broken-link-waits](pair-with-a-broken-link-waits.md): One broken link stopped three nodes, if it broke while the third restarted.
+- [part-fails-a-sound-run-with-many-failures](part-fails-a-sound-run-with-many-failures.md): A part failed a sound record with over 1,000 failures of a class whose name is not ASCII.
+- [parts-miss-a-circle-of-waits](parts-miss-a-circle-of-waits.md): An audit in parts misses a circle of waits.
+- [parts-pass-a-merge-that-never-ran](parts-pass-a-merge-that-never-ran.md): Every part passed a merge that would have waited for a silent sender.
+- [parts-pass-an-invented-failure](parts-pass-an-invented-failure.md): Every part passed an invented failure of an object with a slash in its name.
 - [pause-ends-a-healthy-run](pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
 - [pauses-leave-long-timeouts](pauses-leave-long-timeouts.md): Voters that were paused again and again had no leader for a minute afterwards.
 - [power-cut-while-founding](power-cut-while-founding.md): A power cut just after the first election left no leader for good.
@@ -267,6 +271,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [reference-rewalks-forwarded-futures](reference-rewalks-forwarded-futures.md): The reference walked a chain of forwarded futures at every reading.
 - [reference-runs-deleted-default](reference-runs-deleted-default.md): The check deleted a default method that a reference runs.
 - [refused-submission-blocks-a-run](refused-submission-blocks-a-run.md): A refused submission's garbage kept a sound run waiting for ever.
+- [released-runs-fail-verify-after-the-upgrade](released-runs-fail-verify-after-the-upgrade.md): Sound runs of version 0.2.0 no longer verified.
 - [remove-after-a-restore-retires-an-unseen-disk](remove-after-a-restore-retires-an-unseen-disk.md): After a restore, `remove` retired a stopped disk with the only copies of a run.
 - [remove-before-the-recovery-retires-an-unseen-disk](remove-before-the-recovery-retires-an-unseen-disk.md): Between a restore and its recovery, `remove` retired the only disk with a saved run.
 - [remove-does-not-bar-a-forgotten-node](remove-does-not-bar-a-forgotten-node.md): `cluster remove` said that a forgotten node was removed, and it joined again.
@@ -314,6 +319,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [run-keep-reuses-a-forgotten-number](run-keep-reuses-a-forgotten-number.md): After a restore, `run --keep` gave a forgotten run's number again, and an earlier run passed for the latest.
 - [run-keep-then-recover-in-a-copy-founds-again](run-keep-then-recover-in-a-copy-founds-again.md): `run --keep` and then `recover` in a copy founded an empty cluster.
 - [run-waits-for-a-twin-that-never-comes](run-waits-for-a-twin-that-never-comes.md): A confirmed run never ends if its client dies before the twin is submitted.
+- [s3-loser-leaves-results-in-the-winners-prefix](s3-loser-leaves-results-in-the-winners-prefix.md): A run that lost a shared prefix left its other results there.
 - [s3-lost-reply-fails-a-finished-upload](s3-lost-reply-fails-a-finished-upload.md): One lost reply from S3 failed an upload that had succeeded.
 - [s3-out-overwrites-another-runs-results](s3-out-overwrites-another-runs-results.md): `--out s3://` overwrote another run's results.
 - [saved-after-its-copies-are-gone](saved-after-its-copies-are-gone.md): A result was recorded as saved after its copies had been destroyed.
@@ -403,6 +409,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [verify-hangs-on-a-stall-beside-work](verify-hangs-on-a-stall-beside-work.md): `verify` of a stopped run never ended if a queue was full beside an endless object.
 - [verify-ignores-the-programs-name](verify-ignores-the-programs-name.md): `verify` passed over an altered name of the program.
 - [verify-of-a-stopped-run-fills-the-heap](verify-of-a-stopped-run-fills-the-heap.md): `verify` of a stopped run started all waiting work at once.
+- [verify-passes-an-altered-archive](verify-passes-an-altered-archive.md): `verify --archive` passed another run's record, and a list of results that was cut down.
 - [verify-passes-an-edited-example-manifest](verify-passes-an-edited-example-manifest.md): `verify` passed any histories for an example whose code hash was edited.
 - [verify-passes-withheld-results](verify-passes-withheld-results.md): `verify` exited with 0 for a record from which results were withheld.
 - [verify-rejects-an-earlier-build](verify-rejects-an-earlier-build.md): `verify` called an exact repeat of an earlier build's run different.
