@@ -235,7 +235,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [own-code-taken-for-a-library](own-code-taken-for-a-library.md): A program's own call of Math.random was accepted in another root package.
 - [pair-with-a-broken-link-waits](pair-with-a-broken-link-waits.md): One broken link stopped three nodes, if it broke while the third restarted.
 - [part-fails-a-sound-run-with-many-failures](part-fails-a-sound-run-with-many-failures.md): A part failed a sound record with over 1,000 failures of a class whose name is not ASCII.
-- [parts-miss-a-circle-of-waits](parts-miss-a-circle-of-waits.md): An audit in parts misses a circle of waits.
+- [parts-miss-a-circle-of-waits](parts-miss-a-circle-of-waits.md): An audit in parts missed a circle of waits.
 - [parts-pass-a-merge-that-never-ran](parts-pass-a-merge-that-never-ran.md): Every part passed a merge that would have waited for a silent sender.
 - [parts-pass-an-invented-failure](parts-pass-an-invented-failure.md): Every part passed an invented failure of an object with a slash in its name.
 - [pause-ends-a-healthy-run](pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.

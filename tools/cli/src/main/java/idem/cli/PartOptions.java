@@ -65,10 +65,7 @@ final class PartOptions {
         int parts = Integer.parseInt(fields.group(2));
         var picked = new BitSet();
         IntStream.iterate(index - 1, id -> id < objects, id -> id + parts).forEach(picked::set);
-        return new Pick(
-                picked,
-                "this is part " + text + "; the run holds if all " + parts
-                        + " parts do, unless objects of several would have waited for each other in a circle");
+        return new Pick(picked, "this is part " + text + "; the run holds if all " + parts + " parts do");
     }
 
     private Pick draw(String text, int objects) {

@@ -2,7 +2,6 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.cluster.transport.Sha256;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -89,7 +88,6 @@ class AuditInPartsTest {
     }
 
     @Test
-    @OpenBug(name = "parts-miss-a-circle-of-waits", symptom = "the parts' exit codes")
     void somePartFailsARunThatWouldHaveWaitedInACircle() throws IOException {
         jar = made.resolve("standoff.jar");
         somePartFailsTheRecordOfAnotherInput(0, "", "wait=first", "");
