@@ -81,7 +81,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [failed-submit-runs-later](failed-submit-runs-later.md): A `submit` that exited with 1, and named no run, was run all the same.
 - [fallback-names-a-lost-chunk](fallback-names-a-lost-chunk.md): A run that had lost a chunk of an open result went back to its fallback for ever.
 - [false-stall-runs-a-sound-run-out-of-memory](false-stall-runs-a-sound-run-out-of-memory.md): A stall that was none ran a sound run out of memory.
-- [finished-run-is-not-computed-again](finished-run-is-not-computed-again.md): A restored run computes nothing again if a voter's log has it as finished (open).
+- [finished-run-is-not-computed-again](finished-run-is-not-computed-again.md): A restored run computed nothing again if a voter's log had it as finished.
 - [first-try-of-a-deleted-run-returns](first-try-of-a-deleted-run-returns.md): An uncommitted submission escapes its run's tombstone.
 - [forgotten-run-is-called-deleted](forgotten-run-is-called-deleted.md): A forgotten run is called deleted, if another with its number was.
 - [forgotten-run-saves-into-the-next](forgotten-run-saves-into-the-next.md): A forgotten run saved its results into the next run with its number.

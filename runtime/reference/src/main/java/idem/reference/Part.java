@@ -4,12 +4,10 @@ import idem.api.Merged;
 import idem.api.spi.NamedFuture;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.ObjectIds;
-import idem.verifier.program.WiredObject;
 import idem.verifier.program.WiringFuture;
 import idem.verifier.program.WiringRequest;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * No tape has the value of a future that was passed on, so an object is live too if a live one is given a future of its making.
  * Nor has one the requests that were never served, so the senders of a live object that was left waiting are live too.
  * Nor has one any marks, so a live sender must get far enough for a merge to have served all that is on its tape.
- * Nor does one say when a request was sent, so objects that could wait for each other are all live where the first of them is picked.
  */
 final class Part {
     private static final int WIRING = (int) ObjectIds.WIRING;
@@ -55,11 +52,6 @@ final class Part {
         this.tapes = tapes;
         this.requestTypes = requestTypes;
         var wanted = (BitSet) picked.clone();
-        circles().groups().stream()
-                .filter(group -> picked.get(Collections.min(group)))
-                .flatMap(List::stream)
-                .filter(object -> object < program.objects().size())
-                .forEach(wanted::set);
         program.requests().stream()
                 .filter(request -> request.future() != null)
                 .map(WiringRequest::receiver)
@@ -156,26 +148,6 @@ final class Part {
 
     private boolean isMerged(int object) {
         return Merged.class.isAssignableFrom(program.objects().get(object).type());
-    }
-
-    /** An object may wait for its senders, for those that reply to it, and for the wiring's futures, which count as one more object. */
-    private Circles circles() {
-        int wiringFutures = program.objects().size();
-        var circles = new Circles(wiringFutures + 1);
-        program.requests().stream()
-                .filter(request -> request.future() != null)
-                .forEach(request -> circles.mayWait(wiringFutures, request.receiver()));
-        IntStream.range(0, wiringFutures).forEach(id -> {
-            WiredObject object = program.objects().get(id);
-            circles.mayWait(id, wiringFutures);
-            IntStream.of(object.senders()).forEach(sender -> circles.mayWait(id, sender));
-            if (requestTypes.of(object.type()).values().stream().anyMatch(RequestType::hasFuture)) {
-                TapedChannel.into(id, tapes.of(id), object.senders()).stream()
-                        .filter(channel -> channel.replies().findAny().isPresent())
-                        .forEach(channel -> circles.mayWait(channel.sender, id));
-            }
-        });
-        return circles;
     }
 
     private void followChannelsFrom(BitSet senders, BitSet wanted) {

@@ -112,6 +112,14 @@ public final class Reference {
         return new PartialOutcome(part.live(), run.toEnd(), part.differences(run));
     }
 
+    /**
+     * Adds each circle of objects that could wait for each other, if its first is {@code picked}. No tape says when a request was sent, so
+     * only running them together shows that they did not.
+     */
+    public BitSet withCircles(BitSet picked, Tapes tapes) {
+        return Circles.around(picked, program, tapes);
+    }
+
     /** Counts the requests that have been served so far. Any thread may ask. */
     public long requestsServed() {
         return requestTypes.servedByName().values().stream()

@@ -38,7 +38,7 @@ final class PartOptions {
     private @Nullable String part;
 
     /** The ids of some objects, and what a verdict on them is worth. */
-    record Pick(BitSet objects, String worth) {}
+    record Pick(BitSet objects, boolean isPart, String worth) {}
 
     /** Also refuses options that are malformed. */
     boolean isGiven() {
@@ -65,7 +65,7 @@ final class PartOptions {
         int parts = Integer.parseInt(fields.group(2));
         var picked = new BitSet();
         IntStream.iterate(index - 1, id -> id < objects, id -> id + parts).forEach(picked::set);
-        return new Pick(picked, "this is part " + text + "; the run holds if all " + parts + " parts do");
+        return new Pick(picked, true, "this is part " + text + "; the run holds if all " + parts + " parts do");
     }
 
     private Pick draw(String text, int objects) {
@@ -86,6 +86,7 @@ final class PartOptions {
         int many = Math.max(2, objects / 100);
         return new Pick(
                 picked,
+                false,
                 String.format(
                         Locale.ROOT,
                         "the seed %d drew %,d; such a sample misses a fault in one object with a chance of %.3g%%, and faults in %,d with one of %.3g%%",

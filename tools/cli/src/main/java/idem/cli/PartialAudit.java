@@ -72,8 +72,10 @@ record PartialAudit(int repeated, List<String> differences, Optional<String> abo
         return account;
     }
 
+    /** With {@code isPart}, this and other audits together must vouch for the whole run. */
     static PartialAudit of(
             BitSet picked,
+            boolean isPart,
             RecordCheck check,
             Manifest manifest,
             Path results,
@@ -92,9 +94,10 @@ record PartialAudit(int repeated, List<String> differences, Optional<String> abo
         Reference reference = new Reference(program).logging(log);
         Reference.PartialOutcome part;
         try (var _ = new ProgressLine(err, () -> ReferenceProgress.served(reference))) {
+            var tapes = new TapeFolder(results, manifest, program);
             part = reference.runPart(
-                    troubles.withOtherOwners(picked),
-                    new TapeFolder(results, manifest, program),
+                    troubles.withOtherOwners(isPart ? reference.withCircles(picked, tapes) : picked),
+                    tapes,
                     troubles.troubled(),
                     published::add);
         } catch (TapeFolder.AlteredException e) {

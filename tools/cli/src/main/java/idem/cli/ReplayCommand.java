@@ -52,7 +52,7 @@ final class ReplayCommand extends Subcommand {
         picked.set(id);
         var log = new LogPrinter(stderr(), false);
         try {
-            report(PartialAudit.of(picked, check, recorded, results, log::addNow, stderr())
+            report(PartialAudit.of(picked, false, check, recorded, results, log::addNow, stderr())
                     .differences());
         } finally {
             log.finish();

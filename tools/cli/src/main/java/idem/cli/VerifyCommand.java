@@ -183,7 +183,8 @@ final class VerifyCommand extends Subcommand {
     private void comparePart(Manifest recorded, RecordCheck check) {
         CheckedProgram checked = check.program();
         PartOptions.Pick pick = part.pick(checked.objects().size());
-        PartialAudit audit = PartialAudit.of(pick.objects(), check, recorded, tapes(), _ -> {}, stderr());
+        PartialAudit audit =
+                PartialAudit.of(pick.objects(), pick.isPart(), check, recorded, tapes(), _ -> {}, stderr());
         report(audit.differences());
         Collections.addAll(
                 aboutPart,
