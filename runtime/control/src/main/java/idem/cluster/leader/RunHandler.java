@@ -100,12 +100,16 @@ final class RunHandler {
         return submissions.computeIfAbsent(submit.identity(), _ -> accept(submit, blobs));
     }
 
+    /** Only the list of an input's chunks may outgrow one entry of the log. */
+    private CompletableFuture<Ledger> commit(Request.Submit submit) {
+        RunState state = submit.state();
+        var entry = new Entry.Submit(submit.identity(), submit.origin(), state, term.draw(), submit.stamp());
+        return state.input().isEmpty() && state.wiringInput().isEmpty() ? term.commit(entry) : term.commitLarge(entry);
+    }
+
     private CompletableFuture<Reply> accept(Request.Submit submit, List<BlobRef> blobs) {
         return replicationCheck
-                .name(
-                        blobs,
-                        () -> term.commitLarge(new Entry.Submit(
-                                submit.identity(), submit.origin(), submit.state(), term.draw(), submit.stamp())))
+                .name(blobs, () -> commit(submit))
                 .thenCompose(ledger -> ledger.runWithIdentity(submit.identity())
                         .filter(RunRecord::isQueued)
                         .map(run -> indexes.sync(run.listing()).thenApply(_ -> ledger))
