@@ -218,6 +218,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [old-machines-of-a-moved-pair-serve-again](old-machines-of-a-moved-pair-serve-again.md): After a pair had moved, its old machines served a second history.
 - [old-majority-overrules-a-sound-disk](old-majority-overrules-a-sound-disk.md): Two old disks of three won over a sound one that was answering them.
 - [old-tombstone-beats-a-hold](old-tombstone-beats-a-hold.md): A tombstone that returns deletes a held run.
+- [older-disk-brings-a-released-hold-back](older-disk-brings-a-released-hold-back.md): An older disk brings a released hold back.
 - [one-bad-folder-stops-results-data](one-bad-folder-stops-results-data.md): One damaged folder kept `results --data` from the others.
 - [one-bad-node-stops-cluster-up](one-bad-node-stops-cluster-up.md): `cluster up` killed every node if one could not start.
 - [one-dead-one-restarted-stops-cluster](one-dead-one-restarted-stops-cluster.md): With one of three dead, restarting another stopped the cluster.

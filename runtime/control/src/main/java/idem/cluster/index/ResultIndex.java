@@ -266,7 +266,7 @@ public final class ResultIndex implements ResultNames {
         List<Request.Hold> holds = new ArrayList<>();
         knowledge.forEach((identity, run) -> {
             Lifecycle known = run.lifecycle();
-            if (known.isHeld()) {
+            if (known.hasUnnamedHold()) {
                 holds.add(new Request.Hold(identity, known.hold(), known.holdChangedAtMs()));
             }
         });

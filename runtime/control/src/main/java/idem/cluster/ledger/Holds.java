@@ -4,6 +4,7 @@ import idem.cluster.transport.RunSerial;
 import idem.cluster.transport.Sha256;
 import idem.verifier.stored.Tag;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -36,7 +37,7 @@ public record Holds(
     /** Lifts the holds that were placed on a run, and places another, unless the reason is empty. */
     Holds changed(RunRecord run, Optional<RunRecord> partner, String reason, long draw) {
         var change = new Holds(new TreeMap<>(), new TreeMap<>());
-        Stream.concat(placedOn(run), onlyInRecordOf(run).stream())
+        Stream.concat(placedOn(run.identity()).stream(), inRecordOf(run).stream())
                 .forEach(hold -> change.releasedByDraw.merge(
                         hold.draw, NumberRanges.of(List.of(hold.number)), NumberRanges::plus));
         if (!reason.isEmpty()) {
@@ -48,7 +49,7 @@ public record Holds(
     /** Adds those that only the runs' own records show. */
     Holds adopting(List<RunRecord> runs) {
         var more = new Holds(new TreeMap<>(), new TreeMap<>());
-        runs.forEach(run -> onlyInRecordOf(run).ifPresent(hold -> more.place(hold, run, Twins.partnerOf(run, runs))));
+        runs.forEach(run -> onlyInRecordOf(run).forEach(hold -> more.place(hold, run, Twins.partnerOf(run, runs))));
         return plus(more);
     }
 
@@ -58,8 +59,7 @@ public record Holds(
         SortedMap<String, List<Hold>> standing = Stream.of(byRun, more.byRun)
                 .flatMap(runs -> runs.entrySet().stream())
                 .flatMap(run -> run.getValue().stream()
-                        .filter(hold -> !released.getOrDefault(hold.draw, NumberRanges.EMPTY)
-                                .contains(hold.number))
+                        .filter(hold -> !isReleased(hold) && !more.isReleased(hold))
                         .map(hold -> Map.entry(run.getKey(), hold)))
                 .distinct()
                 .sorted(Map.Entry.comparingByValue(
@@ -69,35 +69,55 @@ public record Holds(
         return new Holds(standing, released);
     }
 
-    /** Returns the reasons of the holds that were placed on a run, or an empty text. */
-    String reasonFor(RunRecord run) {
-        return placedOn(run).map(Hold::reason).distinct().collect(Collectors.joining("; "));
+    /** Lists a run's own holds, without its twin's. */
+    public List<Hold> placedOn(String identity) {
+        return byRun.getOrDefault(identity, List.of()).stream()
+                .filter(hold -> !hold.reason.isEmpty())
+                .toList();
     }
 
-    /** Brings a run's own record of its hold up to date. One that was in neither set, as version 0.2.0 placed them, stays. */
-    RunRecord shownOn(RunRecord run, Holds before) {
-        String reason = reasonFor(run);
-        return reason.isEmpty() && before.reasonFor(run).isEmpty() ? run : run.withHold(reason);
+    /** Says whether a run's record shows a hold that neither stands here nor has been released. */
+    public boolean lackAnyOf(RunRecord run) {
+        return run.lifecycle().isHeld() && onlyInRecordOf(run).findAny().isPresent();
+    }
+
+    static String reasonsOf(List<Hold> holds) {
+        return holds.stream().map(Hold::reason).distinct().collect(Collectors.joining("; "));
+    }
+
+    /** Brings a run's own record of its holds up to date, unless one of those has yet to be adopted. */
+    RunRecord shownOn(RunRecord run) {
+        List<Hold> standing = placedOn(run.identity());
+        return lackAnyOf(run) || standing.equals(inRecordOf(run)) ? run : run.showing(standing);
     }
 
     private void place(Hold hold, RunRecord run, Optional<RunRecord> partner) {
-        byRun.put(run.identity(), List.of(hold));
-        partner.ifPresent(other -> byRun.put(other.identity(), List.of(new Hold(hold.draw, hold.number, ""))));
+        list(hold, run);
+        partner.ifPresent(other -> list(new Hold(hold.draw, hold.number, ""), other));
     }
 
-    /** Names such a hold as every history does. No leader's draw is even. */
-    private Optional<Hold> onlyInRecordOf(RunRecord run) {
-        return Optional.of(run.lifecycle())
-                .filter(record -> record.isHeld() && reasonFor(run).isEmpty())
-                .map(record -> {
-                    String hash = Sha256.of((run.identity() + record.hold()).getBytes(StandardCharsets.UTF_8));
-                    return new Hold(
-                            HexFormat.fromHexDigitsToLong(hash, 0, 16) & ~1L, record.holdChangedAtMs(), record.hold());
-                });
+    private void list(Hold hold, RunRecord run) {
+        byRun.computeIfAbsent(run.identity(), _ -> new ArrayList<>()).add(hold);
     }
 
-    private Stream<Hold> placedOn(RunRecord run) {
-        return byRun.getOrDefault(run.identity(), List.of()).stream().filter(hold -> !hold.reason.isEmpty());
+    private boolean isReleased(Hold hold) {
+        return releasedByDraw.getOrDefault(hold.draw, NumberRanges.EMPTY).contains(hold.number);
+    }
+
+    private Stream<Hold> onlyInRecordOf(RunRecord run) {
+        return inRecordOf(run).stream()
+                .filter(hold -> !isReleased(hold) && !placedOn(run.identity()).contains(hold));
+    }
+
+    /** Names a hold of version 0.2.0 as every history does. No leader's draw is even. */
+    private static List<Hold> inRecordOf(RunRecord run) {
+        Lifecycle record = run.lifecycle();
+        if (!record.hasUnnamedHold()) {
+            return record.shown();
+        }
+        String hash = Sha256.of((run.identity() + record.hold()).getBytes(StandardCharsets.UTF_8));
+        return List.of(
+                new Hold(HexFormat.fromHexDigitsToLong(hash, 0, 16) & ~1L, record.holdChangedAtMs(), record.hold()));
     }
 
     private long lastNumberOf(long draw) {

@@ -96,12 +96,11 @@ public record Ledger(
             case Entry.AddTombstones added -> with(roster).without(added.tombstones());
             case Entry.Hold hold ->
                 runWithIdentity(hold.identity())
-                        .map(run -> with(run.after(hold)))
+                        .map(run -> with(run.after(hold)).showingHolds())
                         .orElseGet(() -> with(roster));
             case Entry.ChangeHold hold ->
                 runWithIdentity(hold.identity())
-                        .map(run ->
-                                with(run.withHold(hold.reason())).changingHold(run, hold.reason(), hold.leadersDraw()))
+                        .map(run -> with(roster).changingHold(run, hold.reason(), hold.leadersDraw()))
                         .orElseGet(() -> with(roster));
             case Entry.AdoptHolds _ ->
                 with(roster)
@@ -237,17 +236,15 @@ public record Ledger(
 
     /** A run that a recovery has found may come with another history's last word on its hold. */
     private Ledger showingHolds() {
-        return deletions.tombstones().holds().byRun().isEmpty() ? this : without(Tombstones.NONE);
+        return deletions.tombstones().holds().equals(Holds.NONE) ? this : without(Tombstones.NONE);
     }
 
     private Ledger without(Tombstones tombstones) {
         Tombstones all = deletions.tombstones().plus(tombstones);
         Predicate<RunRecord> goes = run -> all.cover(run.identity(), run.serial());
         List<RunRecord> gone = runs.stream().filter(goes).toList();
-        List<RunRecord> kept = runs.stream()
-                .filter(goes.negate())
-                .map(run -> all.holds().shownOn(run, deletions.tombstones().holds()))
-                .toList();
+        List<RunRecord> kept =
+                runs.stream().filter(goes.negate()).map(all.holds()::shownOn).toList();
         return new Ledger(
                 version,
                 generation,

@@ -228,10 +228,8 @@ public record RunRecord(
         return with(new Lifecycle(serial(), hold.reason(), hold.atMs(), false));
     }
 
-    RunRecord withHold(String reason) {
-        return lifecycle.hold().equals(reason)
-                ? this
-                : after(new Entry.Hold(identity, reason, lifecycle.holdChangedAtMs() + 1));
+    RunRecord showing(List<Holds.Hold> holds) {
+        return with(new Lifecycle(serial(), Holds.reasonsOf(holds), lifecycle.holdChangedAtMs() + 1, false, holds));
     }
 
     /** Keeps whichever hold or release is the later. */

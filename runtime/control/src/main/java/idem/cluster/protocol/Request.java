@@ -275,7 +275,7 @@ public sealed interface Request {
      * @param held how much the index has of each run as the leader lists it, by identity
      * @param known the most that it knows of each, from whichever history
      * @param whole whether it could all be read
-     * @param holds those of which it knows no release
+     * @param holds those of version 0.2.0 of which it knows no release. Others are among the tombstones.
      */
     record UpdateIndex(
             int node,

@@ -198,6 +198,38 @@ class DeletedRunsTest {
     }
 
     @Test
+    void anOlderDiskBringsNoReleasedHoldBack() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            LeavingDisksTest.squares(cluster);
+            String run = cluster.awaitSettled(3).runs().getFirst().identity();
+            List<Address> nodes = cluster.config.founders();
+            cluster.kill(nodes.subList(0, 1));
+            cluster.client.hold(run, "audit");
+            InProcessCluster.await(() -> ResultIndex.read(DataFolder.indexIn(cluster.data(nodes.get(2))))
+                    .anyMatch(listing -> listing.lifecycle().isHeld()));
+            cluster.kill(nodes.subList(2, 3));
+            Path held = cluster.backUp(nodes.get(2));
+            cluster.start(nodes.subList(2, 3));
+            cluster.client.hold(run, "");
+            cluster.kill(nodes.subList(1, 3));
+            cluster.restore(nodes.get(2), held);
+            cluster.start(nodes.subList(0, 1));
+            recover(cluster);
+
+            for (int live = 2; live <= 3; live++) {
+                cluster.start(nodes.subList(live - 1, live));
+                cluster.awaitSettled(live);
+                Thread.sleep(IndexFollower.meanGap(3).multipliedBy(3));
+            }
+
+            assertThat(cluster.client.status().runs())
+                    .extracting(RunStatus::hold)
+                    .containsExactly("");
+            assertThat(recover(cluster).runs()).extracting(RunStatus::hold).containsExactly("");
+        }
+    }
+
+    @Test
     void theReplicasThatARecoverySetAsideKeepNoDeletedRun() throws Exception {
         try (var cluster = new InProcessCluster(root, 3)) {
             String run = recoverWithout(cluster, _ -> {}, _ -> {});
