@@ -9,7 +9,7 @@
 **Fix.** `Holds` is an observed-remove set. A hold is named by its leader's draw and a number, and a release adds the names that it saw to ranges. The set is a part of the `Tombstones`, so whoever knows of a deletion knows of the releases
 before it. A hold that still stands was thus unknown to the deletion, and the tombstone does not cover the run until it is released. `hold` now waits until a majority of the voters' indexes have it.
 
-A hold of version 0.2.0 has no name. The ledger gives it one at its release, and before it takes a disk's tombstones. That is made of its run, reason and time, so every history gives the same.
+A hold of version 0.2.0 has no name. The ledger gives it one [as soon as this build leads](missed-old-hold-loses-to-a-tombstone.md), and before it takes a disk's tombstones. That is made of its run, reason and time, so every history gives the same.
 The first fix drew a new name, and a tester showed that a released hold then brought its deleted run back (`DeletionsTest.aHoldOfVersion020ThatAnotherHistoryReleasedKeepsNothing`). A new control group that meets such a hold and a tombstone
 at once still leaves the run out, since that is how a hold, a release and a deletion look on disks of different ages.
 

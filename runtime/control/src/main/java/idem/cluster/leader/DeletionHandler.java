@@ -2,6 +2,7 @@ package idem.cluster.leader;
 
 import idem.cluster.ledger.Deletions;
 import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.Holds;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NumberRanges;
 import idem.cluster.ledger.RetentionRule;
@@ -25,6 +26,8 @@ final class DeletionHandler {
     private final VoterIndexes indexes;
     private final RunPorts ports;
     private long countedUntilMs;
+    private long searchedVersion;
+    private CompletableFuture<?> adoption = CompletableFuture.completedFuture(true);
 
     DeletionHandler(Term term, VoterIndexes indexes, RunPorts ports) {
         this.term = term;
@@ -95,6 +98,7 @@ final class DeletionHandler {
 
     /** The rule spares the runs of which a disk knows more than the ledger, until they are recovered. */
     void tick(Ledger ledger, long nowMs, RecoveryHandler recovery) {
+        adoptHolds(ledger);
         RetentionRule rule = ledger.deletions().rule();
         long elapsedMs = nowMs - countedUntilMs;
         boolean knowsArchive = ledger.deletions().safeguards().archive().isSet();
@@ -112,6 +116,18 @@ final class DeletionHandler {
                     .thenComposeAsync(
                             isNew -> commit(isNew ? new Entry.AwaitArchive(false) : age, "by the retention rule"),
                             term.loop());
+        }
+    }
+
+    /** A hold that only a run's record has, as after an upgrade, would not keep a disk from obeying a tombstone. */
+    private void adoptHolds(Ledger ledger) {
+        if (adoption.isDone() && searchedVersion != ledger.version()) {
+            searchedVersion = ledger.version();
+            Holds holds = ledger.deletions().tombstones().holds();
+            if (ledger.runs().stream().anyMatch(holds::lackAnyOf)) {
+                adoption = term.commit(new Entry.AdoptHolds())
+                        .thenCompose(after -> indexes.sync(after.deletions().tombstones()));
+            }
         }
     }
 

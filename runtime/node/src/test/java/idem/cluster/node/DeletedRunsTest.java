@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.cluster.index.IndexFollower;
 import idem.cluster.index.ResultIndex;
+import idem.cluster.ledger.Lifecycle;
+import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.recovery.DiskInventory;
 import idem.cluster.recovery.Recovery;
 import idem.cluster.transport.Address;
+import idem.cluster.transport.RunSerial;
 import idem.cluster.transport.Sha256;
 import idem.engine.run.SavedResult;
 import java.io.File;
@@ -226,6 +229,27 @@ class DeletedRunsTest {
                     .extracting(RunStatus::hold)
                     .containsExactly("");
             assertThat(recover(cluster).runs()).extracting(RunStatus::hold).containsExactly("");
+        }
+    }
+
+    @Test
+    void aHoldOfVersion020ThatARecoveryMissedSavesItsRun() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            var unnamed = new Lifecycle(RunSerial.NONE, "audit", 10, false);
+            String run = recoverWithout(
+                    cluster,
+                    _ -> {},
+                    identity -> cluster.ask(new Request.Restore(
+                            new RunListing(1, identity, null, null, List.of(), List.of(), unnamed), null, false)));
+            cluster.client.delete(run);
+
+            cluster.start(cluster.config.founders().subList(1, 3));
+            cluster.awaitSettled(3);
+
+            assertThat(recover(cluster).runs()).extracting(RunStatus::hold).containsExactly("audit");
+            assertThat(cluster.client.results(1))
+                    .isNotEmpty()
+                    .allMatch(result -> Sha256.of(cluster.client.fetch(result)).equals(result.sha256()));
         }
     }
 
