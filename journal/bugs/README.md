@@ -299,6 +299,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [replay-saves-a-renamed-result](replay-saves-a-renamed-result.md): A result that a replay gave another name was saved.
 - [report-differs-without-line-numbers](report-differs-without-line-numbers.md): The report differed between the executors for classes without line numbers.
 - [request-over-frame-limit-hangs](request-over-frame-limit-hangs.md): A request of over half its receiver's heap was sent for ever.
+- [resent-release-lifts-a-later-hold](resent-release-lifts-a-later-hold.md): A release that is sent again lifts a later hold.
 - [restore-changes-decoded-text](restore-changes-decoded-text.md): A restored reader of Shift_JIS decoded the same bytes to other text.
 - [restore-copies-shared-value](restore-copies-shared-value.md): A restore copied a shared value for each holder.
 - [restored-objects-look-at-every-borrowed-value](restored-objects-look-at-every-borrowed-value.md): After a restore, each object looked at every borrowed value.

@@ -11,6 +11,7 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,7 +56,8 @@ final class DeletionHandler {
         return term.read()
                 .thenCompose(before -> before.runWithIdentity(hold.identity())
                         .map(run -> commit(
-                                        new Entry.ChangeHold(run.identity(), hold.reason(), term.draw()),
+                                        new Entry.ChangeHold(
+                                                run.identity(), hold.reason(), term.draw(), seenBy(hold, before)),
                                         "now that it is released")
                                 .thenCompose(after -> {
                                     if (after.run(run.id()).isEmpty()
@@ -155,6 +157,11 @@ final class DeletionHandler {
                     .forEach(run -> LOG.info("run {} ({}) is deleted {}", run.id(), run.identity(), cause));
             return ledger;
         });
+    }
+
+    private static List<Holds.Hold> seenBy(Request.Hold hold, Ledger ledger) {
+        return Objects.requireNonNullElse(
+                hold.seen(), ledger.deletions().tombstones().holds().placedOn(hold.identity()));
     }
 
     private static Reply noSuchRun(String identity) {

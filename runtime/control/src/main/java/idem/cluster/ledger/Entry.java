@@ -199,12 +199,17 @@ public sealed interface Entry {
     @Tag(31)
     record AddTombstones(@Tag(1) Tombstones tombstones) implements Entry {}
 
-    /** Changes a run's {@link Holds}. An empty reason only releases them. */
+    /**
+     * Changes a run's {@link Holds}. An empty reason only releases them.
+     *
+     * @param seen the holds that the client knew of. No other is lifted, but for one of version 0.2.0, which is older than any request.
+     */
     @Tag(38)
     record ChangeHold(
             @Tag(1) String identity,
             @Tag(2) String reason,
-            @Tag(3) long leadersDraw) implements Entry {}
+            @Tag(3) long leadersDraw,
+            @Tag(4) List<Holds.Hold> seen) implements Entry {}
 
     /** Adds to the {@link Holds} those that only the runs' own records show. */
     @Tag(39)

@@ -28,20 +28,26 @@ public record Holds(
 
     /** Like a {@link RunSerial}, it is named by the draw of the leader that placed it, and a number that this counts up. */
     public record Hold(
-            @Tag(1) long draw, @Tag(2) long number, @Tag(3) String reason) {}
+            @Tag(1) long draw, @Tag(2) long number, @Tag(3) String reason) {
+        private boolean isOfVersion020() {
+            return draw % 2 == 0;
+        }
+    }
 
     boolean keep(String identity) {
         return byRun.containsKey(identity);
     }
 
-    /** Lifts the holds that were placed on a run, and places another, unless the reason is empty. */
-    Holds changed(RunRecord run, Optional<RunRecord> partner, String reason, long draw) {
+    /** Lifts those of a run's holds that came before a request, and places another, unless the reason is empty. */
+    Holds changed(RunRecord run, Optional<RunRecord> partner, Entry.ChangeHold asked) {
         var change = new Holds(new TreeMap<>(), new TreeMap<>());
         Stream.concat(placedOn(run.identity()).stream(), inRecordOf(run).stream())
+                .filter(hold -> hold.isOfVersion020() || asked.seen().contains(hold))
                 .forEach(hold -> change.releasedByDraw.merge(
                         hold.draw, NumberRanges.of(List.of(hold.number)), NumberRanges::plus));
-        if (!reason.isEmpty()) {
-            change.place(new Hold(draw, lastNumberOf(draw) + 1, reason), run, partner);
+        if (!asked.reason().isEmpty()) {
+            long draw = asked.leadersDraw();
+            change.place(new Hold(draw, lastNumberOf(draw) + 1, asked.reason()), run, partner);
         }
         return plus(change);
     }

@@ -100,7 +100,7 @@ public record Ledger(
                         .orElseGet(() -> with(roster));
             case Entry.ChangeHold hold ->
                 runWithIdentity(hold.identity())
-                        .map(run -> with(roster).changingHold(run, hold.reason(), hold.leadersDraw()))
+                        .map(run -> with(roster).changingHold(run, hold))
                         .orElseGet(() -> with(roster));
             case Entry.AdoptHolds _ ->
                 with(roster)
@@ -229,9 +229,9 @@ public record Ledger(
         return gone.isEmpty() ? this : without(Tombstones.of(gone));
     }
 
-    private Ledger changingHold(RunRecord run, String reason, long draw) {
-        return without(Tombstones.NONE.with(
-                deletions.tombstones().holds().changed(run, Twins.partnerOf(run, runs), reason, draw)));
+    private Ledger changingHold(RunRecord run, Entry.ChangeHold asked) {
+        return without(
+                Tombstones.NONE.with(deletions.tombstones().holds().changed(run, Twins.partnerOf(run, runs), asked)));
     }
 
     /** A run that a recovery has found may come with another history's last word on its hold. */

@@ -2,6 +2,7 @@ package idem.cluster.protocol;
 
 import idem.cluster.access.Change;
 import idem.cluster.access.ChangeIds;
+import idem.cluster.ledger.Holds;
 import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.NodeIdentity;
@@ -224,8 +225,26 @@ public sealed interface Request {
 
     record Delete(String identity) implements ForLeader {}
 
-    /** Keeps a run from being deleted, or with an empty reason lifts that. Only an index gives {@code atMs}; see {@link idem.cluster.ledger.Lifecycle#holdChangedAtMs}. */
-    record Hold(String identity, String reason, long atMs) implements ForLeader {}
+    /**
+     * Keeps a run from being deleted, or with an empty reason lifts that.
+     *
+     * @param atMs is given only by an index; see {@link idem.cluster.ledger.Lifecycle#holdChangedAtMs}
+     * @param seen see {@link idem.cluster.ledger.Entry.ChangeHold#seen}. Null means those that stand when the request arrives.
+     */
+    record Hold(
+            String identity,
+            String reason,
+            long atMs,
+            @Nullable List<Holds.Hold> seen) implements ForLeader {
+        public Hold(String identity, String reason, long atMs) {
+            this(identity, reason, atMs, null);
+        }
+
+        /** Makes one that lifts no hold placed after a status, however late it is sent again. */
+        public static Hold after(ClusterStatus status, String identity, String reason) {
+            return new Hold(identity, reason, 0, status.tombstones().holds().placedOn(identity));
+        }
+    }
 
     /** Sets the {@link idem.cluster.ledger.RetentionRule}. */
     record Retain(long keepMs, boolean awaitsArchive) implements ForLeader {}

@@ -152,7 +152,7 @@ class DeletionsTest {
         apply(new Entry.Hold("twin", "audit", 10), new Entry.AdoptHolds(), new Entry.AddTombstones(elsewhere));
         assertThat(identities()).containsExactly("run", "twin");
 
-        apply(new Entry.ChangeHold("twin", "", DRAW));
+        apply(new Entry.ChangeHold("twin", "", DRAW, List.of()));
         assertThat(identities()).isEmpty();
     }
 
@@ -160,7 +160,7 @@ class DeletionsTest {
     void aHoldOfVersion020ThatAnotherHistoryReleasedKeepsNothing() {
         submit("run", Phase.FINISHED);
         apply(new Entry.Hold("run", "audit", 10));
-        Tombstones elsewhere = ledger.apply(new Entry.ChangeHold("run", "", DRAW))
+        Tombstones elsewhere = ledger.apply(new Entry.ChangeHold("run", "", DRAW, List.of()))
                 .apply(new Entry.Delete("run"))
                 .deletions()
                 .tombstones();

@@ -310,7 +310,7 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Keeps a run from being deleted, or with an empty reason lifts that. */
     public void hold(String identity, String reason) {
-        line.ask(new Request.Hold(identity, reason, 0), Reply.Done.class);
+        line.ask(Request.Hold.after(status(), identity, reason), Reply.Done.class);
     }
 
     /** Has runs deleted once they have been over for so long, or with zero never. */

@@ -254,6 +254,28 @@ class DeletedRunsTest {
     }
 
     @Test
+    void aHoldOrAReleaseThatIsSentAgainLiftsNoLaterHold() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            LeavingDisksTest.squares(cluster);
+            String run = cluster.client.status().runs().getFirst().identity();
+            var hold = Request.Hold.after(cluster.client.status(), run, "audit");
+            cluster.ask(hold);
+            var release = Request.Hold.after(cluster.client.status(), run, "");
+            cluster.ask(release);
+            assertThat(cluster.client.status().runs().getFirst().hold()).isEmpty();
+            cluster.client.hold(run, "lawsuit");
+
+            cluster.ask(release);
+            assertThatThrownBy(() -> cluster.client.delete(run)).hasMessageContaining("lawsuit");
+            cluster.ask(hold);
+            assertThatThrownBy(() -> cluster.client.delete(run)).hasMessageContaining("lawsuit");
+
+            cluster.client.hold(run, "");
+            cluster.client.delete(run);
+        }
+    }
+
+    @Test
     void theReplicasThatARecoverySetAsideKeepNoDeletedRun() throws Exception {
         try (var cluster = new InProcessCluster(root, 3)) {
             String run = recoverWithout(cluster, _ -> {}, _ -> {});
