@@ -105,6 +105,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [hashmap-subclass-gains-callbacks](hashmap-subclass-gains-callbacks.md): A subclass of HashMap had callbacks that the check did not know.
 - [hashmap-subclass-sequenced-views](hashmap-subclass-sequenced-views.md): A HashMap subclass's own `sequencedKeySet` became its `keySet`.
 - [healthy-nodes-quit-at-start](healthy-nodes-quit-at-start.md): Healthy nodes exited because a stranger had a founder's address.
+- [hold-on-disks-never-upgraded-loses-to-a-tombstone](hold-on-disks-never-upgraded-loses-to-a-tombstone.md): A disk that comes straight from version 0.2.0 drops a held run.
+- [hold-released-before-the-upgrade-revives-a-run](hold-released-before-the-upgrade-revives-a-run.md): A run that version 0.2.0 held, released and deleted comes back held.
 - [huge-string-breaks-a-paged-checkpoint](huge-string-breaks-a-paged-checkpoint.md): A page's block could not grow past 1 GiB.
 - [hung-blob-syncs-go-unseen](hung-blob-syncs-go-unseen.md): A node whose syncs of blobs hung was shown as sound.
 - [index-cut-between-records-looks-whole](index-cut-between-records-looks-whole.md): An index that was cut between two records looked whole.

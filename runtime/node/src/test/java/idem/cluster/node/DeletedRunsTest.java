@@ -3,10 +3,12 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.bugs.OpenBug;
 import idem.cluster.index.IndexFollower;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.Lifecycle;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
@@ -21,6 +23,7 @@ import java.io.FilenameFilter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -272,6 +275,25 @@ class DeletedRunsTest {
 
             cluster.client.hold(run, "");
             cluster.client.delete(run);
+        }
+    }
+
+    @Test
+    @OpenBug(
+            name = "hold-on-disks-never-upgraded-loses-to-a-tombstone",
+            symptom = "whether the disk must drop the held run")
+    void aDiskThatComesStraightFromVersion020KeepsARunThatItKnowsAsHeld() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            LeavingDisksTest.squares(cluster);
+            String run = cluster.client.status().runs().getFirst().identity();
+            cluster.client.delete(run);
+
+            cluster.ask(new Request.UpdateIndex(
+                    99, Map.of(), Map.of(), true, Tombstones.NONE, List.of(new Request.Hold(run, "audit", 10))));
+
+            assertThat(cluster.client.status().tombstones().cover(run, cluster.client.latestSerial()))
+                    .as("whether the disk must drop the held run")
+                    .isFalse();
         }
     }
 
