@@ -2,6 +2,7 @@ package idem.cluster.leader;
 
 import idem.cluster.ledger.Deletions;
 import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.Holds;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NumberRanges;
 import idem.cluster.ledger.RetentionRule;
@@ -10,6 +11,7 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +27,8 @@ final class DeletionHandler {
     private final VoterIndexes indexes;
     private final RunPorts ports;
     private long countedUntilMs;
+    private long searchedVersion;
+    private CompletableFuture<?> adoption = CompletableFuture.completedFuture(true);
 
     DeletionHandler(Term term, VoterIndexes indexes, RunPorts ports) {
         this.term = term;
@@ -52,7 +56,8 @@ final class DeletionHandler {
         return term.read()
                 .thenCompose(before -> before.runWithIdentity(hold.identity())
                         .map(run -> commit(
-                                        new Entry.ChangeHold(run.identity(), hold.reason(), term.draw()),
+                                        new Entry.ChangeHold(
+                                                run.identity(), hold.reason(), term.draw(), seenBy(hold, before)),
                                         "now that it is released")
                                 .thenCompose(after -> {
                                     if (after.run(run.id()).isEmpty()
@@ -95,6 +100,7 @@ final class DeletionHandler {
 
     /** The rule spares the runs of which a disk knows more than the ledger, until they are recovered. */
     void tick(Ledger ledger, long nowMs, RecoveryHandler recovery) {
+        adoptHolds(ledger);
         RetentionRule rule = ledger.deletions().rule();
         long elapsedMs = nowMs - countedUntilMs;
         boolean knowsArchive = ledger.deletions().safeguards().archive().isSet();
@@ -112,6 +118,18 @@ final class DeletionHandler {
                     .thenComposeAsync(
                             isNew -> commit(isNew ? new Entry.AwaitArchive(false) : age, "by the retention rule"),
                             term.loop());
+        }
+    }
+
+    /** A hold that only a run's record has, as after an upgrade, would not keep a disk from obeying a tombstone. */
+    private void adoptHolds(Ledger ledger) {
+        if (adoption.isDone() && searchedVersion != ledger.version()) {
+            searchedVersion = ledger.version();
+            Holds holds = ledger.deletions().tombstones().holds();
+            if (ledger.runs().stream().anyMatch(holds::lackAnyOf)) {
+                adoption = term.commit(new Entry.AdoptHolds())
+                        .thenCompose(after -> indexes.sync(after.deletions().tombstones()));
+            }
         }
     }
 
@@ -139,6 +157,11 @@ final class DeletionHandler {
                     .forEach(run -> LOG.info("run {} ({}) is deleted {}", run.id(), run.identity(), cause));
             return ledger;
         });
+    }
+
+    private static List<Holds.Hold> seenBy(Request.Hold hold, Ledger ledger) {
+        return Objects.requireNonNullElse(
+                hold.seen(), ledger.deletions().tombstones().holds().placedOn(hold.identity()));
     }
 
     private static Reply noSuchRun(String identity) {

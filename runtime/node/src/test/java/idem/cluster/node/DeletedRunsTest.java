@@ -3,14 +3,19 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.bugs.OpenBug;
 import idem.cluster.index.IndexFollower;
 import idem.cluster.index.ResultIndex;
+import idem.cluster.ledger.Lifecycle;
+import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.recovery.DiskInventory;
 import idem.cluster.recovery.Recovery;
 import idem.cluster.transport.Address;
+import idem.cluster.transport.RunSerial;
 import idem.cluster.transport.Sha256;
 import idem.engine.run.SavedResult;
 import java.io.File;
@@ -18,6 +23,7 @@ import java.io.FilenameFilter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -194,6 +200,100 @@ class DeletedRunsTest {
             cluster.awaitSettled(3);
 
             assertThat(recover(cluster).runs()).extracting(RunStatus::hold).containsExactly("lawsuit");
+        }
+    }
+
+    @Test
+    void anOlderDiskBringsNoReleasedHoldBack() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            LeavingDisksTest.squares(cluster);
+            String run = cluster.awaitSettled(3).runs().getFirst().identity();
+            List<Address> nodes = cluster.config.founders();
+            cluster.kill(nodes.subList(0, 1));
+            cluster.client.hold(run, "audit");
+            InProcessCluster.await(() -> ResultIndex.read(DataFolder.indexIn(cluster.data(nodes.get(2))))
+                    .anyMatch(listing -> listing.lifecycle().isHeld()));
+            cluster.kill(nodes.subList(2, 3));
+            Path held = cluster.backUp(nodes.get(2));
+            cluster.start(nodes.subList(2, 3));
+            cluster.client.hold(run, "");
+            cluster.kill(nodes.subList(1, 3));
+            cluster.restore(nodes.get(2), held);
+            cluster.start(nodes.subList(0, 1));
+            recover(cluster);
+
+            for (int live = 2; live <= 3; live++) {
+                cluster.start(nodes.subList(live - 1, live));
+                cluster.awaitSettled(live);
+                Thread.sleep(IndexFollower.meanGap(3).multipliedBy(3));
+            }
+
+            assertThat(cluster.client.status().runs())
+                    .extracting(RunStatus::hold)
+                    .containsExactly("");
+            assertThat(recover(cluster).runs()).extracting(RunStatus::hold).containsExactly("");
+        }
+    }
+
+    @Test
+    void aHoldOfVersion020ThatARecoveryMissedSavesItsRun() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            var unnamed = new Lifecycle(RunSerial.NONE, "audit", 10, false);
+            String run = recoverWithout(
+                    cluster,
+                    _ -> {},
+                    identity -> cluster.ask(new Request.Restore(
+                            new RunListing(1, identity, null, null, List.of(), List.of(), unnamed), null, false)));
+            cluster.client.delete(run);
+
+            cluster.start(cluster.config.founders().subList(1, 3));
+            cluster.awaitSettled(3);
+
+            assertThat(recover(cluster).runs()).extracting(RunStatus::hold).containsExactly("audit");
+            assertThat(cluster.client.results(1))
+                    .isNotEmpty()
+                    .allMatch(result -> Sha256.of(cluster.client.fetch(result)).equals(result.sha256()));
+        }
+    }
+
+    @Test
+    void aHoldOrAReleaseThatIsSentAgainLiftsNoLaterHold() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            LeavingDisksTest.squares(cluster);
+            String run = cluster.client.status().runs().getFirst().identity();
+            var hold = Request.Hold.after(cluster.client.status(), run, "audit");
+            cluster.ask(hold);
+            var release = Request.Hold.after(cluster.client.status(), run, "");
+            cluster.ask(release);
+            assertThat(cluster.client.status().runs().getFirst().hold()).isEmpty();
+            cluster.client.hold(run, "lawsuit");
+
+            cluster.ask(release);
+            assertThatThrownBy(() -> cluster.client.delete(run)).hasMessageContaining("lawsuit");
+            cluster.ask(hold);
+            assertThatThrownBy(() -> cluster.client.delete(run)).hasMessageContaining("lawsuit");
+
+            cluster.client.hold(run, "");
+            cluster.client.delete(run);
+        }
+    }
+
+    @Test
+    @OpenBug(
+            name = "hold-on-disks-never-upgraded-loses-to-a-tombstone",
+            symptom = "whether the disk must drop the held run")
+    void aDiskThatComesStraightFromVersion020KeepsARunThatItKnowsAsHeld() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            LeavingDisksTest.squares(cluster);
+            String run = cluster.client.status().runs().getFirst().identity();
+            cluster.client.delete(run);
+
+            cluster.ask(new Request.UpdateIndex(
+                    99, Map.of(), Map.of(), true, Tombstones.NONE, List.of(new Request.Hold(run, "audit", 10))));
+
+            assertThat(cluster.client.status().tombstones().cover(run, cluster.client.latestSerial()))
+                    .as("whether the disk must drop the held run")
+                    .isFalse();
         }
     }
 
