@@ -69,6 +69,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [disputed-result-holds-up-every-drain](disputed-result-holds-up-every-drain.md): A result that no recovery could add held up every drain, and all collection, for good.
 - [drain-returns-with-one-copy](drain-returns-with-one-copy.md): A drain ended with one copy on the nodes that stay, if another was down.
 - [drained-node-and-bad-disk-stop-saves](drained-node-and-bad-disk-stop-saves.md): With one of three nodes drained, an unwritable disk stopped all saves in silence.
+- [drained-zone-keeps-half-the-voters](drained-zone-keeps-half-the-voters.md): A drained zone keeps two of four voters.
 - [draws-lag-behind-a-snapshot](draws-lag-behind-a-snapshot.md): A seat that was taking in a snapshot could pass for one of another history.
 - [dropped-log-count-too-high](dropped-log-count-too-high.md): The count of dropped log messages can exceed those that are missing.
 - [dropped-voter-cannot-stand-in](dropped-voter-cannot-stand-in.md): A voter that was dropped can't stand in for one that dies.
@@ -108,6 +109,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [healthy-nodes-quit-at-start](healthy-nodes-quit-at-start.md): Healthy nodes exited because a stranger had a founder's address.
 - [huge-string-breaks-a-paged-checkpoint](huge-string-breaks-a-paged-checkpoint.md): A page's block could not grow past 1 GiB.
 - [hung-blob-syncs-go-unseen](hung-blob-syncs-go-unseen.md): A node whose syncs of blobs hung was shown as sound.
+- [index-bit-brings-a-deleted-run-back](index-bit-brings-a-deleted-run-back.md): One wrong bit in an index brought a deleted run back.
 - [index-cut-between-records-looks-whole](index-cut-between-records-looks-whole.md): An index that was cut between two records looked whole.
 - [input-from-fails-with-many-results](input-from-fails-with-many-results.md): A wiring that opened very many files timed out.
 - [input-is-not-the-one-that-was-meant](input-is-not-the-one-that-was-meant.md): A run could get an input that its submitter had not meant.

@@ -95,7 +95,7 @@ public record DiskReader(Path root) {
                 RunListing.byRun(
                         Stream.concat(replicas.stream().flatMap(replica -> replica.runs().stream()), indexed.stream())),
                 new StartsFile(root).readWith(replicas),
-                deleted.getFirst(),
+                replicas.stream().map(OfflineVoterReader::tombstones).reduce(deleted.getFirst(), Tombstones::plus),
                 blobs.hashes(unreadable).stream().filter(part::has).collect(Collectors.toSet()),
                 replicas.stream()
                         .flatMap(replica -> replica.nodes().stream())

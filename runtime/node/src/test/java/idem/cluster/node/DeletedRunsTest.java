@@ -3,8 +3,11 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.bugs.OpenBug;
 import idem.cluster.index.IndexFollower;
 import idem.cluster.index.ResultIndex;
+import idem.cluster.ledger.Safeguards;
+import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
@@ -16,6 +19,7 @@ import idem.engine.run.SavedResult;
 import java.io.File;
 import java.io.FilenameFilter;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -80,6 +84,55 @@ class DeletedRunsTest {
             assertThat(findings.runs())
                     .extracting(run -> run.listing().lifecycle().hold())
                     .containsExactly("audit");
+        }
+    }
+
+    @Test
+    void aSoundLogStandsInForADamagedIndexOnceALaterRunWasPlaced() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Tombstones confirmed = deleteHoldAndSafeguard(cluster);
+            LeavingDisksTest.squares(cluster);
+
+            assertThat(tombstonesWithoutIndex(cluster)).isEqualTo(confirmed);
+        }
+    }
+
+    @Test
+    void aSoundLogStandsInForADamagedIndexOnceALaterLeaderHasServed() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Tombstones confirmed = deleteHoldAndSafeguard(cluster);
+            cluster.kill(cluster.config.founders());
+            cluster.start(cluster.config.founders());
+            cluster.awaitSettled(1);
+
+            assertThat(tombstonesWithoutIndex(cluster)).isEqualTo(confirmed);
+        }
+    }
+
+    @Test
+    @OpenBug(name = "latest-deletion-needs-a-sound-index", symptom = "what the disk knows")
+    void aSoundLogStandsInForADamagedIndexAtOnce() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Tombstones confirmed = deleteHoldAndSafeguard(cluster);
+
+            assertThat(tombstonesWithoutIndex(cluster))
+                    .as("what the disk knows")
+                    .isEqualTo(confirmed);
+        }
+    }
+
+    /** The disk is left as that of a leader which logged a deletion, and could not commit it. */
+    @Test
+    void aDeletionThatMayNotHaveBeenCommittedTakesNoRun() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            LeavingDisksTest.squares(cluster);
+            Path data = cluster.data(cluster.addresses().getFirst());
+            byte[] index = Files.readAllBytes(DataFolder.indexIn(data));
+            cluster.client.delete(cluster.client.status().runs().getFirst().identity());
+            cluster.kill(cluster.config.founders());
+            Files.write(DataFolder.indexIn(data), index);
+
+            assertThat(new DiskReader(data).contents().tombstones()).isEqualTo(Tombstones.NONE);
         }
     }
 
@@ -209,6 +262,28 @@ class DeletedRunsTest {
 
             InProcessCluster.await(() -> Objects.requireNonNull(data.list(fenced)).length == 0);
         }
+    }
+
+    private static Tombstones deleteHoldAndSafeguard(InProcessCluster cluster) throws Exception {
+        LeavingDisksTest.squares(cluster);
+        LeavingDisksTest.squares(cluster);
+        List<RunStatus> runs = cluster.client.status().runs();
+        cluster.client.delete(runs.get(0).identity());
+        cluster.client.hold(runs.get(1).identity(), "audit");
+        cluster.ask(new Request.Safeguard(
+                new Safeguards(Safeguards.Setting.UNSET, Safeguards.Setting.of("true", 1)), true));
+        ClusterStatus status = cluster.client.status();
+        assertThat(status.safeguards().confirms()).isTrue();
+        return status.tombstones();
+    }
+
+    /** Stops the only node, and reads its disk with zeros in place of the index. */
+    private static Tombstones tombstonesWithoutIndex(InProcessCluster cluster) throws Exception {
+        Path data = cluster.data(cluster.addresses().getFirst());
+        cluster.kill(cluster.config.founders());
+        Path index = DataFolder.indexIn(data);
+        Files.write(index, new byte[Math.toIntExact(Files.size(index))]);
+        return new DiskReader(data).contents().tombstones();
     }
 
     /** Makes a run, and recovers the first node alone, whose disk has what was done {@code before} but not what was {@code missed}. */

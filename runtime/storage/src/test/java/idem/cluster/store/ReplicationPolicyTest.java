@@ -2,6 +2,7 @@ package idem.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.transport.Address;
 import java.util.Collections;
 import java.util.List;
@@ -118,6 +119,21 @@ class ReplicationPolicyTest {
 
         assertThat(new ReplicationPolicy(sites, 0, 0).isSurplusReplica(0, others))
                 .isEqualTo(surplus);
+    }
+
+    /** The first server is down and has lost its replica, and both of zone b are drained. */
+    @Test
+    @OpenBug(name = "drained-zone-keeps-half-the-voters", symptom = "a replica of the drained zone is surplus")
+    void aDrainedZoneDoesNotKeepTwoOfFourVoters() {
+        List<Site> sites = IntStream.range(0, 5)
+                .mapToObj(id ->
+                        new Site(disk(id), id > 0, id == 2 || id == 3, id > 0, true, "aabbc".substring(id, id + 1)))
+                .toList();
+        var policy = new ReplicationPolicy(sites, 0, 0);
+
+        assertThat(policy.isSurplusReplica(2, List.of(1, 3, 4)) || policy.isSurplusReplica(3, List.of(1, 2, 4)))
+                .as("a replica of the drained zone is surplus")
+                .isTrue();
     }
 
     private static List<Integer> placed(ReplicationPolicy policy, int machines) {

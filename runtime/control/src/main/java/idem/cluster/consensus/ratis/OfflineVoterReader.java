@@ -6,9 +6,11 @@ import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.ledger.RunStarts;
+import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.VoterId;
 import idem.cluster.transport.Address;
 import idem.engine.run.Phase;
+import idem.engine.run.RunCommand;
 import idem.engine.wire.MalformedException;
 import java.io.File;
 import java.io.IOException;
@@ -16,7 +18,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
@@ -34,12 +38,18 @@ import org.slf4j.LoggerFactory;
  * What a replica's files say, read without a server and without changing them. It keeps what came before any
  * damage, and the {@link LaterSubmissions}.
  *
+ * @param tombstones only those that are known to have been committed, since any other might take a run that the cluster has kept
  * @param nodes the addresses of the cluster's members, and of the node for which its group has halted
  * @param lastRun the highest number that it has given out or skipped, perhaps without a commit
  * @param unreadable the files that could not be read to their ends
  */
 public record OfflineVoterReader(
-        List<RunListing> runs, RunStarts starts, List<Address> nodes, long lastRun, List<String> unreadable) {
+        List<RunListing> runs,
+        RunStarts starts,
+        Tombstones tombstones,
+        List<Address> nodes,
+        long lastRun,
+        List<String> unreadable) {
     private static final Pattern SNAPSHOT = Pattern.compile("snapshot\\.\\d+_(\\d{1,18})");
     private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d{1,18})(?:-\\d+)?");
     private static final Pattern CUT = Pattern.compile(TornTail.CUT + "(\\d{1,18})");
@@ -85,6 +95,7 @@ public record OfflineVoterReader(
                                 replay.recovered.stream())
                         .flatMap(parts -> parts.map(wanted))),
                 RunStarts.in(replay.ledger).plus(replay.later.starts()),
+                replay.committed,
                 Stream.of(
                                 replay.ledger.roster().disks().stream()
                                         .filter(NodeRecord::isAskedInRecovery)
@@ -150,16 +161,23 @@ public record OfflineVoterReader(
 
         private long nextIndex;
 
+        private long termOfLastProposal;
+
         /** The last entry that was read, on either side of any damage. */
         private LogEntryProto last = LogEntryProto.getDefaultInstance();
 
         /** The numbers of the runs that recoveries have restored. None ends before those have been committed. */
         private List<RunListing> recovered = List.of();
 
+        private Tombstones committed = Tombstones.NONE;
+
+        /** The tombstones as they stood when each run got its number. */
+        private final Map<Long, Tombstones> beforeRun = new HashMap<>();
+
         boolean startFrom(Path snapshot, long lastIndex) {
             try {
                 ledger = LedgerMachine.LEDGERS.decode(SealedFile.read(snapshot));
-
+                committed = ledger.deletions().tombstones();
                 nextIndex = lastIndex + 1;
                 return true;
             } catch (IOException | MalformedException e) {
@@ -206,6 +224,11 @@ public record OfflineVoterReader(
         private void apply(LogEntryProto logged) {
             if (logged.getIndex() == nextIndex) {
                 if (logged.hasStateMachineLogEntry()) {
+                    // A leader takes no proposal until all that its log has of earlier terms is committed.
+                    if (logged.getTerm() > termOfLastProposal) {
+                        termOfLastProposal = logged.getTerm();
+                        committed = ledger.deletions().tombstones();
+                    }
                     LedgerMachine.entryOf(logged).ifPresent(this::apply);
                 }
                 nextIndex++;
@@ -216,7 +239,13 @@ public record OfflineVoterReader(
         }
 
         private void apply(Entry entry) {
+            Tombstones before = ledger.deletions().tombstones();
             ledger = ledger.apply(entry);
+            beforeRun.putIfAbsent(ledger.lastRun(), before);
+            // A run is placed only once the entry that gave it its number is committed.
+            if (entry instanceof Entry.Advance advance && advance.command() instanceof RunCommand.Reassign) {
+                committed = committed.plus(beforeRun.getOrDefault(advance.run(), Tombstones.NONE));
+            }
             if (entry instanceof Entry.EndRecovery) {
                 recovered = ledger.runs().stream()
                         .filter(run -> run.state().plan().sha256().isEmpty())
