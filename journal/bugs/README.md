@@ -82,7 +82,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [failed-submit-runs-later](failed-submit-runs-later.md): A `submit` that exited with 1, and named no run, was run all the same.
 - [fallback-names-a-lost-chunk](fallback-names-a-lost-chunk.md): A run that had lost a chunk of an open result went back to its fallback for ever.
 - [false-stall-runs-a-sound-run-out-of-memory](false-stall-runs-a-sound-run-out-of-memory.md): A stall that was none ran a sound run out of memory.
-- [finished-run-is-not-computed-again](finished-run-is-not-computed-again.md): A restored run computes nothing again if a voter's log has it as finished (open).
+- [finished-run-is-not-computed-again](finished-run-is-not-computed-again.md): A restored run computed nothing again if a voter's log had it as finished.
 - [first-try-of-a-deleted-run-returns](first-try-of-a-deleted-run-returns.md): An uncommitted submission escapes its run's tombstone.
 - [forgotten-run-is-called-deleted](forgotten-run-is-called-deleted.md): A forgotten run is called deleted, if another with its number was.
 - [forgotten-run-saves-into-the-next](forgotten-run-saves-into-the-next.md): A forgotten run saved its results into the next run with its number.
@@ -240,7 +240,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [own-code-taken-for-a-library](own-code-taken-for-a-library.md): A program's own call of Math.random was accepted in another root package.
 - [pair-with-a-broken-link-waits](pair-with-a-broken-link-waits.md): One broken link stopped three nodes, if it broke while the third restarted.
 - [part-fails-a-sound-run-with-many-failures](part-fails-a-sound-run-with-many-failures.md): A part failed a sound record with over 1,000 failures of a class whose name is not ASCII.
-- [parts-miss-a-circle-of-waits](parts-miss-a-circle-of-waits.md): An audit in parts misses a circle of waits.
+- [parts-miss-a-circle-of-waits](parts-miss-a-circle-of-waits.md): An audit in parts missed a circle of waits.
 - [parts-pass-a-merge-that-never-ran](parts-pass-a-merge-that-never-ran.md): Every part passed a merge that would have waited for a silent sender.
 - [parts-pass-an-invented-failure](parts-pass-an-invented-failure.md): Every part passed an invented failure of an object with a slash in its name.
 - [pause-ends-a-healthy-run](pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
