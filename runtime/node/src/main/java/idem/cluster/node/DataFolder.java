@@ -252,6 +252,7 @@ final class DataFolder implements AutoCloseable {
         for (OfflineVoterReader replica : replicas) {
             index.keep(replica.runs());
             index.keepLastRun(replica.lastRun());
+            index.keepTombstones(replica.tombstones());
         }
         var starts = new StartsFile(root);
         starts.keep(starts.readWith(replicas), index);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.bugs.OpenBug;
+import idem.cluster.consensus.ratis.OfflineVoterReader;
 import idem.cluster.index.IndexFollower;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.Safeguards;
@@ -106,6 +107,24 @@ class DeletedRunsTest {
             cluster.awaitSettled(1);
 
             assertThat(tombstonesWithoutIndex(cluster)).isEqualTo(confirmed);
+        }
+    }
+
+    @Test
+    void aRecoveryKeepsWhatOnlyTheLogThatItSetsAsideKnows() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            Tombstones confirmed = deleteHoldAndSafeguard(cluster);
+            LeavingDisksTest.squares(cluster);
+            List<Address> nodes = cluster.addresses();
+            Path data = cluster.data(nodes.getFirst());
+            InProcessCluster.await(() -> OfflineVoterReader.readAll(DataFolder.controlIn(data)).stream()
+                    .flatMap(replica -> replica.runs().stream())
+                    .anyMatch(run -> run.number() == 3));
+            cluster.kill(nodes);
+            zeroIndexIn(data);
+            cluster.start(nodes.subList(0, 1));
+
+            assertThat(recover(cluster).tombstones()).isEqualTo(confirmed);
         }
     }
 
@@ -281,9 +300,13 @@ class DeletedRunsTest {
     private static Tombstones tombstonesWithoutIndex(InProcessCluster cluster) throws Exception {
         Path data = cluster.data(cluster.addresses().getFirst());
         cluster.kill(cluster.config.founders());
+        zeroIndexIn(data);
+        return new DiskReader(data).contents().tombstones();
+    }
+
+    private static void zeroIndexIn(Path data) throws IOException {
         Path index = DataFolder.indexIn(data);
         Files.write(index, new byte[Math.toIntExact(Files.size(index))]);
-        return new DiskReader(data).contents().tombstones();
     }
 
     /** Makes a run, and recovers the first node alone, whose disk has what was done {@code before} but not what was {@code missed}. */
