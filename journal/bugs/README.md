@@ -315,6 +315,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [restored-results-with-gaps-fail-the-run](restored-results-with-gaps-fail-the-run.md): Results that a recovery found with gaps failed a sound run.
 - [result-before-the-checkpoint-is-not-recomputed](result-before-the-checkpoint-is-not-recomputed.md): A lost result from before a restored run's checkpoint was not computed again.
 - [result-name-escapes-out](result-name-escapes-out.md): A result's name could make the client write outside `--out`.
+- [results-called-lost-just-after-a-restart](results-called-lost-just-after-a-restart.md): Results were said to have no intact copy, just after a restart.
 - [results-data-exits-0-for-a-failed-run](results-data-exits-0-for-a-failed-run.md): `results --data --out` exited with 0 for a run that a recovery had failed.
 - [results-data-needs-the-key](results-data-needs-the-key.md): `results --data` needed the key of a local cluster.
 - [results-lost-through-interim](results-lost-through-interim.md): A fenced-off owner was told that its results were saved.

@@ -11,3 +11,6 @@
 **Test.** `ResultIndexTest.aDeletedRunsBlobsAreGivenUpThoughTheIndexCannotBeRewritten`, which fails without the fix.
 
 **Cost.** One more sync for each rewriting. A snapshot of the ledger can still outgrow the 32 MiB; that was not looked into.
+
+**On real processes.** The bug's script gives the index 30 s to shrink, and so still exits with 1: results are collected only at the age of half an hour, and the index needs their room.
+A copy waits 2,100 s, and requires both a rewritten index and over 150 MiB free, where the original took either. It exited with 0, in one run. A tester read the change, and found it justified.
