@@ -162,9 +162,10 @@ class ClusterCommandsTest {
                 .matches("Idem [\\d.]+\\+\\p{XDigit}{12} on JDK 25[\\d.]* with time zones .+\\R");
     }
 
-    private static List<String> commandOfANode(String json) {
+    /** The JDK reads only the first 4,096 bytes of a command, and gives no arguments for a longer one. */
+    private static List<String> commandOfANode(String json) throws IOException {
         long pid = Long.parseLong(json.replaceAll("(?s).*\"pid\":(\\d+).*", "$1"));
-        return List.of(ProcessHandle.of(pid).orElseThrow().info().arguments().orElseThrow());
+        return List.of(Files.readString(Path.of("/proc/" + pid + "/cmdline")).split("\0"));
     }
 
     private static String succeed(Object... arguments) {

@@ -30,6 +30,8 @@ import java.util.stream.Stream;
 
 /** Answers clients' requests about runs. Every read is confirmed by a quorum first, so none sees the past. */
 final class RunHandler {
+    /** So many take only a small part of an entry of the log. */
+    private static final int FEW_CHUNKS = 1_000;
 
     private record Watcher(Request.Watch watch, long untilMs, CompletableFuture<Reply> reply) {}
 
@@ -104,7 +106,8 @@ final class RunHandler {
     private CompletableFuture<Ledger> commit(Request.Submit submit) {
         RunState state = submit.state();
         var entry = new Entry.Submit(submit.identity(), submit.origin(), state, term.draw(), submit.stamp());
-        return state.input().isEmpty() && state.wiringInput().isEmpty() ? term.commit(entry) : term.commitLarge(entry);
+        int chunks = state.input().size() + state.wiringInput().size();
+        return chunks <= FEW_CHUNKS ? term.commit(entry) : term.commitLarge(entry);
     }
 
     private CompletableFuture<Reply> accept(Request.Submit submit, List<BlobRef> blobs) {
