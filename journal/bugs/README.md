@@ -96,6 +96,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [full-disk-keeps-a-node-down](full-disk-keeps-a-node-down.md): A node that met a full disk as it started exited with 2, and was never started again.
 - [full-disk-starves-repair](full-disk-starves-repair.md): One full disk starved the repair of the others.
 - [full-heap-ends-a-timer](full-heap-ends-a-timer.md): A moment without memory could end a node's periodic work for good.
+- [full-heap-spoils-a-class](full-heap-spoils-a-class.md): A class that was first used on a full heap stopped a node for good.
 - [full-heap-taken-for-a-lost-checkpoint](full-heap-taken-for-a-lost-checkpoint.md): A fetch that ran out of memory was taken for a lost checkpoint.
 - [full-out-folder-destroys-saved-results](full-out-folder-destroys-saved-results.md): With `--out` full, `idem run` deleted the only copies of the other results.
 - [gathered-ring-is-spread-again](gathered-ring-is-spread-again.md): A ring that has been gathered is spread again.
