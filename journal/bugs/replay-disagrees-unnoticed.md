@@ -11,8 +11,8 @@ until the home's committed checkpoint must have it. When the home starts again i
 (`Sightings`). Names are [caught before they are saved](replay-saves-a-renamed-result.md).
 
 A shard kept only its latest 16,384 hashes, and a home waited only 32 commits for its replay to reach one. Now none is dropped: past that many they count as
-backlog, so commits come sooner. And a home keeps a hash for as long as the future's caller has yet to make it, or it has no value. Only a child that is still
-unborn after 32 commits escapes that, since it can't be told from one that has gone.
+backlog, so commits come sooner. And a home keeps a hash for as long as the future's caller has yet to make it, or it has no value. A child that was still
+unborn after 32 commits [escaped that at first](unborn-child-escapes-the-replay-check.md).
 
 A receiver compares a channel only once the replay has caught up on it, and one that sends less never does. A first fix held the restored shard's own results,
 by what its receivers told it. That left [other shards' results and four more ways](replay-misleads-other-shards.md), which are closed now.

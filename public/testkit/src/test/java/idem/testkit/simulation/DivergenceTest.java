@@ -11,6 +11,7 @@ import idem.engine.host.HostSettings;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -87,6 +88,7 @@ public class DivergenceTest {
                 "ofASlowValue",
                 "ofAValueThatIsSentLate",
                 "ofAValueThatIsPublishedFirst",
+                "ofChildrenThatAreBornLate",
                 "withoutAValue",
                 "ofRequestsAcrossAPartialCommit",
                 "ofChildrenAcrossAPartialCommit",
@@ -155,6 +157,18 @@ public class DivergenceTest {
         Machine reader = script.machineOf("reader");
         script.cluster.machines.forEach(other -> script.cluster.wires.slowDown(reader, other, 20 * Timeline.MS));
         return replay(script, 1);
+    }
+
+    /** The clock takes long steps, so that the replay sees scores of commits before it spawns the children again. */
+    public static String ofChildrenThatAreBornLate() {
+        long ms = Timeline.MS;
+        var settings = new HostSettings(1, 1 << 30, Script.TUNING);
+        var script = new Script(
+                Workload.sized(LateParent.class),
+                new Conditions(5, 2, settings, 10 * ms, ms, ms, ms, Timeline.SECOND, 0, 0));
+        String ending = replay(script.withoutCheckpoints(), 1);
+        assertThat(script.state().committedEpoch()).isGreaterThan(50);
+        return ending;
     }
 
     public static String withoutAValue() {
@@ -309,6 +323,48 @@ public class DivergenceTest {
             if (calls) {
                 child.read(1);
             }
+        }
+    }
+
+    /** After long work, a source shows a reader the futures of its children's slow tasks. */
+    public static final class LateParent implements Program {
+        public interface Child {
+            Future<Long> ponder();
+        }
+
+        public interface Reader {
+            void read(List<Future<Long>> numbers);
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher read = wiring.publisher("read-early");
+            Reader reader =
+                    wiring.create("reader", Reader.class, numbers -> read.publish("read-early", "" + sum(numbers)));
+            Publisher own = wiring.publisher("own-late");
+            wiring.create("source", Mirror.Job.class, () -> {
+                        long ground = Mirror.grind();
+                        List<Future<Long>> numbers = new ArrayList<>();
+                        for (int child = 0; child < 8; child++) {
+                            numbers.add(Idem.spawn(Child.class, (Integer _) -> LateParent::ponder, child)
+                                    .ponder());
+                        }
+                        reader.read(numbers);
+                        own.publish("own-late", ground + " " + sum(numbers) + " " + Mirror.grind(SLOW_STEPS / 4));
+                    })
+                    .run();
+        }
+
+        private static Future<Long> ponder() {
+            return Idem.task((Integer steps) -> Mirror.grind(steps) == 0 ? 0L : Hooks.MARK, SLOW_STEPS / 100);
+        }
+
+        private static long sum(List<Future<Long>> numbers) {
+            long sum = 0;
+            for (Future<Long> number : numbers) {
+                sum += number.get();
+            }
+            return sum;
         }
     }
 

@@ -176,15 +176,16 @@ public final class Coordinator {
                 // An epoch that was counted may have ended in a rollback, after which the same counts prove nothing.
                 termination = TerminationDetector.UNKNOWN;
             }
+            results.seeEpoch(execution);
             var views = new Views(
                     state,
                     pool.hosts(),
                     !pool.away().isEmpty(),
+                    !results.awaitsReplays(),
                     () -> rebalancer.spared(execution.nodes(), pool.live()));
             known = new EpochContext(state, new OpenEpoch(execution), views, execution.nodes(), rebalancer);
             checkpointWanted = known.epoch().isPartial();
             scheduler.setHubs(!views.dedicated().isEmpty());
-            results.seeEpoch(execution);
             if (logsTurns) {
                 pool.live().forEach(member -> network.toHost(member.node(), new Direction.LogTurns().toPacket()));
             }

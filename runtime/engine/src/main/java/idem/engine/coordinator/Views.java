@@ -26,6 +26,7 @@ final class Views {
     private final RunState state;
     private final List<Member> hosts;
     private final boolean shortHanded;
+    private final boolean replaysAgreed;
     /** Filled when it is first needed, which it is not for a change of owners. */
     private final Map<Integer, Retention> retentionsByNode = new HashMap<>();
 
@@ -38,9 +39,15 @@ final class Views {
 
     private record Changes(NewOwners owners, Map<Integer, List<Direction.Start>> startsByNode) {}
 
-    Views(RunState state, List<Member> hosts, boolean shortHanded, Supplier<List<Integer>> latestSpared) {
+    Views(
+            RunState state,
+            List<Member> hosts,
+            boolean shortHanded,
+            boolean replaysAgreed,
+            Supplier<List<Integer>> latestSpared) {
         this.state = state;
         this.shortHanded = shortHanded;
+        this.replaysAgreed = replaysAgreed;
         this.hosts = hosts;
         dedicated = Dedication.nodesOf(state.line(), state.execution().nodes(), hosts);
         this.latestSpared = latestSpared;
@@ -69,6 +76,7 @@ final class Views {
                 checkpointWanted,
                 execution.slackWords(),
                 execution.ended(),
+                replaysAgreed,
                 reportGapNs);
 
         // An abandoned epoch's layers must go before the next are stored, or they could leave no room for any commit.

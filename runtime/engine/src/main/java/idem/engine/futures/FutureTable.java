@@ -209,9 +209,12 @@ public final class FutureTable {
         observedValues.compare(settled(sighting.name()));
     }
 
-    /** Hears of a commit. What others have seen is kept for as long as a replay may yet give that future a value. */
-    public void commitSightings(Predicate<FutureName> isYetToBeMade) {
-        observedValues.commit(name -> {
+    /**
+     * Hears of a commit at which all replays had caught up. Before that, a child that is yet to be born looks like one that has
+     * gone. What others have seen is kept for as long as that future may yet get a value.
+     */
+    public void expireSightings(Predicate<FutureName> isYetToBeMade) {
+        observedValues.expire(name -> {
             Cell cell = cells.get(name);
             return cell == null ? isYetToBeMade.test(name) : cell.end().words == null;
         });

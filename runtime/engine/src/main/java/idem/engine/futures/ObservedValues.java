@@ -31,7 +31,7 @@ public final class ObservedValues {
 
     private static final int BYTES_EACH = 64;
 
-    /** What is of no future that is known to be coming, after so many commits, is of one that is forgotten. */
+    /** What is of no future that is coming, so many commits after the replays have caught up, is of one that is forgotten. */
     private static final int COMMITS_AWAITED = 32;
 
     private final ValueHashes hashes;
@@ -102,9 +102,12 @@ public final class ObservedValues {
     }
 
     /** A home's checkpoint has any value that was seen here before this shard's checkpoint of an earlier commit. */
-    void commit(Predicate<FutureName> isComing) {
+    public void commit() {
         dropUpTo(atCommitted);
         atCommitted = atLatest;
+    }
+
+    void expire(Predicate<FutureName> isComing) {
         heard.replaceAll(
                 (name, awaited) -> isComing.test(name) ? awaited : new Awaited(awaited.hash, awaited.commitsLeft - 1));
         heard.values().removeIf(awaited -> awaited.commitsLeft == 0);

@@ -87,11 +87,14 @@ final class Checkpointer {
         }
     }
 
-    /** Ends the open epoch, which was abandoned unless it is the one that is now {@code committed}. */
-    void endEpoch(int committed) {
+    /** Ends the open epoch, which was abandoned unless it is the one that is committed in the {@code next} standing. */
+    void endEpoch(Direction.Standing next) {
         boolean partial = checkpoints.isCarried();
-        if (checkpoints.close(committed)) {
-            shardImage.commit(committed, partial);
+        if (checkpoints.close(next.committed())) {
+            if (next.replaysAgreed()) {
+                parts.futures.expireSightings(parts.population::isYetToMake);
+            }
+            shardImage.commit(next.committed(), partial);
             parts.meter.commit();
             inflow.commit();
             interims.committed(slices.enteredNs());

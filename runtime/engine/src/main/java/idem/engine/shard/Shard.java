@@ -124,7 +124,7 @@ public final class Shard {
         Direction.Standing next = runView.standing();
         if (next.epoch() != standing.epoch()) {
             if (next.checkpointEpoch() != standing.checkpointEpoch()) {
-                checkpointer.endEpoch(next.committed());
+                checkpointer.endEpoch(next);
             }
             parts.links.follow(runView.owners());
             if (next.committed() != standing.committed()) {

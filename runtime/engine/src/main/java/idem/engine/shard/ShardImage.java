@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lists what a shard's checkpoints hold. The parts are written and read in order, since the futures that are saved are those
- * that the objects hold. They are committed in reverse, since the futures ask about the objects as those were before the commit.
+ * that the objects hold. They are committed in reverse, since channels are collected only once the links are trimmed.
  */
 final class ShardImage {
     private final ShardParts parts;
@@ -103,7 +103,7 @@ final class ShardImage {
         @Override
         public void commit(int epoch) {
             parts.subscriptions.commit(epoch, parts.futures);
-            parts.futures.commitSightings(parts.population::isYetToMake);
+            parts.futures.sightings().commit();
         }
     }
 

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import idem.bugs.OpenBug;
 import idem.engine.calls.SharedParts;
 import idem.engine.calls.Values;
 import idem.engine.calls.WordList;
@@ -103,25 +102,21 @@ class FutureTableTest {
         FutureTable faulty = table(true);
         reader.sightings().tell(BitSet.valueOf(new long[] {1}), _ -> 0, (_, sighting) -> faulty.hear(sighting));
         for (int commit = 0; commit < 40; commit++) {
-            faulty.commitSightings(NAME::equals);
+            faulty.expireSightings(NAME::equals);
         }
 
         assertThatThrownBy(() -> filled(faulty, 2)).isInstanceOf(ValueDivergence.class);
     }
 
-    /** A shard can't tell that a future is yet to be made if its caller has not been born. */
     @Test
-    @OpenBug(name = "unborn-child-escapes-the-replay-check", symptom = "Expecting code to raise a throwable")
-    void soIsThatOfAChildWhichTheReplayIsSlowToSpawn() {
-        FutureTable reader = table(false);
-        var _ = take(reader, filled(table(true), 1));
-        FutureTable faulty = table(true);
-        reader.sightings().tell(BitSet.valueOf(new long[] {1}), _ -> 0, (_, sighting) -> faulty.hear(sighting));
+    void thatOfAChildWhichHasGoneIsDroppedInTheEnd() {
+        FutureTable home = table(true);
+        home.hear(new ObservedValues.Sighting(NAME, 1));
         for (int commit = 0; commit < 40; commit++) {
-            faulty.commitSightings(_ -> false);
+            home.expireSightings(_ -> false);
         }
 
-        assertThatThrownBy(() -> filled(faulty, 2)).isInstanceOf(ValueDivergence.class);
+        assertThat(home.sightings().areAnyAwaited()).isFalse();
     }
 
     @Test

@@ -37,7 +37,7 @@ class ReporterTest {
     }
 
     private void settle(long gapMs) {
-        reporter.see(new Direction.Standing(9, 8, 9, false, 0, false, gapMs * MS));
+        reporter.see(new Direction.Standing(9, 8, 9, false, 0, false, true, gapMs * MS));
         reportsIn(20_000, List.of());
     }
 
