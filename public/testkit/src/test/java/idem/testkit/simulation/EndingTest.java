@@ -4,12 +4,14 @@ import static idem.testkit.simulation.Timeline.MS;
 import static idem.testkit.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.engine.host.HostSettings;
 import idem.examples.stencil.Stencil;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** Finding that a run is over takes three epochs in a row, and any move begins that count again. */
+/** Finding that a run is over usually takes three epochs in a row, and any change of owners begins that count again. */
 class EndingTest {
     @Test
     void shardsThatHaveNothingLeftToDoStayWhereTheyAre() {
@@ -28,12 +30,31 @@ class EndingTest {
     }
 
     @Test
-    @OpenBug(name = "faults-put-off-the-end", symptom = "the run has ended")
     void aRunThatHasSavedItsLastResultEndsThoughEachCommitIsFollowedByALoss() {
         var script =
                 new Script(Workload.sized(Stencil.class, "width=3", "height=3", "steps=20", "report_every=20"), 7, 4);
         script.runUntilSaved(1);
 
+        assertEndsThoughEachCommitIsFollowedByALoss(script);
+    }
+
+    static List<Workload> examples() {
+        return Workload.examples();
+    }
+
+    /** The first loss comes while the checkpoints that would confirm the end are under way. */
+    @ParameterizedTest
+    @MethodSource("examples")
+    void soDoesOneThatAlreadySeemedOver(Workload workload) {
+        var calm = new Script(workload, 7, 4);
+        calm.runUntil(() -> calm.state().execution().ended());
+        var script = new Script(workload, 7, 4);
+        script.runUntil(() -> script.state().committedEpoch() >= calm.state().committedEpoch() - 1);
+
+        assertEndsThoughEachCommitIsFollowedByALoss(script);
+    }
+
+    private static void assertEndsThoughEachCommitIsFollowedByALoss(Script script) {
         for (int loss = 0; loss < 20 && !script.state().execution().ended(); loss++) {
             int recoveries = script.state().recoveries();
             script.restart(script.cluster.nodes.get(script.state().ownerOf(0)).machine);

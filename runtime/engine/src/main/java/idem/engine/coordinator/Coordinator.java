@@ -76,6 +76,9 @@ public final class Coordinator {
     /** Whether the last epoch suggests that the run is over, which only further ones can confirm. */
     private boolean seemsOver;
 
+    /** Whether the last epoch suggests that, or had only idle hosts. */
+    private boolean wasAtRest;
+
     /** Makes a coordinator whose {@code propose} completes once the command is applied here, or is given up on. */
     public Coordinator(
             Network network, Blobs blobs, Function<RunCommand, CompletableFuture<?>> propose, LongSupplier nanoClock) {
@@ -310,7 +313,8 @@ public final class Coordinator {
             mover.start(now);
         } else if (lost) {
             scheduler.lost(nanoClock.getAsLong());
-            mover.recover(now);
+            // Survivors that were at rest have nothing to keep, and a partial commit could not find the end.
+            mover.recover(now, !wasAtRest || movedSinceCommit(now.execution()));
         } else if (now.hasOwnersOutside(pool.admitted())) {
             mover.evacuate(now);
         } else if (now.execution().ended()) {
@@ -345,8 +349,10 @@ public final class Coordinator {
     private void moveOrCall(EpochContext now) {
         long nowNs = nanoClock.getAsLong();
         boolean yields = results.awaitsReplays() && scheduler.yieldsToReplay(pool.meanInflowBytes(), nowNs);
-        boolean due =
-                seemsOver || now.epoch().isUrgent() || (!yields && (churn.wantsCheckpoint() || scheduler.isDue(nowNs)));
+        // A shard is busy just after its restore, so a run that was at rest is given time to come to rest again.
+        boolean awaitsRest = wasAtRest && movedSinceCommit(now.execution());
+        boolean hurries = !awaitsRest && (seemsOver || (!yields && churn.wantsCheckpoint()));
+        boolean due = hurries || now.epoch().isUrgent() || (!yields && scheduler.isDue(nowNs));
         // A move would begin the search for the end again.
         boolean isEnding = seemsOver && termination.census().held() == 0;
         boolean mayMove = !isEnding && !results.isWithholding() && !(due && movedSinceCommit(now.execution()));
@@ -385,6 +391,7 @@ public final class Coordinator {
         if (termination.epoch() != epoch) {
             termination = termination.then(epoch, now.epoch().census());
             seemsOver = termination.streak() > (now.epoch().isIdle() ? 0 : 1);
+            wasAtRest = seemsOver || now.epoch().isIdle();
             now.rebalancer().hearSizes(now.epoch().byShard(Report.Usage::heapBytes));
             now.rebalancer().hearQueues(now.epoch().byShard(Report.Usage::waitingBytes));
             DoubleSummaryStatistics busy = now.epoch().busyShares(pool.coresByNode());
@@ -392,7 +399,9 @@ public final class Coordinator {
             LOG.log(Level.DEBUG, () -> now.epoch().describe(busy));
             scheduleAfter(now.epoch());
         }
-        RunCommand.Verdict verdict = termination.verdict();
+        // The next loss may come before further epochs could confirm it.
+        boolean endsAtOnce = now.execution().recoveries() > 0 && termination.showsEndAlone(results.saved());
+        RunCommand.Verdict verdict = endsAtOnce ? RunCommand.Verdict.ENDED : termination.verdict();
         if (verdict == RunCommand.Verdict.ENDED && results.maySaveWithheld(termination.census())) {
             verdict = RunCommand.Verdict.MOVING;
         }

@@ -100,14 +100,19 @@ final class ShardMover {
                         RunCommand.Cause.PLACEMENT));
     }
 
-    /** Gives up the moves that are being prepared, and replaces the owners that are lost. The survivors keep the checkpoints that are under way. */
-    void recover(EpochContext now) {
+    /**
+     * Gives up the moves that are being prepared, and replaces the owners that are lost.
+     *
+     * @param mayCarry whether the survivors should keep the checkpoints that are under way
+     */
+    void recover(EpochContext now, boolean mayCarry) {
         abandonMoves();
         List<RunCommand.Move> moves = evacuation(now);
         propose(new RunCommand.Reassign(
                 now.execution().epoch(),
                 moves,
-                now.epoch().hasBegunCheckpoints()
+                mayCarry
+                        && now.epoch().hasBegunCheckpoints()
                         && now.epoch().hasSurvivorsOf(moves)
                         && !now.epoch().hasFrailLayer(NodePool.disksOf(pool.live())),
                 false));

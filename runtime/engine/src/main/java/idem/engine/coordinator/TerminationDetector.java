@@ -37,6 +37,18 @@ record TerminationDetector(int epoch, TerminationCounts census, int streak) {
         return streak >= 3 ? RunCommand.Verdict.ENDED : RunCommand.Verdict.MOVING;
     }
 
+    /**
+     * Says whether the latest epoch shows the end by itself. Only a channel's words, credit or a future's value can wake an
+     * object. Here every word that was sent has been received, and nobody lacks credit or a value.
+     */
+    boolean showsEndAlone(List<SavedResult> saved) {
+        return census.unfinished() == 0
+                && census.held() == 0
+                && census.doubts() == 0
+                && census.withheld().count() == 0
+                && audit(saved) == null;
+    }
+
     /** Says why a run that has ended must not finish with the results that are {@code saved}, or returns null. */
     @Nullable
     String audit(List<SavedResult> saved) {

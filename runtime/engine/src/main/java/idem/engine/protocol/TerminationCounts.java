@@ -11,6 +11,7 @@ package idem.engine.protocol;
  * @param published all that objects have published since the run began, whether or not it is saved
  * @param withheld those that wait for replays, and that keep no shard busy
  * @param doubts how many shards have something that a replay has yet to agree with
+ * @param unfinished as {@code busy}, but counting other shards' futures that lack their values, instead of batches
  */
 public record TerminationCounts(
         long activity,
@@ -19,11 +20,12 @@ public record TerminationCounts(
         long imbalance,
         Publications published,
         WithheldResults withheld,
-        long doubts) {
+        long doubts,
+        long unfinished) {
     public static final TerminationCounts NOTHING =
-            new TerminationCounts(0, 0, 0, 0, Publications.NONE, WithheldResults.NONE, 0);
+            new TerminationCounts(0, 0, 0, 0, Publications.NONE, WithheldResults.NONE, 0, 0);
     public static final TerminationCounts IN_FLIGHT =
-            new TerminationCounts(0, 1, 0, 0, Publications.NONE, WithheldResults.NONE, 0);
+            new TerminationCounts(0, 1, 0, 0, Publications.NONE, WithheldResults.NONE, 0, 0);
 
     public TerminationCounts plus(TerminationCounts other) {
         return new TerminationCounts(
@@ -33,6 +35,7 @@ public record TerminationCounts(
                 imbalance + other.imbalance,
                 published.plus(other.published),
                 withheld.plus(other.withheld),
-                doubts + other.doubts);
+                doubts + other.doubts,
+                unfinished + other.unfinished);
     }
 }

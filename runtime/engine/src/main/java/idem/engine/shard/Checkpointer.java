@@ -158,17 +158,19 @@ final class Checkpointer {
         parts.population.checkpoint();
         inflow.checkpoint();
 
+        long busy = parts.population.awake()
+                + parts.population.deferred()
+                + parts.tasks.size()
+                + parts.results.beingSaved();
         var census = new TerminationCounts(
                 slices.activity(),
-                parts.population.awake()
-                        + parts.population.deferred()
-                        + parts.tasks.size()
-                        + parts.results.beingSaved(),
+                busy,
                 parts.population.held(),
                 parts.sends.imbalance() + parts.channelTable.imbalance(),
                 parts.results.published(),
                 parts.results.withholding(),
-                replays.hasAgreed() ? 0 : 1);
+                replays.hasAgreed() ? 0 : 1,
+                busy + parts.futures.wanted().size());
         long endNs = slices.endSnapshot();
         Report.Usage usage = parts.meter.checkpoint(
                 endNs, endNs - startNs, image.heapBytes(), image.waitingBytes(), remotePackets());
