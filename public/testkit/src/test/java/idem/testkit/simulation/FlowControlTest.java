@@ -30,6 +30,22 @@ class FlowControlTest {
         assertThat(verdict.coverage().of(STALLS)).isEqualTo(calm).isGreaterThan(3);
     }
 
+    /** The gate serves nothing until all has come, so its queue never falls back to its credit. */
+    @Test
+    void aLogThatWasWrittenOnAnOverdraftIsReplayedThoughQueuesAreLong() {
+        var script = new Script(
+                Workload.sized(Floods.AfterADeepQueue.class, "waiting=512", "blocks=10"),
+                new Conditions(7, 64, new HostSettings(1, 1 << 20, Script.TUNING), MS / 10, MS, MS, MS, SECOND, 0, 0));
+        for (int crash = 0; crash < 4; crash++) {
+            long committed = script.state().committedEpoch();
+            script.runUntil(() -> script.state().committedEpoch() > committed
+                    && script.state().execution().slackWords() > 0);
+            script.restart(script.machineOf("gate"));
+        }
+
+        GatheringTest.assertFinishes(script);
+    }
+
     @Test
     void aForEachThatHasBecomeALoopDoesWhatJavasWould() {
         long[] digest = {0};

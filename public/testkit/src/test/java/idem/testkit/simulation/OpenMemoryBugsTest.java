@@ -117,7 +117,6 @@ class OpenMemoryBugsTest {
 
     /** Each of the other nodes logs up to its backlog's limit of 2 MiB. */
     @Test
-    @OpenBug(name = "replays-ignore-credit", symptom = "the peak during the replay")
     void aReplayIsHeldToItsCredit() {
         var script = new Script(
                         Workload.sized(Floods.Converging.class),

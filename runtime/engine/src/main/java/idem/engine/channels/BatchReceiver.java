@@ -21,6 +21,7 @@ public final class BatchReceiver {
     private final BatchAssembler assembler;
     private final Subscriptions subscriptions;
     private final Links links;
+    private final ReplayPacer pacer;
     private final Tracer tracer;
     private final SegmentReader reader;
 
@@ -29,11 +30,13 @@ public final class BatchReceiver {
             BatchAssembler assembler,
             Subscriptions subscriptions,
             Links links,
+            ReplayPacer pacer,
             Tracer tracer) {
         this.channelTable = channelTable;
         this.assembler = assembler;
         this.subscriptions = subscriptions;
         this.links = links;
+        this.pacer = pacer;
         this.tracer = tracer;
         reader = new SegmentReader(channelTable);
     }
@@ -56,6 +59,7 @@ public final class BatchReceiver {
         Cell[] cells = futuresStart == end
                 ? NO_CELLS
                 : applyFuturesAndNotes(fromShard, new WordCursor(batch.array(), futuresStart, end));
+        reader.watcher = pacer.watcherOf(fromShard);
         long leastSlackNs = reader.read(in.seek(segmentsStart), segmentsEnd, batch, cells, nowNs);
         if (leastSlackNs != Long.MAX_VALUE) {
             links.observeSlack(fromShard, leastSlackNs, nowNs);

@@ -5,6 +5,8 @@ import idem.engine.ports.SharedBytes;
 import idem.engine.wire.ByteSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Hands the segments of a batch, as {@link BatchWriter} lays them out, to their inboxes. */
 final class SegmentReader {
@@ -18,6 +20,10 @@ final class SegmentReader {
     private final ChannelTable table;
     private final List<Cell> mentioned = new ArrayList<>();
     private final int[] channelHashes = new int[SEGMENTS_PREFETCHED];
+
+    /** Is shown each segment's inbox, once that has taken the segment. */
+    @Nullable
+    Consumer<Inbox> watcher;
 
     /** How many segments have held anything new. */
     long segments;
@@ -47,6 +53,9 @@ final class SegmentReader {
                 readInto(inbox, in, batch, cells);
             } else if (inbox.takeMark(in.unsigned(), in.getLong(), in.signed())) {
                 segments++;
+            }
+            if (watcher != null) {
+                watcher.accept(inbox);
             }
         }
         return leastSlackNs;

@@ -81,6 +81,7 @@ public final class LayerBlob {
             }
             byte[] body = new byte[in.getInt()];
             in.get(body);
+            links.extendReplay(receiver);
             links.send(receiver, new Batch(body, unsettled));
         }
     }

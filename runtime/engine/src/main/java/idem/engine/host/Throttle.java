@@ -54,6 +54,7 @@ final class Throttle {
         boolean lacksRoom = share.lacksRoom()
                 || (awaitsRoomForImage && ((disk != null && !running.sendsLittle()) || backlog.isHalfFull()));
         running.setLacksRoom(lacksRoom);
+        running.setSpareQueueBytes(backlog.spareQueueBytes());
         awaitsOwnWork = running.isCrowded();
         paused = lacksRoom || awaitsOwnWork;
         if (awaitsOwnWork || !running.hasAwakeObjects()) {

@@ -23,6 +23,9 @@ final class UncommittedBytes {
     /** Images may take as much as this part on top of it, or else be one at a time. */
     private static final int IMAGES_DIVISOR = 4;
 
+    /** Beyond this part, queues take room from what a commit frees. */
+    private static final int QUEUES_DIVISOR = 4;
+
     /** Logs may be spilled beyond this part of the limit. */
     private static final int SPILL_DIVISOR = 16;
 
@@ -167,6 +170,11 @@ final class UncommittedBytes {
     boolean areLogsLong() {
         SpillDisk own = disk;
         return own != null && (own.isHalfFull() || replayBytes.getAsLong() > limitBytes);
+    }
+
+    /** Returns how much more the queues may take before replays must keep to their credit. */
+    long spareQueueBytes() {
+        return Math.max(0, limitBytes / QUEUES_DIVISOR / node.count() - queuedBytes.get());
     }
 
     /** Hears that a shard could spill most of what it had logged. */

@@ -13,12 +13,13 @@ import java.nio.ByteOrder;
  * byte  0     4         8               12          16                20     24    32      40             48
  *       kind  to shard  to incarnation  from shard  from incarnation  round  time
  * BATCH                                                                            number  log start      body ...
- * PROBE                                                                            sent    log start
- * ACK                                                                              taken   at checkpoint  its epoch, gap, linger
+ * PROBE                                                                            sent    log start      end of replay
+ * ACK                                                                              taken   at checkpoint  its epoch, gap, linger, room
  * </pre>
  *
  * The round counts how often the sender has gone back, so that it goes back only once for each loss. The time is
- * when it left, by the {@link idem.engine.trace.RunClock}.
+ * when it left, by the {@link idem.engine.trace.RunClock}. The batches before the end of the replay were sent to or by an earlier
+ * incarnation. Until those have come, the room limits the bytes that may be on their way.
  */
 public final class Header {
     public static final int BATCH_BYTES = 48;
@@ -30,8 +31,10 @@ public final class Header {
     static final int EPOCH = 48;
     static final int GAP = 52;
     static final int LINGER = 56;
-    static final int PROBE_BYTES = 48;
-    static final int ACK_BYTES = 60;
+    static final int ROOM = 60;
+    static final int REPLAY_END = 48;
+    static final int PROBE_BYTES = 56;
+    static final int ACK_BYTES = 64;
 
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -83,6 +86,10 @@ public final class Header {
 
     static void setInt(byte[] packet, int offset, int value) {
         INT.set(packet, offset, value);
+    }
+
+    static void setLong(byte[] packet, int offset, long value) {
+        LONG.set(packet, offset, value);
     }
 
     static long getLong(byte[] packet, int offset) {

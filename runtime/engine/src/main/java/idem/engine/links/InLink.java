@@ -10,6 +10,9 @@ final class InLink {
     /** Leaves time for the rest of a burst to come. */
     private static final long UNASKED_ACK_AFTER_NS = 150_000_000;
 
+    /** Hundreds of logs may be replayed at once, so each starts with little room, which grows by what has come. */
+    static final int LEAST_REPLAY_ROOM_BYTES = 32 << 10;
+
     private final PacketBuffer packetBuffer;
     private final Header.Route route;
     private final LingerEstimator slack = new LingerEstimator();
@@ -21,6 +24,9 @@ final class InLink {
     private boolean heard;
     private int round;
     private int roundOfLastGap = -1;
+    private long replayEnd;
+    private long replayRoomBytes = LEAST_REPLAY_ROOM_BYTES;
+    private boolean holdsReplay;
 
     InLink(PacketBuffer packetBuffer, Header.Route route, long taken) {
         this.taken = taken;
@@ -46,13 +52,18 @@ final class InLink {
         boolean probe = PacketKind.of(packet) == PacketKind.PROBE;
         boolean gap = number > taken;
         boolean next = !probe && number == taken;
+        boolean beginsReplay = probe && Header.getLong(packet, Header.REPLAY_END) > Math.max(replayEnd, taken);
         if (next) {
             taken++;
+            replayRoomBytes += isReplaying() && !holdsReplay ? Header.BATCH_BYTES + bodyBytes : 0;
+        } else if (beginsReplay) {
+            replayEnd = Header.getLong(packet, Header.REPLAY_END);
         }
         unackedBytes += Header.BATCH_BYTES + bodyBytes;
-        if (probe || (gap ? round != roundOfLastGap : unackedBytes >= ACK_EVERY_BYTES)) {
+        boolean opensWindow = !isReplaying() && (unackedBytes >= ACK_EVERY_BYTES || (next && taken == replayEnd));
+        if (probe || (gap ? round != roundOfLastGap : opensWindow)) {
             // A sender whose receiver has a new owner sends nothing until its first probe is answered.
-            acknowledge(checkpointed, gap, probe && !gap && heard ? Links.UPKEEP_LINGER_NS : 0);
+            acknowledge(checkpointed, gap, probe && !gap && heard && !beginsReplay ? Links.UPKEEP_LINGER_NS : 0);
             roundOfLastGap = gap ? round : roundOfLastGap;
         }
         heard = true;
@@ -64,6 +75,20 @@ final class InLink {
         int beforeNs = slack.lingerNs();
         if (slack.observe(slackNs, nowNs)) {
             acknowledge(checkpointed, false, slack.lingerNs() < beforeNs ? 0 : slack.lingerNs());
+        }
+    }
+
+    boolean isReplaying() {
+        return taken < replayEnd;
+    }
+
+    /** Asks for at most so much more of a replay, or stops it with 0. */
+    void pace(long mostBytes, int checkpointed) {
+        boolean hold = mostBytes == 0;
+        if (hold != holdsReplay || (!hold && owesAck())) {
+            holdsReplay = hold;
+            replayRoomBytes = Math.max(LEAST_REPLAY_ROOM_BYTES, Math.min(replayRoomBytes, mostBytes));
+            acknowledge(checkpointed, false, 0);
         }
     }
 
@@ -93,6 +118,8 @@ final class InLink {
         Header.setInt(ack, Header.EPOCH, checkpointed);
         Header.setInt(ack, Header.GAP, gap ? 1 : 0);
         Header.setInt(ack, Header.LINGER, slack.lingerNs());
+        long roomBytes = !isReplaying() ? Integer.MAX_VALUE : holdsReplay ? 0 : replayRoomBytes;
+        Header.setInt(ack, Header.ROOM, Math.clamp(roomBytes, 0, Integer.MAX_VALUE));
         packetBuffer.add(route.peerOwner().node(), ack, lingerNs);
         ackedTaken = taken;
         owedSinceNs = OptionalLong.empty();

@@ -110,6 +110,11 @@ public final class Links {
         return to(receiver).tail();
     }
 
+    /** Hears that the next batch to {@code receiver} is from a checkpoint, so that it is paced as a replay. */
+    public void extendReplay(int receiver) {
+        to(receiver).extendReplay();
+    }
+
     /** Sends a batch again that a checkpoint held. */
     public void send(int receiver, Batch batch) {
         logTo(receiver).append(batch.body(), 0, batch.body().length);
@@ -217,6 +222,17 @@ public final class Links {
         traffic.received(next ? bodyBytes : 0, nodeOf(peer) != nodeOf(shard));
         updateTimer(peer);
         return next;
+    }
+
+    /** Says whether {@code sender} has yet to repeat some of the batches that an earlier incarnation of either shard had. */
+    public boolean isReplaying(int sender) {
+        InLink link = incoming.get(sender);
+        return link != null && link.isReplaying();
+    }
+
+    /** Asks for at most so much more of such a replay. */
+    public void pace(int sender, long mostBytes) {
+        Objects.requireNonNull(incoming.get(sender)).pace(mostBytes, checkpointed);
     }
 
     public void follow(List<Owner> newOwners) {
@@ -327,6 +343,7 @@ public final class Links {
 
     /** Goes on from the {@link #positions} of a checkpoint, so that senders need not repeat what it holds. */
     public void resume(long[] positions) {
+        outgoing.values().forEach(OutLink::resume);
         for (int i = 0; i < positions.length; i += 3) {
             int peer = (int) positions[i];
             if (owners.get(peer).incarnation() == positions[i + 1]) {

@@ -44,6 +44,11 @@ final class OutLink {
 
     private long sent;
     private long unackedBytes;
+
+    /** The window, or as much of it as the receiver allows a replay. */
+    private int roomBytes;
+
+    private long replayEnd;
     private int round;
     private long probedNs;
     private long backoffNs;
@@ -62,6 +67,7 @@ final class OutLink {
 
     OutLink(PacketBuffer packetBuffer, Log bytes, Header.Route route, int cores) {
         windowBytes = WINDOW_BYTES * Math.min(cores, MOST_WINDOWS);
+        roomBytes = windowBytes;
         this.packetBuffer = packetBuffer;
         this.bytes = bytes;
         this.route = route;
@@ -109,10 +115,24 @@ final class OutLink {
         logBytes += batch.bytes();
         upkeepFrom = upkeep ? upkeepFrom : end();
         weigh();
-        if (isNext && unackedBytes < windowBytes) {
+        if (isNext && unackedBytes < roomBytes) {
             transmit(batch, batchLingerNs);
         }
         return batch.bytes();
+    }
+
+    void extendReplay() {
+        replayEnd = end() + 1;
+        roomBytes = InLink.LEAST_REPLAY_ROOM_BYTES;
+    }
+
+    /** Asks for room for the rest of a checkpoint's batches, if they were more than a few. */
+    void resume() {
+        if (sent < end()) {
+            probe(0, probedNs);
+        } else {
+            roomBytes = windowBytes;
+        }
     }
 
     boolean isAcked() {
@@ -127,6 +147,7 @@ final class OutLink {
         }
         backoffNs = 0;
         lingerNs = Header.getInt(ack, Header.LINGER);
+        roomBytes = Math.min(windowBytes, Header.getInt(ack, Header.ROOM));
         for (; acked < taken; acked++) {
             unackedBytes -= acked < sent ? at(acked).bytes() : 0;
             probedNs = nowNs;
@@ -157,10 +178,9 @@ final class OutLink {
     void probe(long probeLingerNs, long nowNs) {
         if (!isAcked()) {
             probedNs = nowNs;
-            packetBuffer.add(
-                    node(),
-                    route.stamp(new byte[Header.PROBE_BYTES], PacketKind.PROBE, round, sent, logStart),
-                    probeLingerNs);
+            byte[] probe = route.stamp(new byte[Header.PROBE_BYTES], PacketKind.PROBE, round, sent, logStart);
+            Header.setLong(probe, Header.REPLAY_END, replayEnd);
+            packetBuffer.add(node(), probe, probeLingerNs);
         }
     }
 
@@ -173,6 +193,8 @@ final class OutLink {
             ackedCheckpointEpoch = 0;
             backoffNs = 0;
             lingerNs = 0;
+            roomBytes = windowBytes;
+            replayEnd = end();
             probedNs = nowNs;
             goBack();
             probe(0, nowNs);
@@ -292,7 +314,7 @@ final class OutLink {
     }
 
     private void pump() {
-        while (sent < end() && unackedBytes < windowBytes) {
+        while (sent < end() && unackedBytes < roomBytes) {
             transmit(at(sent), 0);
         }
     }

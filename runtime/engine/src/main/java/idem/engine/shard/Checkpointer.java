@@ -158,7 +158,7 @@ final class Checkpointer {
         parts.population.checkpoint();
         inflow.checkpoint();
 
-        long busy = parts.population.awake()
+        int busy = parts.population.awake()
                 + parts.population.deferred()
                 + parts.tasks.size()
                 + parts.results.beingSaved();

@@ -228,6 +228,7 @@ public final class Shard {
 
     public void tick() {
         parts.links.tick();
+        parts.replayPacer.tick();
         if (hasDeferredObjects()) {
             parts.population.tick(parts.nowNs());
         }
@@ -235,7 +236,10 @@ public final class Shard {
 
     /** Says whether there is any point in calling {@link #tick}. */
     public boolean hasTimers() {
-        return parts.links.hasTimers() || parts.results.hasTimers() || hasDeferredObjects();
+        return parts.links.hasTimers()
+                || parts.replayPacer.hasTimers()
+                || parts.results.hasTimers()
+                || hasDeferredObjects();
     }
 
     public boolean isCheckpointDue() {
@@ -301,6 +305,7 @@ public final class Shard {
     /** Sends all that there is to send, before the shard gives the thread back. */
     public void leave() {
         pinner.withdraw();
+        parts.replayPacer.review();
         parts.assembler.flush();
         parts.blocks.releaseEmptyPages();
         send();
@@ -357,6 +362,11 @@ public final class Shard {
     /** Hears whether its objects must wait for a commit. */
     public void setLacksRoom(boolean lacksRoom) {
         parts.tasks.setLacksRoom(lacksRoom);
+    }
+
+    /** Hears how much more the node's queues may take before replays must keep to their credit. */
+    public void setSpareQueueBytes(long bytes) {
+        parts.replayPacer.setSpareBytes(bytes);
     }
 
     /** Says whether its objects must wait for their tasks or for the storing of their results, which needs no commit. */

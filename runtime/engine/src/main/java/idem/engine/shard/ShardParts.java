@@ -5,6 +5,7 @@ import idem.engine.channels.BatchAssembler;
 import idem.engine.channels.BatchReceiver;
 import idem.engine.channels.ChannelCollector;
 import idem.engine.channels.ChannelTable;
+import idem.engine.channels.ReplayPacer;
 import idem.engine.channels.SendTable;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
@@ -41,6 +42,7 @@ final class ShardParts {
     final Blocks blocks = new Blocks();
     final ChannelTable channelTable;
     final SendTable sends;
+    final ReplayPacer replayPacer;
     final BatchReceiver batchReceiver;
     final ChannelCollector collector;
     final Population population;
@@ -95,7 +97,8 @@ final class ShardParts {
                 channelTable,
                 assembler,
                 world.tuning().queueBytes());
-        batchReceiver = new BatchReceiver(channelTable, assembler, subscriptions, links, tracer);
+        replayPacer = new ReplayPacer(links);
+        batchReceiver = new BatchReceiver(channelTable, assembler, subscriptions, links, replayPacer, tracer);
         collector = new ChannelCollector(sends, links);
         population = new Population(
                 program,

@@ -1,0 +1,22 @@
+# A replay arrived all at once, whatever the credit
+
+**Found by** our own measurements of [spilled logs](../spilling-the-logs.md), in which 1.4 GB were once queued on one node.
+
+**How it showed.** In the simulator, sixteen sources had each sent a MiB to one sink, which was then lost. Its next node was sent all of that at once.
+
+**Cause.** Credit holds back a sender's objects, and not its log. A link's window reopened as soon as its batches had been queued.
+
+**Fix.** A probe now says where the replay ends, and an ack how many bytes of it may be on their way. That room starts at 32 KiB, and grows by what has come. `ReplayPacer` notes the inboxes that a log has filled beyond
+their credit. The links with such inboxes share what is left of a sixteenth of the node's heap, and stop when nothing is. The batches in a restored sender's checkpoint are paced in the same way.
+
+A link's batches were first sent as credit allowed, so serving those that have come mostly makes room for the next. That is not so after an overdraft or a very large request, or while the shard waits for a commit,
+which waits for the replay. So at each tick in which no deep queue has moved, the links get more slack, which triples in a second. No log is held for good, and pacing changes no history.
+
+Two simpler forms did not pass the test, which allows 3.2 MB. Only stopping and starting the links, at an eighth of the heap, peaked at 4.8 MB, since their rooms had doubled by then. Sharing what was left of that eighth just missed.
+
+**Left.** By reasoning, a shard that can serve nothing for over about five seconds is still sent all its logs. The large values of futures are in no queue, and are not counted.
+
+**Test.** `OpenMemoryBugsTest.aReplayIsHeldToItsCredit` failed without the fix. `FlowControlTest.aLogThatWasWrittenOnAnOverdraftIsReplayedThoughQueuesAreLong` is stuck if the slack does not grow.
+
+**Cost.** Probes and acks are 8 and 4 bytes longer, so the protocol changed, and no stored format did. A replay takes five more round trips to reach a window of 1 MiB. A commit waits for a replay that is held, and a log that
+must overrun its credit on a full node stands still for up to a few seconds. None of that was measured.
