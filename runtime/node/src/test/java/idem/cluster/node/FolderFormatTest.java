@@ -34,7 +34,9 @@ class FolderFormatTest {
                 "6 6.mirror 7",
                 "6.mirror 7 7.mirror",
                 "7 7.mirror 8",
-                "7.mirror 8 8.mirror"
+                "7.mirror 8 8.mirror",
+                "8 8.mirror 9",
+                "8.mirror 9 9.mirror"
             })
     void aChangeOfMarksThatWasCutOffIsFinished(String marks) throws IOException {
         folderMarked(marks);
@@ -42,7 +44,7 @@ class FolderFormatTest {
 
         new DataFolder(root, CONFIG).close();
 
-        assertThat(marks()).containsExactly("format-8", "format-8.mirror");
+        assertThat(marks()).containsExactly("format-9", "format-9.mirror");
         assertThat(Importer.isUnfinished(root)).isFalse();
     }
 
@@ -63,7 +65,8 @@ class FolderFormatTest {
                 "4 4.mirror 5 5.mirror",
                 "5 5.mirror 6 6.mirror",
                 "6 6.mirror 7 7.mirror",
-                "7 7.mirror 8 8.mirror"
+                "7 7.mirror 8 8.mirror",
+                "8 8.mirror 9 9.mirror"
             })
     void aFolderOverWhichAnOlderBackupWasCopiedIsRefused(String marks) throws IOException {
         folderMarked(marks);
@@ -81,10 +84,10 @@ class FolderFormatTest {
 
     @Test
     void aFolderThatALaterBuildBeganToTakeOverIsRefused() throws IOException {
-        folderMarked("8 8.mirror 9");
+        folderMarked("9 9.mirror 10");
 
-        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("in format 9");
-        assertThat(marks()).containsExactly("format-8", "format-8.mirror", "format-9");
+        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("in format 10");
+        assertThat(marks()).containsExactly("format-10", "format-9", "format-9.mirror");
     }
 
     @Test
