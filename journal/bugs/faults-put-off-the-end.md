@@ -16,6 +16,7 @@ that a loss interrupts, once for each commit, and takes the next when its hosts 
 
 A run that ends in a deadlock, with a shard that holds another's future which will never be filled, still needs three epochs in a row. One epoch can't tell that value from one that is on its way.
 
-**Test.** `EndingTest`, of which eleven cases failed without the fix.
+**Test.** `EndingTest`, of which eleven cases failed without the fix. `PartialCommitTest.ofRequests` had reached its quota of partial commits only because of this bug: its run saved its last result before the sixth of twelve losses.
+That run now has twice the steps.
 
 **Cost.** A number in each report of a checkpoint, so the protocol changed, and no stored format did. Each checkpoint looks through its table of futures once more, which was not measured.

@@ -98,7 +98,7 @@ public class PartialCommitTest {
     }
 
     public static List<String> ofRequests() {
-        return violationsOf(Workload.sized(Stencil.class, "width=4", "height=4", "steps=3000", "report_every=150"));
+        return violationsOf(Workload.sized(Stencil.class, "width=4", "height=4", "steps=6000", "report_every=150"));
     }
 
     public static List<String> ofValues() {
