@@ -32,6 +32,9 @@ final class Cluster {
     /** The results that a test wants the leader to find too few copies of. */
     Predicate<SavedResult> lacksCopies = _ -> false;
 
+    /** Has the committed work seem to have taken so long, which would be slow to simulate. */
+    long leastRanMs;
+
     /** The nodes whose disks a test wants to refuse spills, and to fail at reading them. */
     Predicate<Node> unwritableSpills = _ -> false;
 

@@ -84,13 +84,20 @@ final class Leader {
             cluster.proposedNs.put(command, cluster.timeline.nowNs());
         }
         var proposal = new CompletableFuture<Void>();
-        last = last.then(term, command);
+        last = last.then(term, aged(command));
         proposals.put(last.index, proposal);
         replicate();
         // A proposal that is given up on stays in the log.
         long patienceNs = cluster.dice.oneIn(20) ? 0 : PROPOSAL_NS;
         node.post(patienceNs, () -> proposal.completeExceptionally(new TimeoutException()));
         return proposal;
+    }
+
+    private RunCommand aged(RunCommand command) {
+        long lackingMs = cluster.leastRanMs - last.state.execution().ranMs();
+        return command instanceof RunCommand.Commit commit && lackingMs > 0
+                ? new RunCommand.Commit(commit.epoch(), commit.layers(), commit.verdict(), lackingMs)
+                : command;
     }
 
     private void tick() {

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,12 +18,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Many nodes are away, with sound disks, while the voters stay. */
 class OutageTest {
     private static final int MACHINES = 16;
+    private static final long HALF_AN_HOUR_MS = 1_800_000;
 
     private final Script script = new Script(
             Workload.sized(Stencil.class, "width=8", "height=6", "steps=1500", "report_every=150"), MACHINES, 48);
 
-    @BeforeEach
-    void commitSomeWork() {
+    private void commitSomeWork(long pretendedMs) {
+        script.cluster.leastRanMs = pretendedMs;
         script.runUntilSaved(3);
         long epoch = script.state().execution().epoch();
         script.runUntil(() -> script.state().committedEpoch() >= epoch);
@@ -32,7 +32,8 @@ class OutageTest {
 
     @ParameterizedTest
     @ValueSource(ints = {45, 170})
-    void aCheckpointWhoseHoldersAreAwayIsWaitedFor(int seconds) {
+    void aCheckpointThatTookHalfAnHourIsWaitedFor(int seconds) {
+        commitSomeWork(HALF_AN_HOUR_MS);
         List<Machine> away = crashAnOwnerAndItsHolders();
         pass(seconds);
         assertThat(blockedReason()).map(BlockedReason::lack).contains(BlockedReason.Lack.CHECKPOINT);
@@ -46,13 +47,27 @@ class OutageTest {
 
     @Test
     void itIsComputedAgainIfTheyNeverReturn() {
+        commitSomeWork(HALF_AN_HOUR_MS);
         var _ = crashAnOwnerAndItsHolders();
         pass(190);
         assertThat(finishAndCountFreshStarts()).isOne();
     }
 
     @Test
+    void oneThatTookSecondsIsComputedAgainWithoutDelay() {
+        commitSomeWork(0);
+        var _ = crashAnOwnerAndItsHolders();
+        long crashedNs = script.cluster.timeline.nowNs();
+
+        script.runUntil(() -> script.state().execution().ranMs() == 0);
+
+        assertThat(script.cluster.timeline.nowNs() - crashedNs).isLessThan(40 * SECOND);
+        assertThat(finishAndCountFreshStarts()).isOne();
+    }
+
+    @Test
     void aRunThatFillsTheNodesThatAreLeftWaitsForTheOthers() {
+        commitSomeWork(0);
         List<Machine> away = script.cluster.machines.subList(script.cluster.log.voters.size(), MACHINES);
         // They are only suspected, so that no checkpoint is out of reach.
         away.forEach(machine -> script.cluster.slandered.add(machine.node));

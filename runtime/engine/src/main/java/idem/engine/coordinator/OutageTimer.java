@@ -2,6 +2,7 @@ package idem.engine.coordinator;
 
 import idem.engine.run.BlockedReason;
 import idem.engine.run.ExecutionState;
+import idem.engine.run.Fallback;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.Optional;
@@ -10,12 +11,12 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /**
- * Times a run's wait for nodes that are away. Nobody can know whether they will return. A run that waits for its
- * checkpoints for as long as it would take to compute them again loses at most twice what it would with that knowledge.
+ * Times a run's wait for nodes that are away. Nobody can know whether they will return. Checkpoints can be computed
+ * again, so a run waits for them only a small part of the time that this would take.
  */
 final class OutageTimer {
-    /** Long enough for a machine or a switch to reboot. */
-    private static final long LEAST_PATIENCE_NS = 180_000_000_000L;
+    /** A run of half an hour thus outwaits the reboot of a machine or a switch. */
+    private static final int WORK_PER_WAIT = 10;
 
     /** Hosts repeat their reports, so a longer silence ends the wait. So does a long pause of the leader's own. */
     private static final long LAPSE_NS = 30_000_000_000L;
@@ -39,11 +40,9 @@ final class OutageTimer {
 
     /** Says whether the wait for a checkpoint, of which it has just heard, has lasted long enough. */
     boolean favoursStartingAfresh(ExecutionState execution) {
-        long patienceNs = execution
-                .nextFallback()
-                .map(fallback -> (execution.ranMs() - fallback.ranMs()) * 1_000_000)
-                .orElseGet(() -> Math.max(LEAST_PATIENCE_NS, execution.ranMs() * 1_000_000));
-        return heardNs - sinceNs >= patienceNs;
+        long lostMs = execution.ranMs()
+                - execution.nextFallback().map(Fallback::ranMs).orElse(0L);
+        return heardNs - sinceNs >= lostMs * 1_000_000 / WORK_PER_WAIT;
     }
 
     void end() {

@@ -14,9 +14,9 @@ class OutageTimerTest {
     private long nowNs;
 
     @Test
-    void aRunInItsFifthHourWaitsForAsLongAgain() {
+    void aRunInItsFifthHourWaitsForHalfAnHour() {
         ExecutionState execution = after(5 * 3600);
-        hearFor(5 * 3600 - 10);
+        hearFor(1800 - 10);
         assertThat(outage.favoursStartingAfresh(execution)).isFalse();
         hearFor(20);
         assertThat(outage.favoursStartingAfresh(execution)).isTrue();
@@ -27,7 +27,7 @@ class OutageTimerTest {
         hearFor(10);
         nowNs += 3600 * SECOND;
         hearFor(10);
-        assertThat(outage.favoursStartingAfresh(after(1))).isFalse();
+        assertThat(outage.favoursStartingAfresh(after(1800))).isFalse();
     }
 
     private void hearFor(int seconds) {
