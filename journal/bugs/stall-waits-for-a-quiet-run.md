@@ -19,7 +19,8 @@ Inquiries go from host to host, outside the links. They are in no log and no cen
 Reports of every wait to the coordinator were not built, since they would grow with the objects.
 
 What is left is time, until the run is quiet. An inquiry is given up after 4,096 steps, at the future of a call that was made to an object known to have halted, and at a name
-that both a wired object and the caller's child have. `UnfollowedWaitsTest` shows all three, and the bug stays open for them. By reasoning only: an inquiry follows a held sender only to the channel that stopped it, so one that passes a second sender with an overdraft may find a cycle which that sender's other receivers would have undone in time.
+that both a wired object and the caller's child have, if the caller still has a channel to each. `UnfollowedWaitsTest` shows the first two, and the bug stays open for them. Its case of a namesake with one channel failed until the inquiry looked at the channels.
+Letting every second inquiry go twice as far, and every fourth four times, was tried and taken out. No inquiry along 2,100 relays came back within the test's minute, probably because each step there waits for a turn of another shard. By reasoning only: an inquiry follows a held sender only to the channel that stopped it, so one that passes a second sender with an overdraft may find a cycle which that sender's other receivers would have undone in time.
 
 A sender also waits for a quiet run if its receiver will never go on (`StallFinderTest.soDoesOneWhoseReceiverWillNeverGoOn`), or if the cycle has a second sender that has overrun several channels.
 The fix at first served those too, but [that filled the heap of a sound run](false-stall-runs-a-sound-run-out-of-memory.md).

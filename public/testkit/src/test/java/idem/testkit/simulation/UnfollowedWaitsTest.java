@@ -13,11 +13,10 @@ import idem.bugs.OpenBug;
 import idem.engine.host.HostSettings;
 import idem.engine.shard.Tuning;
 import idem.examples.common.Sizes;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Stalls of flow control beside a busy object, with waits that an inquiry does not follow to their end. */
+/** Stalls of flow control beside a busy object, with waits that are hard to follow to their end. */
 class UnfollowedWaitsTest {
     private static final String SAVED = "the loader's result was saved within a minute";
     private static final int TICKS = 300_000;
@@ -34,13 +33,14 @@ class UnfollowedWaitsTest {
         NAMESAKE
     }
 
-    @Test
-    void aShortChainIsFollowed() {
-        assertSaved(Wait.SHORT_CHAIN, TICKS);
+    @ParameterizedTest
+    @EnumSource(names = {"SHORT_CHAIN", "NAMESAKE"})
+    void aShortChainIsFollowed(Wait wait) {
+        assertSaved(wait, TICKS);
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"LONG_CHAIN", "HALTED", "NAMESAKE"})
+    @EnumSource(names = {"LONG_CHAIN", "HALTED"})
     @OpenBug(name = "stall-waits-for-a-quiet-run", symptom = SAVED)
     void soAreOtherWaits(Wait wait) {
         assertSaved(wait, TICKS);

@@ -84,6 +84,11 @@ public final class BlockedChannels {
                 channel.sender(), channel.receiver(), channel.replies(), deliveries.received(channel));
     }
 
+    /** Says whether an object here has sent another anything, on a channel that it has not forgotten. */
+    public boolean hasCalled(long sender, long receiver) {
+        return areOnTheirWay(new WaitForEdge.Words(sender, receiver, false, 0));
+    }
+
     /** Says whether this shard has given that credit already. */
     public boolean isOnItsWay(WaitForEdge.Credit credit) {
         return deliveries.hasCreditedBeyond(Channel.requests(credit.sender(), credit.object()), credit.limit());

@@ -160,9 +160,14 @@ public final class StallFinder {
             return wired;
         }
         String number = name.substring(name.lastIndexOf('/') + 1);
-        return wired.isEmpty() && number.matches("[0-9]{1,18}")
-                ? OptionalLong.of(ObjectIds.child(callerId, Long.parseLong(number)))
-                : OptionalLong.empty();
+        if (!number.matches("[0-9]{1,18}")) {
+            return wired;
+        }
+        long child = ObjectIds.child(callerId, Long.parseLong(number));
+        if (wired.isEmpty() || !blockedChannels.hasCalled(callerId, wired.getAsLong())) {
+            return OptionalLong.of(child);
+        }
+        return blockedChannels.hasCalled(callerId, child) ? OptionalLong.empty() : wired;
     }
 
     private static WaitForEdge valueOf(FutureName future) {
