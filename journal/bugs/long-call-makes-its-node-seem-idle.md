@@ -10,4 +10,4 @@ it has. Other changes shifted the test's schedule, so that the loss was now foun
 whole window, and as too dear to move, since a move would lose the call.
 
 **Left.** A loss that is found before the call has shown in a measurement, which takes about a second, can still go to that node. The shard
-then starts when the call ends.
+is then [moved on](lost-shard-goes-to-a-node-in-a-long-call.md).

@@ -10,6 +10,8 @@ import idem.api.Wiring;
 import idem.bugs.OpenBug;
 import idem.engine.host.HostSettings;
 import idem.engine.run.BlockedReason;
+import idem.engine.run.RunCommand;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -51,15 +53,55 @@ class LongCallTest {
         assertThat(saved).as(SAVED).isPositive();
     }
 
+    @Test
+    void aShardThatIsGivenToItsNodeStartsElsewhere() {
+        script.runUntilSaved(1);
+
+        duringTheCall(() -> move("idler", onlyCoreOfTheCall()));
+
+        assertThat(saved).as(SAVED).isPositive();
+    }
+
+    @Test
+    void oneThatAlreadyWaitsForItsCoreHoldsUpNoResult() {
+        script.runUntilSaved(1);
+        move("idler", onlyCoreOfTheCall());
+        script.runUntilSaved(5);
+
+        duringTheCall(() -> move("ticker", script.machineOf("ticker").node));
+
+        assertThat(saved).as(SAVED).isPositive();
+    }
+
+    private Node onlyCoreOfTheCall() {
+        Node node = script.machineOf("slow").node;
+        assertThat(node.cores).isOne();
+        return node;
+    }
+
+    private void move(String object, Node target) {
+        int epoch = script.state().execution().epoch();
+        var move = new RunCommand.Move(script.shardOf(object), target.number, RunCommand.Cause.PLACEMENT);
+        var _ = Objects.requireNonNull(script.cluster.log.leader())
+                .propose(new RunCommand.Reassign(epoch, List.of(move)));
+        script.runUntil(() -> script.state().execution().isCurrent(move.shard(), epoch + 1));
+    }
+
     private void killDuringTheCall(String victim) {
         script.runUntilSaved(1);
+        assertThat(script.machineOf("slow")).isNotIn(script.machineOf("ticker"), script.machineOf(victim));
+        duringTheCall(() -> {
+            script.cluster.crash(script.machineOf(victim));
+            script.runUntil(() -> script.state().recoveries() > 0);
+        });
+    }
+
+    private void duringTheCall(Runnable fault) {
         Machine slow = script.machineOf("slow");
-        assertThat(slow).isNotIn(script.machineOf("ticker"), script.machineOf(victim));
         script.cluster.midSlice = node -> {
             if (node.machine == slow && isInsideAnObject()) {
                 script.cluster.midSlice = null;
-                script.cluster.crash(script.machineOf(victim));
-                script.runUntil(() -> script.state().recoveries() > 0);
+                fault.run();
                 pass(200 * MS);
                 int before = script.state().results().size();
                 pass(30 * SECOND);

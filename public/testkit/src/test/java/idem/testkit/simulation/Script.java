@@ -83,11 +83,14 @@ final class Script {
     }
 
     Machine machineOf(String object) {
+        return cluster.nodes.get(state().ownerOf(shardOf(object))).machine;
+    }
+
+    int shardOf(String object) {
         List<String> names =
                 subject.outcome().histories().stream().map(History::name).toList();
         assertThat(names).contains(object);
-        int shard = cluster.layout.loadedOn(0).shardOf(names.indexOf(object));
-        return cluster.nodes.get(state().ownerOf(shard)).machine;
+        return cluster.layout.loadedOn(0).shardOf(names.indexOf(object));
     }
 
     /** Sums a counter over every node that there has been. */

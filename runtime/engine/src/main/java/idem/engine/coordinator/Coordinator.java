@@ -217,6 +217,7 @@ public final class Coordinator {
             }
             case Report.Standbys report -> mover.hear(known, node, report);
             case Report.Prefetched prefetched -> mover.hear(node, prefetched);
+            case Report.WorkersHeld held -> mover.hear(known, node, held);
             case Report.Ended ended -> outcomes.hear(ended);
             case Report.Replayed replayed -> {
                 if (spotChecks != null) {

@@ -11,6 +11,7 @@ import idem.engine.run.ExecutionState;
 import idem.engine.run.RunCommand;
 import java.lang.System.Logger.Level;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,12 +25,16 @@ import java.util.stream.Collectors;
 final class ShardMover {
     private static final System.Logger LOG = System.getLogger(ShardMover.class.getName());
 
+    /** A host repeats that its workers are held with each of its reports. */
+    private static final long HELD_LAPSES_NS = 5_000_000_000L;
+
     private final Network network;
     private final Proposer proposer;
     private final NodePool pool;
     private final LongSupplier nanoClock;
     private final Handovers handovers;
     private final Standbys standbys;
+    private final Map<Integer, Long> heldNsByNode = new HashMap<>();
     private Direction.Borrowers borrowers = Direction.Borrowers.NONE;
 
     ShardMover(Network network, Proposer proposer, NodePool pool, LongSupplier nanoClock, long nowNs) {
@@ -68,6 +73,24 @@ final class ShardMover {
 
     void hear(int node, Report.Prefetched prefetched) {
         handovers.hear(node, prefetched, nanoClock.getAsLong());
+    }
+
+    /** Moves the shards that can't start on a node, if another has a worker for them. They have done nothing there to lose. */
+    void hear(EpochContext now, int node, Report.WorkersHeld held) {
+        long nowNs = nanoClock.getAsLong();
+        heldNsByNode.put(node, nowNs);
+        if (held.unstarted().isEmpty() || held.epoch() != now.epoch().number()) {
+            return;
+        }
+        heldNsByNode.values().removeIf(heldNs -> nowNs - heldNs > HELD_LAPSES_NS);
+        List<Member> free = pool.admitted().stream()
+                .filter(member -> !member.draining() && !heldNsByNode.containsKey(member.node()))
+                .toList();
+        if (!free.isEmpty()) {
+            Map<Integer, Integer> homes = now.rebalancer().house(now.nodes(), free, Map.of());
+            homes.keySet().retainAll(held.unstarted());
+            move(now.execution(), movesOf(homes, RunCommand.Cause.PLACEMENT));
+        }
     }
 
     /** As {@link Coordinator#accused}. */

@@ -64,8 +64,9 @@ final class ReplayCheckProxy {
         return ticksInCall.get() >= TICKS_IN_LONG_CALL;
     }
 
-    ReplayAgreement agreementOf(Shard running) {
-        if (isInLongCall()) {
+    /** A shard that is {@code starved}, by others' long calls, can't answer either. */
+    ReplayAgreement agreementOf(Shard running, boolean starved) {
+        if (starved || isInLongCall()) {
             List<Owner> latest = owners;
             int epoch = Owner.latestIncarnation(latest);
             if (epoch > ExecutionState.FIRST_INCARNATION

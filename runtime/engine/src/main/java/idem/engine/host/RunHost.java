@@ -81,6 +81,7 @@ public final class RunHost implements AutoCloseable {
 
     private volatile @Nullable Consumer<String> restart;
     private boolean logsTurns;
+    private boolean areWorkersHeld;
 
     /** The latest epoch of which a shard here will store no checkpoint, or -1. */
     private int declinedEpoch = -1;
@@ -238,8 +239,10 @@ public final class RunHost implements AutoCloseable {
         stateFetcher.tick();
         adoptOrGiveUp(starter::advance);
         boolean full = backlog.isFull();
+        areWorkersHeld = runners.workersInLongCalls() >= cores;
         for (ShardRunner runner : runners.all()) {
             runner.tick();
+            runner.tickWorkers(areWorkersHeld);
             if (!full) {
                 runner.resumeIfPaused();
             }
@@ -470,6 +473,11 @@ public final class RunHost implements AutoCloseable {
     private void report() {
         reporter.report(runners.all(), isCrowded(), unreachablePeers.unreachable());
         reportStandbys();
+        if (areWorkersHeld) {
+            List<Integer> unstarted = runners.shardsThat(
+                    runner -> runner.isStarved() && !runner.status().isStarted());
+            network.toCoordinator(new Report.WorkersHeld(ownership.epoch(), unstarted).toPacket());
+        }
         if (declinedEpoch == ownership.standing().checkpointEpoch()) {
             network.toCoordinator(new Report.CheckpointDeclined(declinedEpoch).toPacket());
         }
@@ -484,10 +492,7 @@ public final class RunHost implements AutoCloseable {
     }
 
     private void reportStandbys() {
-        List<Integer> wanted = runners.byShard().entrySet().stream()
-                .filter(runner -> runner.getValue().status().wantsSuccessor())
-                .map(Map.Entry::getKey)
-                .toList();
+        List<Integer> wanted = runners.shardsThat(runner -> runner.status().wantsSuccessor());
         List<StandbyState.Id> held = stateFetcher.prefetches().standbys();
         if (!wanted.isEmpty() || !held.isEmpty()) {
             network.toCoordinator(new Report.Standbys(wanted, held).toPacket());

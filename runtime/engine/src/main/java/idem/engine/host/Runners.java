@@ -4,10 +4,12 @@ import idem.engine.shard.Inflow;
 import idem.engine.shard.Shard;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The runners of a node's shards, by shard. The host changes it under its own lock, and any thread may read it or send to them. */
@@ -84,6 +86,18 @@ final class Runners {
             }
         }
         return Math.max(largestBytes, remoteBytes / Math.max(1, others));
+    }
+
+    long workersInLongCalls() {
+        return all().stream().filter(ShardRunner::holdsWorkerInLongCall).count();
+    }
+
+    /** Lists the shards that pass a test. */
+    List<Integer> shardsThat(Predicate<ShardRunner> test) {
+        return byShard.entrySet().stream()
+                .filter(runner -> test.test(runner.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /** As {@link ShardRunner#awaitsTurn}. */

@@ -40,6 +40,7 @@ final class ShardRunner implements Driver, Contention.Contender {
     private static final int MOST_SUCCESSORS = 64;
 
     private static final int TICKS_BETWEEN_TIMERS = 5;
+    private static final int TICKS_UNTIL_STARVED = 100;
 
     private final int incarnation;
     private final ShardOrigin birth;
@@ -60,6 +61,7 @@ final class ShardRunner implements Driver, Contention.Contender {
     private @Nullable ShardRunner successor;
     private long usualTurnNs;
     private int ticks;
+    private int ticksWithoutWorkers;
     private long deniedNs;
 
     /** The error that ended the shard, until the host has been told. Telling it needs memory, and so may fail. */
@@ -163,6 +165,19 @@ final class ShardRunner implements Driver, Contention.Contender {
         }
     }
 
+    /** Hears at each tick whether all the node's workers are in long calls. The host calls this and {@link #isStarved} under its lock. */
+    void tickWorkers(boolean allHeld) {
+        ticksWithoutWorkers = allHeld ? Math.min(ticksWithoutWorkers + 1, TICKS_UNTIL_STARVED) : 0;
+    }
+
+    boolean isStarved() {
+        return ticksWithoutWorkers == TICKS_UNTIL_STARVED;
+    }
+
+    boolean holdsWorkerInLongCall() {
+        return worker != null && replayCheckProxy.isInLongCall();
+    }
+
     void resumeIfPaused() {
         if (isPaused()) {
             send(_ -> {});
@@ -204,7 +219,9 @@ final class ShardRunner implements Driver, Contention.Contender {
 
     ReplayAgreement agreement() {
         Shard running = shard;
-        return running == null || dismissed ? ReplayAgreement.NONE : replayCheckProxy.agreementOf(running);
+        return running == null || dismissed
+                ? ReplayAgreement.NONE
+                : replayCheckProxy.agreementOf(running, isStarved() && status.isStarted());
     }
 
     @Override

@@ -117,6 +117,9 @@ public sealed interface Report {
     /** Nothing of the shard's checkpoint has come for a long time, though it may be on disks that are only away. */
     record CheckpointAway(int shard, int incarnation) implements Report {}
 
+    /** All the host's workers are in calls that can't be suspended, so these of its shards can't even start. */
+    record WorkersHeld(int epoch, List<Integer> unstarted) implements Report {}
+
     /** Likewise, for the program or for the state that the wiring gave the shard. Nothing can compute those again. */
     record InitialStateAway(int shard, int incarnation) implements Report {}
 
