@@ -80,7 +80,7 @@ final class InitialImages {
             out.writeInt(request.receiver());
             out.writeString(request.method().getName());
         }
-        return out.finish().blob();
+        return out.finishAsOneBlob();
     }
 
     private void write(WiringRequest request, Set<Long> futures, ImageWriter out) {

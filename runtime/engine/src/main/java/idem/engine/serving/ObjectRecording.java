@@ -93,7 +93,7 @@ final class ObjectRecording implements Externals {
             start = new Stretch.Start(
                     object.name,
                     requireNonNull(object.protocol).type().getName(),
-                    out.finish().blob(),
+                    out.finishAsOneBlob(),
                     unfinished,
                     List.copyOf(published),
                     object.served,

@@ -22,7 +22,7 @@ final class RoundTrip implements Externals {
         List<Suspended> stack = ObjectHeap.stack(object);
         var out = new ImageWriter(statics);
         out.writeGraph(ObjectHeap.root(object, stack), this);
-        var in = new ImageReader(statics, List.of(out.finish().blob()));
+        var in = new ImageReader(statics, List.of(out.finishAsOneBlob()));
         Object[] root = (Object[]) requireNonNull(in.readGraph(this));
         externals.clear();
         ObjectHeap.restore(object, root);

@@ -318,9 +318,7 @@ final class Checkpoints {
     /** Returns the content of the new layers of a checkpoint, and accounts for them. */
     private List<byte[]> layersOf(Image image, List<Links.InFlight> batches, long snapshotNs) {
         List<byte[]> contents = new ArrayList<>(LayerBlob.of(image.blob(), batches));
-        if (image.survivors() != null) {
-            contents.addFirst(image.survivors());
-        }
+        contents.addAll(0, image.apart());
         long bytes = contents.stream().mapToLong(content -> content.length).sum();
         driver.wrote(image.newBytes(), bytes - image.newBytes(), snapshotNs);
         return contents;

@@ -166,9 +166,7 @@ final class PreCopier {
         imagedReplayNs = replayNs;
         imagedSteps = steps;
         List<byte[]> contents = new ArrayList<>(List.of(image.blob(), LayerBlob.ofBatches(logs)));
-        if (image.survivors() != null) {
-            contents.addFirst(image.survivors());
-        }
+        contents.addAll(0, image.apart());
         long bytes = contents.stream().mapToLong(content -> content.length).sum();
         if (bytes > mostBytes()) {
             return 0;

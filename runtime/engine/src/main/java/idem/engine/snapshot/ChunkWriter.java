@@ -22,6 +22,9 @@ final class ChunkWriter {
     /** It is kept as it is, and unpacked besides. */
     private static final int HEAP_BYTES_PER_SEALED_BYTE = 3;
 
+    /** {@link Image#kept} has a bit for each blob of a chain. */
+    private static final int MOST_BLOBS = Integer.SIZE - 1;
+
     private final ImageChain previous;
     private final Map<ChunkName, Chunk> distinct = new LinkedHashMap<>();
 
@@ -114,7 +117,7 @@ final class ChunkWriter {
         waitingBytes += section.waitingBytes;
     }
 
-    Image finish() {
+    Image finish(long mostBlobBytes) {
         long[] liveBytes = new long[previous.length() + 1];
         long[] queuedBytes = new long[liveBytes.length];
         for (Chunk chunk : distinct.values()) {
@@ -124,36 +127,44 @@ final class ChunkWriter {
         Compaction plan = Compaction.of(previous, liveBytes, queuedBytes);
         List<Chunk> fresh = new ArrayList<>();
         List<Chunk> survivors = new ArrayList<>();
-        int keptAgeShift = plan.apart() ? 1 : 0;
+        List<Chunk> kept = new ArrayList<>();
         for (Chunk chunk : distinct.values()) {
             int keptSince = plan.kept() >> (previous.length() - chunk.age);
             if ((keptSince & 1) == 1) {
-                chunk.age = Integer.bitCount(keptSince) + keptAgeShift;
-            } else if ((chunk.age > 0 || chunk.queued) && plan.apart()) {
-                place(chunk, 1, survivors);
+                chunk.age = Integer.bitCount(keptSince);
+                kept.add(chunk);
             } else {
-                place(chunk, 0, fresh);
+                ((chunk.age > 0 || chunk.queued) && plan.apart() ? survivors : fresh).add(chunk);
             }
         }
+        List<List<Chunk>> apart = plan.apart() ? cut(survivors, mostBlobBytes) : new ArrayList<>();
+        apart.addAll(cut(fresh, mostBlobBytes));
+        List<Chunk> last = apart.removeLast();
+        if (Integer.bitCount(plan.kept()) + apart.size() >= MOST_BLOBS) {
+            throw new ImageException("a shard's checkpoint needs over " + MOST_BLOBS + " blobs of up to "
+                    + (mostBlobBytes >> 20) + " MiB; spread the state over more objects and nodes");
+        }
+        kept.forEach(chunk -> chunk.age += apart.size());
+        for (int i = 0; i < apart.size(); i++) {
+            place(apart.get(i), apart.size() - i);
+        }
+        place(last, 0);
         for (Chunk duplicate : duplicates) {
             Chunk first = requireNonNull(distinct.get(duplicate.name));
             duplicate.age = first.age;
             duplicate.number = first.number;
         }
         List<BlobIndex> chain = Image.select(previous.oldestFirst(), plan.kept());
-        Blob apart = plan.apart() ? Blob.assemble(survivors, ImageChain.EMPTY, List.of(), List.of()) : null;
-        if (apart != null) {
-            chain.add(apart.index());
+        List<byte[]> blobsApart = new ArrayList<>();
+        for (List<Chunk> chunks : apart) {
+            Blob other = Blob.assemble(chunks, ImageChain.EMPTY, List.of(), List.of());
+            chain.add(other.index());
+            blobsApart.add(other.bytes);
         }
-        Blob blob = Blob.assemble(fresh, new ImageChain(chain), stream, arrays);
+        Blob blob = Blob.assemble(last, new ImageChain(chain), stream, arrays);
         chain.add(blob.index());
         return new Image(
-                apart == null ? null : apart.bytes,
-                blob.bytes,
-                plan.kept(),
-                new ImageChain(chain),
-                heapBytes + waitingBytes,
-                waitingBytes);
+                blobsApart, blob.bytes, plan.kept(), new ImageChain(chain), heapBytes + waitingBytes, waitingBytes);
     }
 
     private void reserveWindow(int bytes) {
@@ -168,10 +179,28 @@ final class ChunkWriter {
         arrays.add(admit(chunk));
     }
 
-    private static void place(Chunk chunk, int age, List<Chunk> blob) {
-        chunk.age = age;
-        chunk.number = blob.size();
-        blob.add(chunk);
+    /** Returns the chunks of each blob, of which there is at least one. */
+    private static List<List<Chunk>> cut(List<Chunk> chunks, long mostBlobBytes) {
+        List<List<Chunk>> blobs = new ArrayList<>();
+        int start = 0;
+        long bytes = 0;
+        for (int i = 0; i < chunks.size(); i++) {
+            if (i > start && bytes + chunks.get(i).length > mostBlobBytes) {
+                blobs.add(chunks.subList(start, i));
+                start = i;
+                bytes = 0;
+            }
+            bytes += chunks.get(i).length;
+        }
+        blobs.add(chunks.subList(start, chunks.size()));
+        return blobs;
+    }
+
+    private static void place(List<Chunk> blob, int age) {
+        for (int number = 0; number < blob.size(); number++) {
+            blob.get(number).age = age;
+            blob.get(number).number = number;
+        }
     }
 
     /** Looks first where the last chunk was, then in newer blobs: an array tends to be filled from start to end. */

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class ImageWriter {
     private static final int HEAP_BYTES_PER_LASTING_BYTE = 2;
 
+    /** A blob is one array, which must have room for its manifest too. */
+    private static final long MOST_BLOB_BYTES = 3L << 29;
+
     private final StaticObjects statics;
     private final Paging paging;
     private final StreamWriter out;
@@ -155,7 +158,12 @@ public final class ImageWriter {
 
     /** Ends the image. The writer is of no use afterwards. */
     public Image finish() {
-        return out.flush().finish();
+        return out.flush().finish(MOST_BLOB_BYTES);
+    }
+
+    /** Ends an image that needs no other and has no queues, and returns it as one blob. */
+    public byte[] finishAsOneBlob() {
+        return out.flush().finish(Long.MAX_VALUE).blob();
     }
 
     /** Makes what follows independent of what came before. */

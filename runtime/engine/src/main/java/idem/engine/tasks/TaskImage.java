@@ -107,7 +107,7 @@ public final class TaskImage {
     static void roundTrip(Execution execution, StaticObjects statics) {
         var out = new ImageWriter(statics);
         writeFrames(execution, out);
-        readFrames(execution, new ImageReader(statics, List.of(out.finish().blob())));
+        readFrames(execution, new ImageReader(statics, List.of(out.finishAsOneBlob())));
     }
 
     /** Has the youngest results stored, if computing them all again would take too long. */

@@ -32,7 +32,6 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongToIntFunction;
@@ -174,9 +173,8 @@ final class ReceivingShard {
     ReceivingShard restored() {
         var copy = new ReceivingShard(queueBytes);
         Image image = checkpoint(ImageChain.EMPTY);
-        List<byte[]> blobs = Stream.of(image.survivors(), image.blob())
-                .filter(Objects::nonNull)
-                .toList();
+        List<byte[]> blobs =
+                Stream.concat(image.apart().stream(), Stream.of(image.blob())).toList();
         copy.table.read(new ImageReader(STATICS, blobs));
         return copy;
     }

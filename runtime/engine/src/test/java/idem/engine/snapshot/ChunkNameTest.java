@@ -55,7 +55,7 @@ class ChunkNameTest {
         out.writeGraph(state, NONE, tracker);
         Image image = out.finish();
         stored = Image.select(stored, image.kept());
-        Stream.of(image.survivors(), image.blob()).filter(Objects::nonNull).forEach(stored::add);
+        Stream.concat(image.apart().stream(), Stream.of(image.blob())).forEach(stored::add);
         chain = image.chain();
         return (long[][]) Objects.requireNonNull(new ImageReader(STATICS, stored).readGraph(NONE, new Tracker()));
     }

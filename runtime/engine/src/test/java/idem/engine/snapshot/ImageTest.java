@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -324,7 +323,7 @@ class ImageTest {
 
     private Image store(Image image) {
         stored = Image.select(stored, image.kept());
-        Stream.of(image.survivors(), image.blob()).filter(Objects::nonNull).forEach(blob -> {
+        Stream.concat(image.apart().stream(), Stream.of(image.blob())).forEach(blob -> {
             stored.add(blob);
             writtenBytes += blob.length;
         });

@@ -375,9 +375,7 @@ class PagedGraphTest {
     private long commit(Object state) {
         Image image = write(state);
         stored = Image.select(stored, image.kept());
-        if (image.survivors() != null) {
-            stored.add(image.survivors());
-        }
+        stored.addAll(image.apart());
         stored.add(image.blob());
         chain = image.chain();
         return image.newBytes();
