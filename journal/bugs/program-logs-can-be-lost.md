@@ -1,11 +1,24 @@
-# A program's log goes with the three nodes that have it
-
-**This was judged by reading, and no fix was tried.**
+# A program's log went with the three nodes that had it
 
 **Found by** those who [built the logs](../program-logs.md).
 
-**How it shows.** A line is on the node that ran its object and on the next two, unsynced. Nothing copies it again, so it goes once those three have been lost or removed.
+**How it showed.** A cluster of one node ran a program that printed a line. A second node joined, and the first was drained. The log was then empty.
 
-**Why it is no loss of saved data.** No client is told that a line is saved, and logs are bounded and drop lines by design. The lines are a function of the program and its input, so running it again, or `idem reference`, prints them all. Only their times are lost.
+**Cause.** A line was sent once, unconfirmed, to the next two nodes. Nothing synced it or copied it again, and no drain asked about it.
 
-**What a fix would take.** `NodeLogs` would have to send its stored logs again whenever its keepers change, and a drain would have to wait for that. A file in `program-logs` is named by a hash, so it would also need the run's identity.
+**Fix.** Each line names the disk that it was written on, and `LogKeepers` ranks three of the nodes that stay for each such disk, on different machines where it can.
+`LogRepairer` sends whatever a node has to those keepers, until each process has said that it is synced. It does so when the keepers change, when the run stops, and
+once a minute while the log grows. A drain, a removal and a node that is told to stop wait until two nodes that stay have every line of the node's.
+A node takes copies only for a run that its index knows, so a disk that missed a deletion does not bring the log back.
+
+Sending all that a node has to its next two neighbours would have been simpler, but every line would in time have reached every node, and pushed others out.
+
+Reading had a fault of the same kind, which was found by reading the code. A stored log was loaded under the limit of that moment, which is lower in a cluster that has
+grown or has many logs open, so lines that were on the disk were left out. A stored log is now read whole.
+
+**Test.** `LeavingDisksTest.aProgramsLogIsCopiedBeforeItsNodeLeaves` and `LogRepairTest`.
+
+**Cost.** A sync for each write of a log's file, off the program's threads. A node that restarts sends its logs to their keepers once more, and is sent theirs.
+A drain takes up to a second or two longer. Two new requests, and a new field in a stored line; earlier lines count as disk 0's.
+
+**What remains.** No checkpoint waits for a log, so a machine that is lost for good can still take along the lines of its last milliseconds. Logs are still bounded.

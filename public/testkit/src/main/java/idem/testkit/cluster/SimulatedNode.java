@@ -28,6 +28,7 @@ import idem.testkit.simulation.Violation.Promise;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -188,9 +189,11 @@ final class SimulatedNode implements Machine {
     @Override
     public CompletableFuture<Reply> answer(Request.ForMachine request) {
         return CompletableFuture.completedFuture(
-                request instanceof Request.Weigh
-                        ? new Reply.Weighed(new Load(world.heapPercentPerRun * hosts.size(), 50))
-                        : new Reply.Refused("a simulated node has no process or files to describe"));
+                switch (request) {
+                    case Request.Weigh _ -> new Reply.Weighed(new Load(world.heapPercentPerRun * hosts.size(), 50));
+                    case Request.UncopiedLogs _ -> new Reply.UncopiedLogs(List.of());
+                    default -> new Reply.Refused("a simulated node has no process or files to describe");
+                });
     }
 
     /** Does to a run what the guard of a full heap would. */

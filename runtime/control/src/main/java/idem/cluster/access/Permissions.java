@@ -88,6 +88,8 @@ public final class Permissions {
                     Request.SyncIndex _,
                     Request.UpdateIndex _,
                     Request.KeepLog _,
+                    Request.MergeLog _,
+                    Request.UncopiedLogs _,
                     Request.CheckPlan _,
                     Request.Rewire _,
                     Request.Weigh _,

@@ -20,6 +20,7 @@ import idem.engine.wire.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -172,6 +173,11 @@ public final class ResultIndex implements ResultNames {
 
     public boolean isDeleted(String identity, RunSerial serial) {
         return tombstones.cover(identity, serial);
+    }
+
+    /** Returns a live view of the identities of the runs that it knows, without the deleted ones. */
+    public Set<String> identities() {
+        return Collections.unmodifiableSet(knowledge.keySet());
     }
 
     public boolean knowsEndOf(String identity) {

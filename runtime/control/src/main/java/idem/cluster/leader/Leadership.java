@@ -128,7 +128,7 @@ public final class Leadership implements BlobCatalogue {
         this.recovery = new RecoveryHandler(term, calls.generation());
         foreignDisks.forEach(recovery::haltUnlessReconciled);
         this.audit = new DrainAudit(term, holders, policy, replicationCheck, recovery);
-        this.nodes = new NodeHandler(term, replicas, audit, policy, layers, indexes);
+        this.nodes = new NodeHandler(term, replicas, audit, policy, layers, indexes, calls);
         this.fallbacks = new FallbackKeeper(term, policy, layers);
         this.reaper = new NodeReaper(term, replicas, audit);
         this.lateNodes = new LateNodeNotifier(self, calls);

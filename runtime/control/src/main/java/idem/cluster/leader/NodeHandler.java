@@ -7,11 +7,18 @@ import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.NodeState;
 import idem.cluster.ledger.Roster;
 import idem.cluster.ledger.RunRecord;
+import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
 import idem.cluster.store.ReplicationPolicy;
+import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Answers an operator's requests to drain and remove nodes, and a node's own to leave. */
 final class NodeHandler {
@@ -24,6 +31,7 @@ final class NodeHandler {
     private final CurrentPolicy policy;
     private final LayerLocations layers;
     private final VoterIndexes voters;
+    private final Calls calls;
 
     NodeHandler(
             Term term,
@@ -31,13 +39,15 @@ final class NodeHandler {
             DrainAudit audit,
             CurrentPolicy policy,
             LayerLocations layers,
-            VoterIndexes voters) {
+            VoterIndexes voters,
+            Calls calls) {
         this.term = term;
         this.replicas = replicas;
         this.audit = audit;
         this.policy = policy;
         this.layers = layers;
         this.voters = voters;
+        this.calls = calls;
     }
 
     CompletableFuture<Reply> drain(Address address, boolean draining) {
@@ -49,15 +59,15 @@ final class NodeHandler {
     }
 
     CompletableFuture<Reply> drained(Address address) {
-        return term.read().thenApply(ledger -> {
+        return term.read().thenCompose(ledger -> {
             NodeRecord node = ledger.roster().atOrForgotten(address).orElse(null);
             if (node == null) {
-                return noSuchNode(address);
+                return CompletableFuture.completedFuture(noSuchNode(address));
             }
             if (!node.draining()) {
-                return new Reply.Refused(address + " is not draining any more");
+                return CompletableFuture.completedFuture(new Reply.Refused(address + " is not draining any more"));
             }
-            return dependant(node, ledger).<Reply>map(Reply.NotYet::new).orElseGet(Reply.Done::new);
+            return unlessHeldUp(dependant(node, ledger), node, NodeHandler::done);
         });
     }
 
@@ -72,12 +82,9 @@ final class NodeHandler {
                 audit.commanded(node);
                 return commit(new Entry.Leave(node.node())).thenApply(_ -> new Reply.NotYet("it is draining"));
             }
-            Optional<String> duty =
-                    node != null && roster.disks().stream().anyMatch(other -> other.isServer() && other.stays())
-                            ? dutyOf(node, ledger)
-                            : Optional.empty();
-            return CompletableFuture.completedFuture(
-                    duty.<Reply>map(Reply.NotYet::new).orElseGet(Reply.Done::new));
+            return node != null && roster.disks().stream().anyMatch(other -> other.isServer() && other.stays())
+                    ? unlessHeldUp(dutyOf(node, ledger), node, NodeHandler::done)
+                    : done();
         });
     }
 
@@ -107,12 +114,43 @@ final class NodeHandler {
             if (!node.draining()) {
                 return setDraining(node, true).thenApply(_ -> new Reply.NotYet("it is draining"));
             }
-            return obstacle(node, ledger)
-                    .map(why -> CompletableFuture.<Reply>completedFuture(new Reply.NotYet(why)))
-                    .orElseGet(() -> changesAreCopied || !node.isServer()
+            return unlessHeldUp(
+                    obstacle(node, ledger),
+                    node,
+                    () -> changesAreCopied || !node.isServer()
                             ? commit(new Entry.Remove(node.disk()))
                             : copyChangesAndRemove(address));
         });
+    }
+
+    /** Takes the {@code next} step of a node's leaving, unless there is an obstacle, or programs' logs would go with it. */
+    private CompletableFuture<Reply> unlessHeldUp(
+            Optional<String> obstacle, NodeRecord node, Supplier<CompletableFuture<Reply>> next) {
+        return (obstacle.isPresent() || !node.isLive() ? CompletableFuture.completedFuture(obstacle) : logsOn(node))
+                .thenCompose(found -> found.map(why -> CompletableFuture.<Reply>completedFuture(new Reply.NotYet(why)))
+                        .orElseGet(next));
+    }
+
+    private CompletableFuture<Optional<String>> logsOn(NodeRecord node) {
+        Set<Integer> staying = term.ledger().roster().disks().stream()
+                .filter(NodeRecord::stays)
+                .map(NodeRecord::node)
+                .collect(Collectors.toSet());
+        return calls.send(node.address(), new Request.UncopiedLogs(staying), Timeouts.ANSWER)
+                .handleAsync(
+                        (reply, _) -> reply instanceof Reply.UncopiedLogs(List<String> identities)
+                                ? identities.stream()
+                                        .flatMap(identity -> term.ledger().runWithIdentity(identity).stream())
+                                        .findFirst()
+                                        .map(run ->
+                                                "too few of the nodes that stay have stored its part of the log of run "
+                                                        + run.id())
+                                : Optional.of("it has not said whether other nodes have its programs' logs"),
+                        term.loop());
+    }
+
+    private static CompletableFuture<Reply> done() {
+        return CompletableFuture.completedFuture(new Reply.Done());
     }
 
     private CompletableFuture<Reply> copyChangesAndRemove(Address address) {

@@ -76,9 +76,27 @@ final class LogBook {
         dropped += page.dropped();
     }
 
+    /**
+     * Adds another node's messages, and takes over its count of dropped ones if that is higher.
+     *
+     * @return whether there is news to pass on. A log that has overflowed has none, or its keepers would for ever send each other what they had dropped.
+     */
+    synchronized boolean merge(LogPage page) {
+        long before = serial;
+        long keptOrDropped = bySerial.size() + dropped;
+        page.messages().forEach(dated -> add(dated, false));
+        dropped = Math.max(keptOrDropped + (serial - before) - bySerial.size(), page.dropped());
+        return serial > before && dropped == 0;
+    }
+
     synchronized void limit(long mostBytes) {
         limitBytes = mostBytes;
         trim();
+    }
+
+    /** Returns a number that grows whenever the book changes. */
+    synchronized long changes() {
+        return serial + dropped;
     }
 
     synchronized long bytes() {

@@ -2,6 +2,7 @@ package idem.cluster.logs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import idem.cluster.consensus.ratis.SealedFile;
 import idem.cluster.transport.Sha256;
 import idem.engine.wire.MalformedException;
 import idem.engine.wire.RecordCodec;
@@ -14,18 +15,18 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * A gzipped {@link LogPage} for each of the latest runs that logged. A log can be had again by running the program, so
- * nothing here is synced, and no trouble with a file stops a node.
- */
+/** A gzipped {@link LogPage} for each of the latest runs that logged. No trouble with a file stops a node. */
 final class LogFolder {
     private static final Logger LOG = LoggerFactory.getLogger(LogFolder.class);
     private static final RecordCodec<LogPage> PAGES = RecordCodec.of(LogPage.class);
@@ -52,14 +53,17 @@ final class LogFolder {
         }
     }
 
-    synchronized void write(String run, LogPage page) {
+    /** Says whether the page is now synced. */
+    synchronized boolean write(String run, LogPage page) {
         try {
             Path next = Files.createDirectories(folder).resolve("next");
             try (OutputStream file = Files.newOutputStream(next);
                     OutputStream out = new GZIPOutputStream(file, 1 << 16)) {
                 out.write(PAGES.encode(page));
             }
+            SealedFile.sync(next);
             Files.move(next, fileOf(run), StandardCopyOption.ATOMIC_MOVE);
+            SealedFile.sync(folder);
             deleteOldest();
             isFailing = false;
         } catch (IOException e) {
@@ -68,6 +72,20 @@ final class LogFolder {
             }
             isFailing = true;
         }
+        return !isFailing;
+    }
+
+    /** Picks those of {@code runs} that have a file, unless they are among the {@code found}. */
+    List<String> find(Set<String> runs, Set<String> found) {
+        Set<Path> unclaimed = Stream.ofNullable(folder.toFile().listFiles())
+                .flatMap(Stream::of)
+                .map(File::toPath)
+                .collect(Collectors.toCollection(HashSet::new));
+        found.forEach(run -> unclaimed.remove(fileOf(run)));
+        return runs.stream()
+                .takeWhile(_ -> !unclaimed.isEmpty())
+                .filter(run -> unclaimed.remove(fileOf(run)))
+                .toList();
     }
 
     synchronized void delete(String run) {

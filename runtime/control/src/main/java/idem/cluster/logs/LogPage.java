@@ -14,6 +14,9 @@ public record LogPage(
         @Tag(1) List<Dated> messages,
         @Tag(2) long dropped,
         @Tag(3) long cursor) {
-    /** A message, and when it was written by its node's wall clock. */
-    public record Dated(@Tag(1) long timeMs, @Tag(2) LogMessage message) {}
+    /** A message, when it was written by its node's wall clock, and the number of that node's disk. */
+    public record Dated(
+            @Tag(1) long timeMs,
+            @Tag(2) LogMessage message,
+            @Tag(3) int disk) {}
 }

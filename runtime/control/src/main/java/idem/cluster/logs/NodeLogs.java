@@ -3,6 +3,7 @@ package idem.cluster.logs;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.logs.LogPage.Dated;
 import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
 import idem.cluster.time.Loop;
@@ -13,10 +14,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -25,10 +25,10 @@ import java.util.function.Supplier;
 
 /**
  * A node's part of every run's log. Writing a message only puts it in a {@link LogBook}. It goes to the disk and to the
- * next two nodes a moment later, and less often the more there is, so a program that floods its log can't flood those.
+ * other {@link LogKeepers} a moment later, and less often the more there is, so a program that floods its log can't flood those.
+ * The {@link LogRepairer} makes up for copies that are lost.
  */
 public final class NodeLogs {
-    private static final int OTHER_COPIES = 2;
     private static final long FOLDER_BYTES = 256 << 20;
 
     /** All nodes together keep about this much of a run, so that one client can gather it. */
@@ -45,18 +45,27 @@ public final class NodeLogs {
     private final LogFolder folder;
     private final Address self;
     private final Supplier<Collection<NodeRecord>> nodes;
+    private final Set<String> knownRuns;
+    private final LogRepairer repairer;
     private final Calls calls;
     private final Loop loop;
     private final LongSupplier wallClockMs;
     private final Map<String, RunLog> open = new ConcurrentHashMap<>();
     private final Map<Address, Long> unansweredBytes = new ConcurrentHashMap<>();
     private volatile Map<Long, String> running = Map.of();
+    private volatile LogKeepers keepers = new LogKeepers(List.of());
+    private volatile int disk;
 
-    /** It uses {@code loop} only for timers, and offloads all else. */
+    /**
+     * It uses {@code loop} only for timers, and offloads all else.
+     *
+     * @param knownRuns a live view of the identities of the runs that this disk knows, without the deleted ones
+     */
     public NodeLogs(
             Path folder,
             Address self,
             Supplier<Collection<NodeRecord>> nodes,
+            Set<String> knownRuns,
             Calls calls,
             Loop loop,
             LongSupplier wallClockMs) {
@@ -66,9 +75,17 @@ public final class NodeLogs {
         this.calls = calls;
         this.loop = loop;
         this.wallClockMs = wallClockMs;
+        this.knownRuns = knownRuns;
+        repairer = new LogRepairer(this, self, calls, loop);
     }
 
-    public void viewed(View view) {
+    public void start() {
+        repairer.start();
+    }
+
+    public void viewed(View view, int ownDisk) {
+        disk = ownDisk;
+        keepers = LogKeepers.among(nodes.get());
         running = view.identities();
     }
 
@@ -85,34 +102,79 @@ public final class NodeLogs {
         log.storing.request();
     }
 
+    /** Keeps a part of another node's log, and says so once that is synced. A run that this disk does not know may have been deleted. */
+    public synchronized Reply merge(Request.MergeLog part) {
+        String identity = part.identity();
+        if (!knownRuns.contains(identity) && !running.containsValue(identity)) {
+            return new Reply.NotYet("it does not know that run");
+        }
+        LogBook book = bookOf(identity);
+        long before = book.changes();
+        if (book.merge(part.page())) {
+            repairer.changed(identity);
+        }
+        boolean isOnDisk = book.changes() == before && !open.containsKey(identity);
+        return isOnDisk || folder.write(identity, book.since(0, _ -> true))
+                ? new Reply.Done()
+                : new Reply.NotYet("its disk refuses the log");
+    }
+
     /** It may read the disk. */
     public LogPage read(Request.ReadLog asked) {
-        return logOf(asked.identity()).loaded().since(asked.cursor(), asked::wants);
+        return bookOf(asked.identity()).since(asked.cursor(), asked::wants);
+    }
+
+    /** It reads the disk. */
+    public Reply uncopied(Request.UncopiedLogs asked) {
+        List<String> runs = new ArrayList<>();
+        open.values().stream().filter(log -> log.storing.isBusy()).forEach(log -> runs.add(log.identity));
+        runs.addAll(repairer.uncopied(asked.staying()));
+        return new Reply.UncopiedLogs(runs);
     }
 
     /** Drops a run's log. It blocks on the disk. */
-    public void delete(String identity) {
+    public synchronized void delete(String identity) {
         open.remove(identity);
         folder.delete(identity);
+        repairer.forget(identity);
+    }
+
+    LogKeepers keepers() {
+        return keepers;
+    }
+
+    boolean stays() {
+        return keepers.staying().stream().anyMatch(node -> node.disk() == disk);
+    }
+
+    /** Says whether more of a run's lines are to be expected here. */
+    boolean mayGrow(String identity) {
+        return running.containsValue(identity) && stays();
+    }
+
+    List<String> storedBeyond(Set<String> found) {
+        return folder.find(knownRuns, found);
     }
 
     private RunLog logOf(String identity) {
         return open.computeIfAbsent(identity, RunLog::new);
     }
 
-    private List<Address> liveNodes() {
-        return nodes.get().stream()
-                .filter(NodeRecord::isLive)
-                .sorted(Comparator.comparingInt(NodeRecord::node))
-                .map(NodeRecord::address)
-                .toList();
+    /** A log that nobody is writing is in memory only while it is used. Its cursors stay valid until its file changes. */
+    private synchronized LogBook bookOf(String identity) {
+        RunLog log = open.get(identity);
+        if (log != null) {
+            return log.loaded();
+        }
+        LogPage stored = folder.read(identity).orElseGet(() -> new LogPage(List.of(), 0, firstSerial()));
+        var book = new LogBook(Long.MAX_VALUE, stored.cursor());
+        book.addEarlier(stored);
+        book.limit(Math.max(book.bytes(), bookBytes(identity)));
+        return book;
     }
 
-    private List<Address> keepers() {
-        List<Address> ring = new ArrayList<>(liveNodes());
-        Collections.rotate(ring, -ring.indexOf(self));
-        ring.remove(self);
-        return ring.subList(0, Math.min(OTHER_COPIES, ring.size()));
+    private long firstSerial() {
+        return wallClockMs.getAsLong() << 20;
     }
 
     /** A node that is slow to answer goes without, so that copies don't pile up on the way to it. */
@@ -124,9 +186,14 @@ public final class NodeLogs {
         }
     }
 
-    private long bookBytes(int liveNodes) {
-        long ofHeap = Runtime.getRuntime().maxMemory() / HEAP_FRACTION / Math.max(1, open.size());
-        return Math.clamp(Math.min(CLUSTER_BYTES / Math.max(1, liveNodes), ofHeap), LEAST_BOOK_BYTES, MOST_BOOK_BYTES);
+    /** A stopped run's log grows only by what other nodes hand over, so it need not leave room for others. */
+    private long bookBytes(String identity) {
+        long bytes = Runtime.getRuntime().maxMemory() / HEAP_FRACTION;
+        if (running.containsValue(identity)) {
+            bytes = Math.min(CLUSTER_BYTES / Math.max(1, keepers.staying().size()), bytes);
+        }
+        return Math.clamp(
+                bytes / (open.containsKey(identity) ? Math.max(1, open.size()) : 1), LEAST_BOOK_BYTES, MOST_BOOK_BYTES);
     }
 
     private final class RunLog {
@@ -139,18 +206,18 @@ public final class NodeLogs {
 
         RunLog(String identity) {
             this.identity = identity;
-            book = new LogBook(bookBytes(liveNodes().size()), wallClockMs.getAsLong() << 20);
+            book = new LogBook(bookBytes(identity), firstSerial());
             closeLater();
         }
 
         void addOwn(LogMessage message) {
-            book.add(new Dated(wallClockMs.getAsLong(), message), true);
+            book.add(new Dated(wallClockMs.getAsLong(), message, disk), true);
             copying.request();
             storing.request();
         }
 
-        /** The node may have been restarted during the run. */
-        synchronized LogBook loaded() {
+        /** The node may have been restarted during the run. The caller holds the lock of the {@link NodeLogs}. */
+        LogBook loaded() {
             if (!isLoaded) {
                 folder.read(identity).ifPresent(book::addEarlier);
                 isLoaded = true;
@@ -159,9 +226,14 @@ public final class NodeLogs {
         }
 
         private long store() {
-            book.limit(bookBytes(liveNodes().size()));
-            folder.write(identity, loaded().since(0, _ -> true));
-            return book.bytes();
+            synchronized (NodeLogs.this) {
+                if (open.containsKey(identity)) {
+                    book.limit(bookBytes(identity));
+                    repairer.changed(identity);
+                    folder.write(identity, loaded().since(0, _ -> true));
+                }
+                return book.bytes();
+            }
         }
 
         private long copy() {
@@ -171,7 +243,10 @@ public final class NodeLogs {
                     .mapToLong(dated -> LogBook.bytesOf(dated.message()))
                     .sum();
             if (bytes > 0) {
-                keepers().forEach(keeper -> send(keeper, new Request.KeepLog(identity, fresh.messages()), bytes));
+                keepers.of(disk).stream()
+                        .map(NodeRecord::address)
+                        .filter(keeper -> !keeper.equals(self))
+                        .forEach(keeper -> send(keeper, new Request.KeepLog(identity, fresh.messages()), bytes));
             }
             return bytes;
         }

@@ -56,6 +56,8 @@ public sealed interface Reply {
 
     record Log(LogPage page) implements Reply {}
 
+    record UncopiedLogs(List<String> identities) implements Reply {}
+
     record Changes(List<Change> records, ChangeIds held) implements Reply {}
 
     record Allowance(long millis) implements Reply {}

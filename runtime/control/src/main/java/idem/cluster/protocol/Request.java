@@ -151,6 +151,12 @@ public sealed interface Request {
     /** Has a node keep copies of what a program has logged on another. */
     record KeepLog(String identity, List<LogPage.Dated> messages) implements ForMachine {}
 
+    /** Has a node add a part of another's log to its own, and sync that before it answers. */
+    record MergeLog(String identity, LogPage page) implements ForMachine {}
+
+    /** Asks a node that is to leave which of its logs have too few copies on the nodes with these numbers. */
+    record UncopiedLogs(Set<Integer> staying) implements ForMachine {}
+
     /** Has the leader begin its check of a program's code, while the client is still wiring it. */
     record BeginCheck(byte[] originals) implements ForMachine {
         /** More would hold up the client's other requests. */

@@ -68,6 +68,7 @@ class PermissionsTest {
                 NODE PassOn JoinThrough SurveyNode
                 NODE Allowance Inventory ReadBack EnterGeneration FoundGroup Unanswered AddTombstones Restore Listing Dispute
                 NODE EndRecovery Raft Survey TakeReplica Announce Identify Join HoldsReplica Leave SyncIndex UpdateIndex
+                NODE MergeLog UncopiedLogs
                 NODE KeepLog CheckPlan Rewire Weigh KeepChanges SyncRevocation NoteIssued
                 """));
     }

@@ -69,6 +69,6 @@ class LogBookTest {
     }
 
     private static Dated message(long id, long number) {
-        return new Dated(5, new LogMessage(LogMessage.Author.ofObject(id, "book"), number, 1, "", "line\n"));
+        return new Dated(5, new LogMessage(LogMessage.Author.ofObject(id, "book"), number, 1, "", "line\n"), 0);
     }
 }

@@ -189,6 +189,7 @@ public final class Node implements AutoCloseable {
                 settings.data().resolve("program-logs"),
                 settings.address(),
                 () -> member.membership().directory().records(),
+                machine.index.identities(),
                 new Calls(transport),
                 transport.loop(),
                 System::currentTimeMillis);
@@ -212,6 +213,7 @@ public final class Node implements AutoCloseable {
         transport.addListener(machine);
         member.membership().alsoSeekAt(machine.notes.knownNodes());
         member.start();
+        logs.start();
         watchdog.start();
     }
 
@@ -425,7 +427,7 @@ public final class Node implements AutoCloseable {
         @Override
         public void viewed(View view) {
             notes.votersAre(view.voters());
-            logs.viewed(view);
+            logs.viewed(view, member.disk());
         }
 
         @Override
@@ -484,6 +486,8 @@ public final class Node implements AutoCloseable {
                         logs.keep(copies);
                         return new Reply.Done();
                     });
+                case Request.MergeLog part -> transport.loop().offload(() -> logs.merge(part));
+                case Request.UncopiedLogs asked -> transport.loop().offload(() -> logs.uncopied(asked));
                 case Request.BeginCheck code ->
                     transport.loop().offload(() -> {
                         warmUp.close();

@@ -120,7 +120,6 @@ class LeavingDisksTest {
     }
 
     @Test
-    @OpenBug(name = "program-logs-can-be-lost", symptom = "the log on the node that stays", sometimes = true)
     void aProgramsLogIsCopiedBeforeItsNodeLeaves() throws IOException {
         try (var cluster = new InProcessCluster(root, 1)) {
             Address leaving = cluster.addresses().getFirst();
