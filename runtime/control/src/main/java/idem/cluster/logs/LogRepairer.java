@@ -1,6 +1,5 @@
 package idem.cluster.logs;
 
-import java.util.concurrent.Executors;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.logs.LogPage.Dated;
 import idem.cluster.protocol.Calls;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -125,7 +125,8 @@ final class LogRepairer {
         CompletableFuture<?> round = CompletableFuture.completedFuture(null);
         for (var run : byRun.entrySet()) {
             if (isDue(run.getKey(), run.getValue())) {
-round = round.thenComposeAsync(_ -> repair(run.getKey(), run.getValue(), keepers, silent), this::offload);
+                round = round.thenComposeAsync(
+                        _ -> repair(run.getKey(), run.getValue(), keepers, silent), this::offload);
             }
         }
         return round;
@@ -192,15 +193,21 @@ round = round.thenComposeAsync(_ -> repair(run.getKey(), run.getValue(), keepers
         CompletableFuture<Boolean> kept = CompletableFuture.completedFuture(true);
         for (List<Dated> piece : cut(log.messages().stream().filter(wanted).toList())) {
             var request = new Request.MergeLog(run, new LogPage(piece, dropped, 0));
-kept = kept.thenComposeAsync(soFar -> soFar
-? calls.send(keeper.address(), request, Timeouts.SLOW_ANSWER).thenApply(Reply.Done.class::isInstance)
-: CompletableFuture.completedFuture(false), this::offload);
+            kept = kept.thenComposeAsync(
+                    soFar -> soFar
+                            ? calls.send(keeper.address(), request, Timeouts.SLOW_ANSWER)
+                                    .thenApply(Reply.Done.class::isInstance)
+                            : CompletableFuture.completedFuture(false),
+                    this::offload);
         }
         return kept;
     }
 
     private void offload(Runnable step) {
-        var _ = loop.offload(Executors.callable(step));
+        var _ = loop.offload(() -> {
+step.run();
+return true;
+});
     }
 
     private static List<List<Dated>> cut(List<Dated> messages) {
