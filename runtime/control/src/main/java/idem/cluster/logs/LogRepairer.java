@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -205,9 +204,9 @@ final class LogRepairer {
 
     private void offload(Runnable step) {
         var _ = loop.offload(() -> {
-step.run();
-return true;
-});
+            step.run();
+            return true;
+        });
     }
 
     private static List<List<Dated>> cut(List<Dated> messages) {
