@@ -9,7 +9,6 @@ import idem.api.Idem;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
-import idem.bugs.OpenBug;
 import idem.engine.host.HostSettings;
 import idem.examples.common.Sizes;
 import java.util.ArrayList;
@@ -29,7 +28,6 @@ class DeadValuesTest {
     }
 
     @Test
-    @OpenBug(name = "chain-of-several-homes-is-forgotten-slowly", symptom = FULLEST)
     void soIsOneWhoseSmallLinksJoinTwoHomes() {
         assertThat(peakBytes(Workload.sized(Margins.class, "clerks=2"), MS / 10))
                 .as(FULLEST)

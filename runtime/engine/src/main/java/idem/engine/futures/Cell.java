@@ -51,6 +51,9 @@ public final class Cell extends NamedFuture<Object> {
     /** Whether its value is at its home, and is not fetched until an object reads it. */
     boolean dormant;
 
+    /** Whether this shard's pin of it may have been withdrawn. If it proves to be a link, it then counts as a mere copy. */
+    boolean unpinned;
+
     /** Whether it is known that its request will never be served, so that nothing need find it by name. */
     boolean inVain;
 

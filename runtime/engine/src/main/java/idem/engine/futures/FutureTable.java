@@ -325,6 +325,7 @@ public final class FutureTable {
             cell.escaped = !isHomeOf(cell);
             if (cell.large && isWanted(cell.name())) {
                 cell.dormant = true;
+                cell.unpinned = true;
                 listener.noLongerWanted(cell.name());
             } else if (cell.mayBeNamed() && !isHomeOf(cell)) {
                 // Its home has kept it only if the flags below say so.
@@ -427,6 +428,15 @@ public final class FutureTable {
     @SuppressWarnings("ReferenceEquality") // Two cells may have one name.
     boolean isKeptAtHome(Cell link) {
         return cells.get(link.name()) == link && (!isHomeOf(link) || (link.escaped && link.foundAfterReplay));
+    }
+
+    /** Says whether a pin may be withdrawn, and notes that it is. It may not if the future has proved to be a link, and so may have been named. */
+    boolean unpin(FutureName name) {
+        Cell cell = cells.get(name);
+        if (cell != null && !cell.isLink()) {
+            cell.unpinned = true;
+        }
+        return cell == null || cell.unpinned;
     }
 
     /** Keeps a link that a message has named past the next commit, after which pins take over. */
@@ -559,7 +569,7 @@ public final class FutureTable {
         }
         recent.offer(cell);
         if (cells.get(cell.name()) == cell) {
-            if (cell.isLink()) {
+            if (cell.isLink() && !cell.unpinned) {
                 listener.kept(cell);
             } else if (!cell.large) {
                 cells.remove(cell.name());

@@ -190,8 +190,12 @@ public final class Subscriptions implements FutureTable.Listener {
         }
         mayWithdraw = false;
         Set<FutureName> needed = table.behind(keptAtCommit);
-        List<FutureName> needless =
-                withdrawable.stream().filter(name -> !needed.contains(name)).toList();
+        List<FutureName> needless = new ArrayList<>();
+        for (FutureName name : withdrawable) {
+            if (!needed.contains(name) && table.unpin(name)) {
+                needless.add(name);
+            }
+        }
         needless.forEach(withdrawable::remove);
         return needless;
     }
@@ -219,11 +223,10 @@ public final class Subscriptions implements FutureTable.Listener {
         return overdue;
     }
 
-    /** A link stays pinned. The shard that had its name may yet be sent a copy, and would take it that this one keeps that. */
     private void unpin(FutureName name, int fromShard, int epoch, FutureTable table) {
         Cell cell = table.settled(name);
         Map<Integer, Integer> pins = indirectlyPinned.get(name);
-        if (cell != null && cell.large && pins != null && pins.remove(fromShard, epoch) && pins.isEmpty()) {
+        if (cell != null && pins != null && pins.remove(fromShard, epoch) && pins.isEmpty()) {
             indirectlyPinned.remove(name);
             mayForgetMore |= !pinnedIn.containsKey(name);
         }

@@ -237,6 +237,32 @@ class FutureTableTest {
         return table.save(new ImageWriter(statics), CellWriter.forCheckpointOf(table), new DeferredValues());
     }
 
+    @Test
+    void aLinkIsNamedToOthersOnlyIfItsPinStands() {
+        Cell link = history(table(true));
+        FutureTable pinning = table(false);
+        FutureTable withdrawing = table(false);
+        var _ = mention(link, pinning, false);
+        var _ = mention(link, withdrawing, false);
+
+        assertThat(withdrawing.unpin(link.name())).isTrue();
+
+        assertThat(namedInAMessageWith(mention(link, withdrawing, true))).doesNotContain(link.name());
+        assertThat(namedInAMessageWith(mention(link, pinning, true))).contains(link.name());
+        assertThat(pinning.unpin(link.name())).isFalse();
+    }
+
+    private static Cell mention(Cell link, FutureTable reader, boolean copied) {
+        CellWriter writer = CellWriter.forMessage();
+        writer.add(link);
+        if (copied) {
+            writer.addWanted(link);
+        }
+        var words = new WordBuffer();
+        var _ = writer.writeTo(words);
+        return reader.absorb(new WordCursor(Arrays.copyOf(words.array(), words.size())))[0];
+    }
+
     private static Cell history(FutureTable home) {
         return history(home, 100);
     }
