@@ -16,7 +16,7 @@ that a loss interrupts, once for each commit, and takes the next when its hosts 
 
 A run that ends in a deadlock, with a shard that holds another's future which will never be filled, still needs three epochs in a row. One epoch can't tell that value from one that is on its way.
 
-**Test.** `EndingTest`, of which eleven cases failed without the fix. `PartialCommitTest.ofRequests` had reached its quota of partial commits only because of this bug: its run saved its last result before the sixth of twelve losses.
-That run now has twice the steps.
+**Test.** `EndingTest`, of which eleven cases failed without the fix. `PartialCommitTest` had reached its quota of partial commits only because of this bug. Of twelve losses, its run of requests saved its last result before the sixth, and its run of values before the first.
+They now have 6,000 steps for 3,000, and 1,500 days for 60, with the same losses and the same quota.
 
 **Cost.** A number in each report of a checkpoint, so the protocol changed, and no stored format did. Each checkpoint looks through its table of futures once more, which was not measured.

@@ -19,10 +19,11 @@ What is left is time, never a wrong result. Saving still waits for the call to r
 - The shard has ever had a batch or a value from an incarnation that has been replaced, even one that it has since agreed with. Its inboxes can't be read while it runs,
   and not to wait for them could save results of two histories.
 - A replay needs words, a value or a receipt from it, or it has yet to hear that one of its results is saved.
-- Other shards can't get a core because of it.
+- Other shards that have something to compare [can't get a core](lost-shard-goes-to-a-node-in-a-long-call.md) because of it.
 
 Two ways to narrow the first case were considered, and neither was built. The host could compare a replay's words itself, but that is a second copy of each inbox's position and hash, kept outside the shard, and
 it would have to be as right as the first. Or a shard that has agreed could forget the replaced sources, but the host reads that set from another thread, and a source that it missed would open the gate wrongly.
+The first would also have to ack the replay's batches, give it credit, and exchange marks with senders that start level. Since no epoch commits during the call, a run would still stop once its logs were full.
 
 **Test.** `LongCallTest`. Its first case saved nothing without the fix. The second shows that the gate still holds for a shard with words to compare, and that the run says so.
 The third is the open part. In `BystanderTest` the replay differs, and nothing of it is saved, wherever the trace of the first execution is. Two of its cases fail if the host answers for every shard in a long call.

@@ -79,7 +79,7 @@ public class PartialCommitTest {
     }
 
     private static ExecutionState afterManyLosses() {
-        var script = new Script(scenarios(40), 20, 40);
+        var script = new Script(scenarios(40, 60), 20, 40);
         Cluster cluster = script.cluster;
         assertThat(script.reachesCallForCheckpoints()).isTrue();
 
@@ -102,7 +102,7 @@ public class PartialCommitTest {
     }
 
     public static List<String> ofValues() {
-        return violationsOf(scenarios(12));
+        return violationsOf(scenarios(12, 1500));
     }
 
     public static List<String> ofRandomSchedules() {
@@ -115,8 +115,8 @@ public class PartialCommitTest {
                 .toList();
     }
 
-    private static Workload scenarios(int portfolios) {
-        return Workload.sized(Scenarios.class, "portfolios=" + portfolios, "instruments=400", "days=60");
+    private static Workload scenarios(int portfolios, int days) {
+        return Workload.sized(Scenarios.class, "portfolios=" + portfolios, "instruments=400", "days=" + days);
     }
 
     private static List<String> violationsOf(Workload workload) {

@@ -247,8 +247,8 @@ class FutureTableTest {
 
         assertThat(withdrawing.unpin(link.name())).isTrue();
 
-        assertThat(namedInAMessageWith(mention(link, withdrawing, true))).doesNotContain(link.name());
-        assertThat(namedInAMessageWith(mention(link, pinning, true))).contains(link.name());
+        assertThat(mention(link, withdrawing, true).mayBeNamed()).isFalse();
+        assertThat(mention(link, pinning, true).mayBeNamed()).isTrue();
         assertThat(pinning.unpin(link.name())).isFalse();
     }
 
