@@ -1,14 +1,30 @@
-# A new voter votes before it has copies
+# A new voter voted before it had copies
 
-**This bug is open.** No fix was built.
+**Found by** those who wrote the rules for copies, by reasoning, and later staged in the simulator.
 
-**Found by** those who wrote the rules for copies, by reasoning. It has now been staged in the simulator.
+**How it showed.** A lone founder with 400 results grew to five voters, and was destroyed at that moment. The other four elected a leader, and some blobs had no copy, though only one of five voters was lost.
+A majority of the voters also lacked some results when disks were wiped one after another, each as soon as the last voted again, and when all five voters were drained.
 
-**How it shows.** A lone founder with 400 results grows to five voters, and is destroyed at that moment. The other four elect a leader, and some blobs have no copy. The cluster had not called itself settled, and reports such results as unreachable.
+**Cause.** A save waits for a majority of the voters, so that every majority has a copy. A change of the voters did not keep that true. It waited for the new replica's log, and left the blobs to repair.
 
-**Why a later vote would save no result.** This is reasoning. A blob is lost when all of its holders are destroyed before repair has copied it. Repair begins when a node joins, and a vote does not slow it. If the new nodes voted only once they had their copies, the same loss at the same moment would take the same blobs, and the control group too.
-It would also leave a group that has lost a voter short of one for as long as the copying takes. The gain would be only that the list of voters said what `settled` says now.
+**Fix.** Every change waits for `ChangeAudit`.
 
-Nearly full disks and saves during a drain, which also leave fewer copies, were not looked into.
+1. The leader names the next voters in its views and its status. `ReplicationPolicy` then asks for a majority of those too, so puts, the check before a save, repair and trimming all follow.
+2. It commits an empty entry, and waits for the saves that were judged by the earlier policy. The ledger then has every blob that needs checking, however many are saved afterwards.
+3. It asks the next voters for those blobs, and again for the ones that fall short, until a majority has each. The record is not enough, since an upload may have failed behind its quorum, and a disk may have come back old.
 
-**Test.** `DurabilityTest.everyResultOutlivesTheFounderOfAGroupThatHasOnlyJustGrown`, which is expected to fail.
+A node that has brought the change no nearer for 20 s, as a full one won't, is drawn anew among the spares.
+
+**What was considered.**
+
+- Waiting for `settled` before each change needs no new message, but can wait for ever. Repair keeps a blob on only a bare majority of voters that are all draining, and never aims at a node that does not vote yet.
+- Counting only live holders would keep five voters at a bare majority after two deaths, until most blobs had been copied. The audit counts a holder that is down, so the first is replaced at once. The second is replaced when the results bear two more losses.
+
+**What it does not do.** No result gets its second copy sooner. A lone founder that is destroyed in the middle of the copying still takes results along, but it is then the only voter, as `status` says.
+A blob of which no copy can be reached holds nothing back, and neither does a recovery, which has no repair until it ends. A replica that is made again to end a leaderless spell is not audited either, since repair needs a leader.
+Results can then be lost only with a majority of the voters' disks.
+
+**Test.** In `DurabilityTest`: `everyResultOutlivesTheFounderOfAGroupThatHasOnlyJustGrown`, `everyResultOutlivesVotersThatAreLostAsFastAsTheyAreReplaced` and `votersThatAreAllDrainedInARunPassTheirResultsOnWithTheirReplicas`. Each fails without the fix.
+
+**Cost.** Each change takes one more commit, and a round trip for every 1,000 blobs, in which the voters look for the files. A cluster with much data grows only as fast as it copies.
+If most voters are given notice at once, and it runs out before the copying ends, the group needs a recovery, where it used to go on without those results. Views and the status have one more field. No stored format changes.

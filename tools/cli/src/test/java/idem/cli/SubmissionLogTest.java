@@ -107,6 +107,7 @@ class SubmissionLogTest {
                 new Leader(1, Address.loopback(1)),
                 List.of(),
                 List.of(),
+                List.of(),
                 true,
                 CopyStatus.SOUND,
                 List.of(run),

@@ -154,7 +154,7 @@ final class Client {
             ClusterStatus status = reply.status();
             cluster = status;
             directory.dropErased(status.nodes());
-            directory.update(status.nodes(), status.voters());
+            directory.update(status.nodes(), status.voters(), status.nextVoters());
             search.votersAre(status.voters());
             long shown = status.runs().stream()
                     .limit(1)

@@ -3,7 +3,6 @@ package idem.testkit.cluster;
 import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.RunListing;
@@ -12,6 +11,7 @@ import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
+import idem.cluster.protocol.VoterId;
 import idem.cluster.store.RetentionClass;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Sha256;
@@ -20,12 +20,15 @@ import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
 import idem.engine.wire.RecordCodec;
 import idem.testkit.simulation.Conditions;
+import idem.testkit.simulation.Violation.Promise;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever the control group survives, saved results and an accepted run's program and input survive too. */
@@ -98,7 +101,6 @@ class DurabilityTest {
     }
 
     @Test
-    @OpenBug(name = "unsettled-cluster-bears-fewer-losses", symptom = "the blobs that the group outlived")
     void everyResultOutlivesTheFounderOfAGroupThatHasOnlyJustGrown() {
         var scene = new Scene(Periods.on(2, 400), 1, 1);
         scene.finish();
@@ -117,6 +119,77 @@ class DurabilityTest {
         assertThat(blobs(scene))
                 .as("the blobs that the group outlived")
                 .allMatch(blob -> world.copiesOf(blob.sha256()) > 0);
+    }
+
+    /** Each loss comes at the very moment at which the group has made up for the last. */
+    @ParameterizedTest
+    @CsvSource({"3, false", "5, false", "3, true", "5, true"})
+    void everyResultOutlivesVotersThatAreLostAsFastAsTheyAreReplaced(int voters, boolean comeBackEmpty) {
+        var scene = new Scene(Periods.on(2, 400), voters, 1);
+        scene.finish();
+        World world = scene.world;
+        requireACopyInEveryMajority(world);
+        for (Server lost : scene.followers()) {
+            List<VoterId> own = world.history.replicas().stream()
+                    .filter(replica -> replica.address().equals(lost.address))
+                    .toList();
+            if (comeBackEmpty) {
+                world.kill(lost, true);
+                lost.disk = world.newDisk();
+                world.boot(lost);
+            } else {
+                world.replace(lost);
+            }
+            Scene.stepUntil(world, () -> {
+                List<VoterId> now = world.history.replicas();
+                return now.size() >= voters && Collections.disjoint(own, now);
+            });
+        }
+        scene.pass(20);
+
+        assertThat(blobs(scene)).allMatch(blob -> world.copiesOf(blob.sha256()) > 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void votersThatAreAllDrainedInARunPassTheirResultsOnWithTheirReplicas(long seed) {
+        var scene = new Scene(Periods.on(2, 400), 5, seed);
+        World world = scene.world;
+        List<Server> first = scene.voters();
+        Stream.generate(world::addServer).limit(5).forEach(world::boot);
+        scene.await("many results", 600, () -> scene.simulation.client.results.size() >= 100);
+        requireACopyInEveryMajority(world);
+
+        for (Server voter : first) {
+            var _ = scene.simulation.client.ask(new Request.Drain(voter.address, true), Reply.Done.class);
+        }
+
+        scene.await("the new voters", 120, () -> Collections.disjoint(first, scene.voters()));
+        scene.finish();
+    }
+
+    /** Is checked whenever a change of the voters ends. */
+    private static void requireACopyInEveryMajority(World world) {
+        world.history.observe(entry -> {
+            if (entry.previous == null
+                    || !entry.previous.configuration.isChanging()
+                    || entry.configuration.isChanging()) {
+                return;
+            }
+            List<VoterId> replicas = entry.configuration.replicas();
+            List<ModelDisk> voting = world.servers.stream()
+                    .map(server -> server.disk)
+                    .filter(disk -> replicas.stream().map(VoterId::id).anyMatch(disk.replicas::containsKey))
+                    .toList();
+            for (BlobRef blob : entry.ledger.durableBlobs()) {
+                if (voting.stream()
+                                .filter(disk -> !disk.hasDurable(blob.sha256()))
+                                .count()
+                        > replicas.size() / 2) {
+                    world.breach(Promise.P2).accept("a majority of " + replicas + " lacks " + blob);
+                }
+            }
+        });
     }
 
     @Test

@@ -1,6 +1,7 @@
 package idem.testkit.cluster;
 
 import static idem.testkit.cluster.Scene.seconds;
+import static idem.testkit.cluster.Scene.stepUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.bugs.OpenBug;
@@ -579,14 +580,6 @@ class OpenGroupBugsTest {
                 .map(ReplicaState::log)
                 .max(LogPosition::compareTo)
                 .orElseThrow();
-    }
-
-    /** Stops at the very event that makes the condition hold. */
-    private static void stepUntil(World world, BooleanSupplier condition) {
-        for (long deadlineNs = world.timeline.nowNs() + seconds(120); !condition.getAsBoolean(); ) {
-            assertThat(world.timeline.nowNs()).as("the time of the moment").isLessThan(deadlineNs);
-            world.timeline.step();
-        }
     }
 
     private static void assertCommits(Scene scene) {

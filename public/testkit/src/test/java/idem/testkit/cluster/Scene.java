@@ -1,5 +1,7 @@
 package idem.testkit.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
@@ -41,6 +43,14 @@ final class Scene {
 
     static long seconds(double seconds) {
         return (long) (seconds * Timeline.SECOND);
+    }
+
+    /** Stops at the very event that makes the condition hold. */
+    static void stepUntil(World world, BooleanSupplier condition) {
+        for (long deadlineNs = world.timeline.nowNs() + seconds(120); !condition.getAsBoolean(); ) {
+            assertThat(world.timeline.nowNs()).as("the time of the moment").isLessThan(deadlineNs);
+            world.timeline.step();
+        }
     }
 
     void pass(double seconds) {

@@ -13,12 +13,25 @@ final class CurrentPolicy {
     private final int firstVoters;
     private @Nullable Roster roster;
     private List<Address> voters = List.of();
+    private List<Address> expected = List.of();
     private ReplicationPolicy policy = ReplicationPolicy.EMPTY;
 
     /** Is told how many voters the cluster began with, or 0 after a recovery, which ends only when its nodes have joined. */
     CurrentPolicy(Term term, int firstVoters) {
         this.term = term;
         this.firstVoters = firstVoters;
+    }
+
+    /** Takes note of who is to vote after the coming change, or that none is coming. */
+    void expect(List<Address> next) {
+        if (!next.equals(expected)) {
+            expected = next;
+            roster = null;
+        }
+    }
+
+    List<Address> expected() {
+        return expected;
     }
 
     ReplicationPolicy get() {
@@ -36,7 +49,7 @@ final class CurrentPolicy {
             voters = nextVoters;
             // The voters elect a leader before they join.
             int awaited = Math.max(0, firstVoters - nextRoster.disks().size());
-            policy = Roster.policyOf(nextRoster.disks(), nextVoters, awaited);
+            policy = Roster.policyOf(nextRoster.disks(), nextVoters, expected, awaited);
         }
         return policy;
     }

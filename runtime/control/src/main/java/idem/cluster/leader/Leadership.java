@@ -97,12 +97,14 @@ public final class Leadership implements BlobCatalogue {
         this.census = new CopyCensus(term, policy, blobs);
         this.moves = new MoveBatcher(term);
 
-        this.replicas = new VoterReconfigurer(term, policy, disk, calls, clock);
+        this.replicationCheck = new ReplicationCheck(term, holders, policy);
+        this.recovery = new RecoveryHandler(term, calls.generation());
+        var changeAudit = new ChangeAudit(term, policy, blobs, census, replicationCheck, recovery);
+        this.replicas = new VoterReconfigurer(term, policy, changeAudit, disk, calls, clock);
         this.confirmations = new SaveConfirmer(term, holders, policy, replicas, calls);
         this.health = membership.health();
 
         this.registrar = new Registrar(term, calls, replicas, membership::publish);
-        this.replicationCheck = new ReplicationCheck(term, holders, policy);
         this.queue = new RunQueue(term, clock, calls);
         this.coordinators = new Coordinators(term, replicationCheck, queue, ports, coordinating);
         health.preside(new Court(term, coordinators));
@@ -125,7 +127,6 @@ public final class Leadership implements BlobCatalogue {
                 planCheck);
         this.deletions = new DeletionHandler(term, indexes, ports);
         this.access = new AccessHandler(term, indexes, ports::wallClockMs, this::dispatch);
-        this.recovery = new RecoveryHandler(term, calls.generation());
         foreignDisks.forEach(recovery::haltUnlessReconciled);
         this.audit = new DrainAudit(term, holders, policy, replicationCheck, recovery);
         this.nodes = new NodeHandler(term, replicas, audit, policy, layers, indexes);
@@ -345,14 +346,16 @@ public final class Leadership implements BlobCatalogue {
     /** The replicas are those of the moment at which the copies are counted, or a new voter might seem to have its share. */
     private CompletableFuture<Reply> status(Ledger ledger) {
         List<Address> voters = replicas.addresses();
+        List<Address> next = replicas.nextAddresses();
         boolean groupIsWhole = replicas.isSettled(ledger.roster());
         return census.count(ledger)
                 .thenCombine(
                         confirmations.ofNewResults(ledger),
-                        (count, _) -> status(ledger, voters, groupIsWhole, count.status()));
+                        (count, _) -> status(ledger, voters, next, groupIsWhole, count.status()));
     }
 
-    private Reply status(Ledger ledger, List<Address> voters, boolean groupIsWhole, CopyStatus copies) {
+    private Reply status(
+            Ledger ledger, List<Address> voters, List<Address> next, boolean groupIsWhole, CopyStatus copies) {
         Map<String, Long> lacking = recovery.forgottenOn(ledger, _ -> true);
         // A run counts as forgotten until a recovery has added all of it, since a part would seem to have failed.
         Predicate<RunRecord> isKnown = run -> !(run.isArriving() && lacking.containsKey(run.identity()));
@@ -361,6 +364,7 @@ public final class Leadership implements BlobCatalogue {
                 term.leader(),
                 ledger.roster().disks(),
                 voters,
+                next,
                 groupIsWhole,
                 copies,
                 ledger.runs().stream()

@@ -17,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 final class NodeHandler {
     private static final String STILL_VOTES =
             "it is still a voter, and stays one while too many others are down; start or remove those first";
+    private static final String AWAITS_COPIES =
+            "it is still a voter, and stays one until the saved files have been copied to the next voters; check that those have room";
 
     private final Term term;
     private final VoterReconfigurer replicas;
@@ -98,7 +100,7 @@ final class NodeHandler {
             if (!node.isLive()) {
                 // It may be back at any moment, and the group may have come to need its replica by then.
                 return votes(node)
-                        ? CompletableFuture.completedFuture(new Reply.NotYet(STILL_VOTES))
+                        ? CompletableFuture.completedFuture(new Reply.NotYet(whyItVotes()))
                         : commit(new Entry.Remove(node.disk()));
             }
             if (ledger.roster().disks().stream().filter(NodeRecord::isLive).count() == 1) {
@@ -126,7 +128,11 @@ final class NodeHandler {
     }
 
     private Optional<String> obstacle(NodeRecord node, Ledger ledger) {
-        return votes(node) ? Optional.of(STILL_VOTES) : dependant(node, ledger);
+        return votes(node) ? Optional.of(whyItVotes()) : dependant(node, ledger);
+    }
+
+    private String whyItVotes() {
+        return replicas.awaitsCopies() ? AWAITS_COPIES : STILL_VOTES;
     }
 
     private boolean votes(NodeRecord node) {

@@ -86,7 +86,10 @@ final class Registrar {
         long progressGapMs = IndexFollower.meanGap(members).toMillis();
         if (!tags.equals(issued.tags())
                 || ledger.roster().history() != issued.stamp().history()
-                || (sinceMs >= gapMs && (changes || !replicas.addresses().equals(issued.voters())))
+                || (sinceMs >= gapMs
+                        && (changes
+                                || !replicas.addresses().equals(issued.voters())
+                                || !replicas.nextAddresses().equals(issued.nextVoters())))
                 || (sinceMs >= ARRIVALS_FACTOR * gapMs && arrivals)
                 || (sinceMs >= progressGapMs
                         && ledger.version() != issued.stamp().version())) {
@@ -243,6 +246,7 @@ final class Registrar {
                 ledger.roster().disks(),
                 ledger.roster().erasedAt(),
                 replicas.addresses(),
+                replicas.nextAddresses(),
                 plans,
                 identities,
                 serials,

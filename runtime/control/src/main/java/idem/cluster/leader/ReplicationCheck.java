@@ -5,6 +5,7 @@ import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Roster;
 import idem.cluster.store.BlobCatalogue;
+import idem.cluster.store.CopyRule;
 import idem.cluster.store.Holders;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.TooFewCopiesException;
@@ -16,10 +17,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -84,15 +87,21 @@ final class ReplicationCheck {
 
     /** Yields the hashes of those of the ledger's blobs that none of the given holders says it has. */
     CompletableFuture<Set<String>> withoutACopy(List<BlobRef> blobs) {
+        return shortOfCopies(blobs, (_, disks) -> !disks.isEmpty(), () -> true);
+    }
+
+    /** Yields the hashes of those of the ledger's blobs that too few of the given holders say they have. It stops asking once that is not wanted. */
+    CompletableFuture<Set<String>> shortOfCopies(
+            List<BlobRef> blobs, BiPredicate<BlobRef, List<Integer>> areEnough, BooleanSupplier isWanted) {
         Set<String> hashes = new HashSet<>();
         CompletableFuture<?> asked = CompletableFuture.completedFuture(null);
         for (List<BlobRef> page : blobs.stream()
                 .gather(Gatherers.windowFixed(IndexUpdate.MOST_RESULTS))
                 .toList()) {
             asked = asked.thenComposeAsync(
-                    _ -> new Inquiry(page, Set.of(), _ -> disks -> !disks.isEmpty())
-                            .look()
-                            .exceptionally(failure -> {
+                    _ -> !isWanted.getAsBoolean()
+                            ? CompletableFuture.failedFuture(new CancellationException())
+                            : new Inquiry(page, Set.of(), _ -> areEnough).look().exceptionally(failure -> {
                                 TooFewCopiesException.blobsOf(failure).forEach(blob -> hashes.add(blob.sha256()));
                                 return null;
                             }),
@@ -126,8 +135,9 @@ final class ReplicationCheck {
                 Set.copyOf(givenUpNs.keySet()));
     }
 
-    private Predicate<List<Integer>> isQuorum(Roster roster) {
-        return policy.of(roster).quorum()::isMetBy;
+    private BiPredicate<BlobRef, List<Integer>> isQuorum(Roster roster) {
+        CopyRule quorum = policy.of(roster).quorum();
+        return (_, disks) -> quorum.isMetBy(disks);
     }
 
     private static final class Naming {
@@ -145,13 +155,13 @@ final class ReplicationCheck {
         private final Set<BlobRef> named;
 
         /** Says which disks are enough. */
-        private final Function<Roster, Predicate<List<Integer>>> rule;
+        private final Function<Roster, BiPredicate<BlobRef, List<Integer>>> rule;
 
         private final Map<String, List<NodeRecord>> witnesses = new HashMap<>();
         private final CompletableFuture<Void> verdict = new CompletableFuture<>();
         private int awaited;
 
-        Inquiry(List<BlobRef> blobs, Set<BlobRef> named, Function<Roster, Predicate<List<Integer>>> rule) {
+        Inquiry(List<BlobRef> blobs, Set<BlobRef> named, Function<Roster, BiPredicate<BlobRef, List<Integer>>> rule) {
             this.rule = rule;
             this.named = named;
             this.blobs = blobs;
@@ -204,9 +214,9 @@ final class ReplicationCheck {
 
         private void judge() {
             Roster roster = term.ledger().roster();
-            Predicate<List<Integer>> areEnough = rule.apply(roster);
+            BiPredicate<BlobRef, List<Integer>> areEnough = rule.apply(roster);
             List<BlobRef> lacking = blobs.stream()
-                    .filter(blob -> !areEnough.test(disksWith(blob, roster)))
+                    .filter(blob -> !areEnough.test(blob, disksWith(blob, roster)))
                     .toList();
             if (lacking.isEmpty()) {
                 verdict.complete(null);

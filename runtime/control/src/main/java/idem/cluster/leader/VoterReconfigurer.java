@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +33,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the control group at five serving replicas on five machines, or as near as the cluster allows, one change at a time.
+ * Each waits for the {@link ChangeAudit}.
  *
  * <p>A dead replica with no spare to take over is dropped from a group of odd size. The majority is then as large as before, but
  * a replica that restarts need no longer hear from the dead one. A group of even size keeps it, or would commit on fewer disks.
@@ -57,6 +59,7 @@ final class VoterReconfigurer {
 
     private final Term term;
     private final CurrentPolicy policy;
+    private final ChangeAudit audit;
     private final VoterDisk disk;
     private final Calls calls;
     private final AwakeClock clock;
@@ -69,11 +72,17 @@ final class VoterReconfigurer {
     /** The replicas whose folders have turned up at other addresses. */
     private final Set<VoterId> moved = new HashSet<>();
 
+    /** The replicas that are not on their nodes' disks. */
+    private final Set<VoterId> gone = new HashSet<>();
+
     private final DistinctLog log = new DistinctLog();
     private final Set<Address> leaving = new HashSet<>();
     private List<VoterId> replicas;
     private boolean changing;
     private @Nullable VoterId offered;
+
+    /** The node that is to get a replica in the latest change to have been prepared. */
+    private @Nullable Address nominee;
     /** Completes when the node has answered the latest offer. */
     private volatile CompletableFuture<?> offerAnswered = CompletableFuture.completedFuture(null);
 
@@ -81,8 +90,10 @@ final class VoterReconfigurer {
     private long offeredServedAtMs;
     private long retryAtMs;
 
-    VoterReconfigurer(Term term, CurrentPolicy policy, VoterDisk disk, Calls calls, AwakeClock clock) {
+    VoterReconfigurer(
+            Term term, CurrentPolicy policy, ChangeAudit audit, VoterDisk disk, Calls calls, AwakeClock clock) {
         this.policy = policy;
+        this.audit = audit;
         this.disk = disk;
         this.term = term;
         this.calls = calls;
@@ -92,6 +103,16 @@ final class VoterReconfigurer {
 
     List<Address> addresses() {
         return replicas.stream().map(VoterId::address).distinct().toList();
+    }
+
+    /** See {@link idem.cluster.protocol.View#nextVoters}. */
+    List<Address> nextAddresses() {
+        return policy.expected();
+    }
+
+    /** See {@link ChangeAudit#awaitsCopies}. */
+    boolean awaitsCopies() {
+        return audit.awaitsCopies();
     }
 
     /** Says whether a node has a replica in a pair, which bears no loss, and neither does a change from or to one. */
@@ -117,6 +138,11 @@ final class VoterReconfigurer {
                 .filter(replica -> report.held().contains(replica.id())
                         && !replica.address().equals(report.node()))
                 .forEach(moved::add);
+        gone.removeIf(replica -> replica.address().equals(report.node()));
+        replicas.stream()
+                .filter(replica -> replica.address().equals(report.node())
+                        && !report.held().contains(replica.id()))
+                .forEach(gone::add);
         List<String> retired = retired(report.held());
         return new Reply.Retired(retired, term.mark());
     }
@@ -195,6 +221,13 @@ final class VoterReconfigurer {
                 || term.voter().committedConfiguration().isEmpty()) {
             return;
         }
+        if (!mend(roster)) {
+            audit.end();
+        }
+    }
+
+    /** Works towards the next change of the replicas, and says whether there is one. */
+    private boolean mend(Roster roster) {
         List<VoterId> lost =
                 replicas.stream().filter(replica -> isLost(replica, roster)).toList();
         List<VoterId> serving =
@@ -208,7 +241,7 @@ final class VoterReconfigurer {
         if (isDraining(own, roster) && heir.isPresent()) {
             changing = true;
             var _ = term.voter().handOver(heir.get()).whenCompleteAsync((_, _) -> pause(), term.loop());
-            return;
+            return false;
         }
         VoterId out = Stream.concat(
                         lost.stream(), others.stream().filter(replica -> isMisplaced(replica, serving, roster)))
@@ -231,20 +264,19 @@ final class VoterReconfigurer {
                     .filter(replica -> replica.address().equals(address))
                     .findAny()
                     .orElse(grows ? null : out);
-            change(
-                    replaced,
-                    VoterId.create(term.leader().term(), address, term.loop().random()),
-                    serving);
-        } else if (replicas.size() == 1) {
-            forgetPartner();
-        } else {
-            Stream.concat(lost.stream(), others.stream())
-                    .filter(replica -> isLeaving(replica, roster)
-                            || isSurplus(replica, serving, roster)
-                            || (replicas.size() % 2 == 1 && isDead(replica)))
-                    .findFirst()
-                    .ifPresent(replica -> change(replica, null, serving));
+            return change(replaced, address, serving, roster);
         }
+        if (replicas.size() == 1) {
+            forgetPartner();
+            return false;
+        }
+        return Stream.concat(lost.stream(), others.stream())
+                .filter(replica -> isLeaving(replica, roster)
+                        || isSurplus(replica, serving, roster)
+                        || (replicas.size() % 2 == 1 && isDead(replica)))
+                .findFirst()
+                .map(replica -> change(replica, null, serving, roster))
+                .orElse(false);
     }
 
     /**
@@ -330,12 +362,15 @@ final class VoterReconfigurer {
                 || roster.disks().stream().anyMatch(node -> node.address().equals(replica.address()));
     }
 
-    /** Draws at random, so that one node that can't take a replica does not hold the group up. */
+    /** Draws at random, so that one node that can't take a replica does not hold the group up. It keeps to one that is getting its copies. */
     private Optional<NodeRecord> spare(List<VoterId> serving, Roster roster) {
         List<NodeRecord> spares =
                 spares(serving, roster).filter(this::hasWaited).toList();
-        return spares.isEmpty()
-                ? Optional.empty()
+        Optional<NodeRecord> drawn = spares.stream()
+                .filter(node -> audit.isAdvancing() && node.address().equals(nominee))
+                .findAny();
+        return drawn.isPresent() || spares.isEmpty()
+                ? drawn
                 : Optional.of(spares.get(term.loop().random().nextInt(spares.size())));
     }
 
@@ -358,19 +393,35 @@ final class VoterReconfigurer {
                 .toList();
     }
 
-    /** A configuration counts as soon as it is logged, so one that lacks a working majority would end the group. */
-    private void change(@Nullable VoterId out, @Nullable VoterId in, List<VoterId> serving) {
+    /** A configuration counts as soon as it is logged, so one that lacks a working majority would end the group. Says whether this one has that. */
+    private boolean change(@Nullable VoterId out, @Nullable Address taker, List<VoterId> serving, Roster roster) {
         List<VoterId> next = new ArrayList<>(replicas);
         next.remove(out);
-        Optional.ofNullable(in).ifPresent(next::add);
+        int added = taker == null ? 0 : 1;
         long working = next.stream()
-                .filter(replica -> replica.equals(in)
-                        || replica.equals(term.voter().replica())
+                .filter(replica -> replica.equals(term.voter().replica())
                         || (serving.contains(replica) && serves.containsKey(replica)))
                 .count();
-        if (working <= next.size() / 2) {
-            return;
+        if (working + added <= (next.size() + added) / 2) {
+            return false;
         }
+        nominee = taker;
+        List<Address> nodes = Stream.concat(next.stream().map(VoterId::address), Stream.ofNullable(taker))
+                .distinct()
+                .toList();
+        Set<Address> emptied =
+                next.stream().filter(gone::contains).map(VoterId::address).collect(Collectors.toSet());
+        if (audit.allows(nodes, emptied, roster)) {
+            VoterId in = taker == null
+                    ? null
+                    : VoterId.create(term.leader().term(), taker, term.loop().random());
+            Optional.ofNullable(in).ifPresent(next::add);
+            begin(next, in);
+        }
+        return true;
+    }
+
+    private void begin(List<VoterId> next, @Nullable VoterId in) {
         // The roster may not know yet of a node that has just died.
         CompletableFuture<?> taken = in == null
                 ? Quorum.backs(term.voter(), term.leader().term(), new VoterConfiguration(next, List.of()), calls)
@@ -432,7 +483,13 @@ final class VoterReconfigurer {
         }
         changing = false;
         offered = null;
-        if (failure != null) {
+        if (failure == null) {
+            audit.end();
+        } else {
+            // A lone voter that could not note its partner would do no better with another.
+            if (replicas.size() > 1 || disk.partner().isPresent()) {
+                nominee = null;
+            }
             pause();
             List<Address> addresses = next.stream().map(VoterId::address).toList();
             log.report("could not make " + addresses + " the voters: " + failure);

@@ -75,8 +75,9 @@ public record Roster(
         return (int) disks.stream().filter(disk -> !disk.standing().isRetired()).count();
     }
 
-    /** Returns where copies go in a cluster of these nodes. See {@link ReplicationPolicy} for the machines that are awaited. */
-    public static ReplicationPolicy policyOf(Collection<NodeRecord> nodes, List<Address> voters, int awaitedMachines) {
+    /** Returns where copies go in a cluster of these nodes. See {@link ReplicationPolicy} for the next voters and the machines that are awaited. */
+    public static ReplicationPolicy policyOf(
+            Collection<NodeRecord> nodes, List<Address> voters, List<Address> nextVoters, int awaitedMachines) {
         List<Site> sites = nodes.stream()
                 .filter(node -> !node.standing().isRetired())
                 .map(node -> new Site(
@@ -91,7 +92,7 @@ public record Roster(
         sites.stream()
                 .filter(Site::server)
                 .forEach(site -> unknown.remove(site.disk().address()));
-        return new ReplicationPolicy(sites, unknown.size(), awaitedMachines);
+        return new ReplicationPolicy(sites, unknown.size(), awaitedMachines, nextVoters);
     }
 
     public List<NodeRecord> changedSince(long version) {

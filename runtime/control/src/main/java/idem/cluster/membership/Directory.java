@@ -41,6 +41,7 @@ public final class Directory implements DiskDirectory {
     private final Function<Request.ForLeader, CompletableFuture<Reply>> askLeader;
     private volatile Index index = Index.EMPTY;
     private List<Address> voters = List.of();
+    private List<Address> nextVoters = List.of();
 
     /** Is made when it is first wanted, since most changes to a large cluster come while nothing is being stored. */
     private volatile @Nullable ReplicationPolicy policy;
@@ -49,10 +50,11 @@ public final class Directory implements DiskDirectory {
         this.askLeader = askLeader;
     }
 
-    /** Takes in records, and the voters that came with them. */
-    public synchronized void update(List<NodeRecord> records, List<Address> nextVoters) {
-        if (!nextVoters.equals(voters)) {
-            voters = nextVoters;
+    /** Takes in records, and the present and the next voters that came with them. */
+    public synchronized void update(List<NodeRecord> records, List<Address> present, List<Address> next) {
+        if (!present.equals(voters) || !next.equals(nextVoters)) {
+            voters = present;
+            nextVoters = next;
             policy = null;
         }
         update(records);
@@ -199,7 +201,7 @@ public final class Directory implements DiskDirectory {
     }
 
     private synchronized ReplicationPolicy makePolicy() {
-        ReplicationPolicy made = Roster.policyOf(records(), voters, 0);
+        ReplicationPolicy made = Roster.policyOf(records(), voters, nextVoters, 0);
         policy = made;
         return made;
     }

@@ -166,7 +166,7 @@ public final class Membership {
         replicas.mark().raiseAndSync(mark);
         if (latest.equals(whole)) {
             directory.dropErased(whole.changed());
-            directory.update(whole.changed(), latest.voters());
+            directory.update(whole.changed(), latest.voters(), latest.nextVoters());
         }
         admitted = self;
         listener.joined(self, whole.stamp().history());
@@ -180,7 +180,7 @@ public final class Membership {
         if (news.erasedAt() > news.since()) {
             directory.dropErased(news.changed());
         }
-        directory.update(news.changed(), news.voters());
+        directory.update(news.changed(), news.voters(), news.nextVoters());
         search.votersAre(news.voters());
         if (!news.voters().equals(transport.grid().voters())) {
             LOG.info("the voters are now {}", news.voters());

@@ -17,7 +17,8 @@ import java.util.Optional;
  *
  * @param nodes see {@link idem.cluster.ledger.Roster}
  * @param voters where the control group's replicas are
- * @param groupIsWhole whether every one of those replicas is serving, with no change under way
+ * @param nextVoters see {@link View#nextVoters}
+ * @param groupIsWhole whether every replica is serving, with no change under way
  * @param lastRun the highest number that a run has had
  * @param forgottenRuns the runs that some disk knows, and the control group does not
  * @param behind the identities of runs that the control group knows, but with fewer results than a disk, or without their end
@@ -29,6 +30,7 @@ public record ClusterStatus(
         Leader leader,
         List<NodeRecord> nodes,
         List<Address> voters,
+        List<Address> nextVoters,
         boolean groupIsWhole,
         CopyStatus copies,
         List<RunStatus> runs,

@@ -15,6 +15,7 @@ import java.util.Map;
  * @param since the ledger's version that {@code changed} builds on, which is 0 in a whole view
  * @param changed the records that are newer than that, or all if some have been erased since
  * @param erasedAt see {@link idem.cluster.ledger.Roster#erasedAt}
+ * @param nextVoters who votes after the change that the leader is preparing or making, if any
  * @param plans the plan of each run that is to have hosts
  * @param identities of those runs, and of the queued ones whose checkpoints must be kept
  * @param serials of the same runs
@@ -30,6 +31,7 @@ public record View(
         List<NodeRecord> changed,
         long erasedAt,
         List<Address> voters,
+        List<Address> nextVoters,
         Map<Long, BlobRef> plans,
         Map<Long, String> identities,
         Map<Long, RunSerial> serials,
@@ -79,6 +81,7 @@ public record View(
                 news,
                 erasedAt,
                 voters,
+                nextVoters,
                 plans,
                 identities,
                 serials,

@@ -63,6 +63,7 @@ class SlowElectionTest {
                         leader,
                         List.of(),
                         List.of(self),
+                        List.of(),
                         true,
                         CopyStatus.SOUND,
                         List.of(),

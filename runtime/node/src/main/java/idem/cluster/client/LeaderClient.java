@@ -211,7 +211,7 @@ final class LeaderClient {
             directory.clear();
         }
         directory.dropErased(status.nodes());
-        directory.update(status.nodes(), status.voters());
+        directory.update(status.nodes(), status.voters(), status.nextVoters());
     }
 
     /** @param answer gets the expected reply to any of a request's attempts, also to one that has been given up */

@@ -108,6 +108,7 @@ class StoringAgainTest {
                         leader,
                         List.of(node),
                         List.of(node.address()),
+                        List.of(),
                         true,
                         CopyStatus.SOUND,
                         List.copyOf(runs),

@@ -233,7 +233,7 @@ class OddRequestsTest {
 
     private BlobRef store(byte[] content) {
         var directory = new Directory(_ -> new CompletableFuture<>());
-        directory.update(List.of(record), List.of(record.address()));
+        directory.update(List.of(record), List.of(record.address()), List.of());
         try (var blobs = new BlobClient(transports.get(Role.SUBMITTER), directory)) {
             return blobs.putDurable(content).join();
         }

@@ -38,7 +38,7 @@ public final class CopyRule {
     }
 
     /** Says whether a copy on some further live disk would bring the holders nearer to meeting it. */
-    boolean wantsMoreThan(Collection<Integer> holders) {
+    public boolean wantsMoreThan(Collection<Integer> holders) {
         return goals.stream()
                 .anyMatch(goal -> !isMet(goal, holders)
                         && domains(goal, holders, Site::live).size() < goal.reachable);

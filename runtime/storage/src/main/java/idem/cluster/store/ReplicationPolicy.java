@@ -1,6 +1,7 @@
 package idem.cluster.store;
 
 import idem.cluster.store.CopyRule.Goal;
+import idem.cluster.transport.Address;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
  * <p>A durable blob is saved on a majority of the voters, so any majority that keeps the control group going has a copy. One
  * more voter gets it too, so a save need not wait for the slowest, and a voter can be replaced by an empty one without the
  * blob falling below a majority. So does one machine that does not vote, for a recovery from the loss of every voter.
+ * While a change of the voters is prepared, a majority of the next voters must have it as well.
  *
  * <pre>
  * machines                   1  2  3  4  5  6 or more
@@ -50,6 +52,7 @@ public final class ReplicationPolicy {
     private final Function<Site, String> domainOf;
 
     private final CopyRule quorum;
+    private final CopyRule nextQuorum;
     private final CopyRule target;
     private final CopyRule drained;
     private final CopyRule checkpointQuorum;
@@ -63,13 +66,19 @@ public final class ReplicationPolicy {
     private final boolean thin;
     private final int mostCopies;
 
+    /** Makes the policy of a cluster whose voters are not about to change. */
+    public ReplicationPolicy(Collection<Site> known, int unknownVoters, int awaitedMachines) {
+        this(known, unknownVoters, awaitedMachines, List.of());
+    }
+
     /**
      * Counts machines that are merely unreachable too: a node that is cut off must not take itself for a majority.
      *
      * @param unknownVoters how many replicas are at addresses where no node has joined; each may be another machine
      * @param awaitedMachines how many of a new cluster's first nodes have yet to join
+     * @param nextVoters who votes after the change that the leader is preparing or making, if any
      */
-    public ReplicationPolicy(Collection<Site> known, int unknownVoters, int awaitedMachines) {
+    public ReplicationPolicy(Collection<Site> known, int unknownVoters, int awaitedMachines, List<Address> nextVoters) {
         known.forEach(site -> sites.put(site.disk().id(), site));
         machines = count(Site::server, Site::machine);
         zones = count(Site::server, Site::zone);
@@ -86,13 +95,26 @@ public final class ReplicationPolicy {
         Goal anyQuorum = goal(Site::server, synced, ANY_LACK);
         Goal voterQuorum = goal(Site::voter, majority, VOTER_LACK);
 
-        quorum = rule(inZones(stayingVoter, 2), voterQuorum, ofLive(stayingServer, synced, STAYING_LACK), anyQuorum);
+        Predicate<Site> nextVoter =
+                site -> site.server() && nextVoters.contains(site.disk().address());
+        int unknownNext = nextVoters.size()
+                - count(nextVoter, site -> site.disk().address().toString());
+        int nextMajority = (count(nextVoter, domainOf) + unknownNext) / 2 + 1;
+        nextQuorum = rule(goal(nextVoter, nextMajority, VOTER_LACK));
+        Goal nextCopies = ofLive(nextVoter, nextMajority, VOTER_LACK);
+        quorum = rule(
+                inZones(stayingVoter, 2),
+                nextCopies,
+                voterQuorum,
+                ofLive(stayingServer, synced, STAYING_LACK),
+                anyQuorum);
         Goal voterCopies = ofKnown(stayingVoter, majority + 1);
         Goal outsideCopy = ofKnown(stayingServer.and(site -> !voting.contains(domainOf.apply(site))), 1);
         Goal anyCopies = ofKnown(Site::server, copies);
         target = rule(
                 inZones(stayingVoter, LEAST_COPIES),
                 voterCopies,
+                nextCopies,
                 voterQuorum,
                 outsideCopy,
                 ofKnown(stayingServer, copies),
@@ -131,6 +153,11 @@ public final class ReplicationPolicy {
      */
     public CopyRule quorum() {
         return quorum;
+    }
+
+    /** Returns what must hold a durable blob before the next voters may take over. */
+    public CopyRule nextQuorum() {
+        return nextQuorum;
     }
 
     /** Returns what must have read back a durable blob before a draining node that holds it may stop. */
