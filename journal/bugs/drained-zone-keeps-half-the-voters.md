@@ -1,4 +1,4 @@
-# A drained zone keeps two of four voters
+# A drained zone kept two of four voters
 
 **Found by** a tester, on real processes, in two tries of two.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `ReplicationPolicy.zonesOf` leaves out draining replicas. So the policy sees two zones and no replica in b, and finds neither of b's surplus, though both still vote. It is what [an earlier fix](settled-group-does-not-outlive-a-zone.md) left.
 
-**Fix.** None has been tried. The bug is open.
+**Fix.** A draining replica is judged against all the others, draining or not. So one of b gives up its replica, and a, b and c outlive any zone. A replica that stays is judged as before, and so never gives way to one that is about to stop.
 
-**Test.** `ReplicationPolicyTest.aDrainedZoneDoesNotKeepTwoOfFourVoters`, which is expected to fail.
+**Test.** `ReplicationPolicyTest.aDrainedZoneDoesNotKeepTwoOfFourVoters`, which fails without the fix.
+
+**Cost.** The group has three voters meanwhile, not four. Either bears the loss of one.

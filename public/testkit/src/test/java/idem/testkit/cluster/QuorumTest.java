@@ -3,9 +3,10 @@ package idem.testkit.cluster;
 import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
+import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.time.Timeouts;
 import idem.cluster.transport.ClusterConfig;
 import idem.testkit.simulation.Conditions;
 import java.util.List;
@@ -58,7 +59,6 @@ class QuorumTest {
 
     /** A new leader would forget the removal. */
     @Test
-    @OpenBug(name = "successor-loses-its-seat-at-a-drain", symptom = "the voters after the drain")
     void soDoesOneAtTheAddressOfARemovedNode() {
         Scene scene = idle(3);
         Server successor = scene.followers().getFirst();
@@ -70,6 +70,28 @@ class QuorumTest {
         scene.await("its replica", 200, () -> scene.voters().contains(successor));
 
         assertKeepsItsReplicaInADrain(scene, successor);
+    }
+
+    @Test
+    void soDoesOneWhoseRemovalWasGivenUp() {
+        Scene scene = idle(3);
+        World world = scene.world;
+        Server away = scene.followers().getFirst();
+        Server kept = scene.followers().getLast();
+        world.pause(away, seconds(20));
+        scene.pass(5);
+        askOnce(scene, new Request.Remove(kept.address));
+        askOnce(scene, new Request.Drain(kept.address, false));
+        scene.pass(30);
+
+        assertKeepsItsReplicaInADrain(scene, kept);
+    }
+
+    private static void askOnce(Scene scene, Request request) {
+        Server leader = scene.world.leader();
+        var answer = new Calls(leader.node.transport).send(leader.address, request, Timeouts.SLOW_ANSWER);
+        scene.await("the answer", 10, answer::isDone);
+        assertThat(answer.join()).isInstanceOfAny(Reply.NotYet.class, Reply.Done.class);
     }
 
     private static void assertKeepsItsReplicaInADrain(Scene scene, Server voter) {

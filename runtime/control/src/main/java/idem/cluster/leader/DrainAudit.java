@@ -5,10 +5,12 @@ import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.NodeState;
 import idem.cluster.store.CopyRule;
 import idem.cluster.store.Holders;
 import idem.cluster.store.ReplicationPolicy;
 import idem.cluster.time.Timeouts;
+import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
 import idem.engine.ports.BlobRef;
 import java.time.Duration;
@@ -179,7 +181,19 @@ final class DrainAudit {
         });
         return lacking.stream()
                 .findFirst()
-                .map(blob -> "too few of the nodes that stay have read back blob " + blob.sha256());
+                .map(blob ->
+                        "too few of the nodes that stay have read back blob " + blob.sha256() + awaitedServers(ledger));
+    }
+
+    /** Names the servers that are down, if those that are up could never be enough. */
+    private String awaitedServers(Ledger ledger) {
+        List<Address> down = ledger.roster().disks().stream()
+                .filter(node -> node.isServer() && node.standing() == NodeState.SUSPECTED && !node.draining())
+                .map(NodeRecord::address)
+                .toList();
+        return policy.of(ledger.roster()).isThin() && !down.isEmpty()
+                ? "; start or remove the nodes that are down, at " + down
+                : "";
     }
 
     private void readBack(NodeRecord holder, List<BlobRef> blobs) {

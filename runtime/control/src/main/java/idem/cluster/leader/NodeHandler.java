@@ -1,5 +1,6 @@
 package idem.cluster.leader;
 
+import java.util.List;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeIdentity;
@@ -132,7 +133,17 @@ final class NodeHandler {
     }
 
     private String whyItVotes() {
-        return replicas.awaitsCopies() ? AWAITS_COPIES : STILL_VOTES;
+        if (replicas.awaitsCopies()) {
+            return AWAITS_COPIES;
+        }
+        List<Address> down = replicas.addresses().stream()
+                .filter(voter -> term.ledger()
+                        .roster()
+                        .serverAt(voter)
+                        .filter(NodeRecord::isLive)
+                        .isEmpty())
+                .toList();
+        return down.isEmpty() ? STILL_VOTES : STILL_VOTES + " (down: " + down + ")";
     }
 
     private boolean votes(NodeRecord node) {

@@ -165,7 +165,7 @@ final class VoterReconfigurer {
         }
     }
 
-    /** Gives up the replica at an address even if no spare can take it. */
+    /** Gives up the replica at an address even if no spare can take it. That lapses once a node there is live and not draining. */
     void release(Address address) {
         leaving.add(address);
     }
@@ -211,6 +211,7 @@ final class VoterReconfigurer {
     void tick(Roster roster) {
         replicas = term.voter().configuration().all();
         abandonDeadOffer(roster);
+        leaving.removeIf(address -> roster.at(address).filter(NodeRecord::stays).isPresent());
         absentSinceMs.keySet().removeIf(replica -> !replicas.contains(replica) || isLive(replica, roster));
         replicas.stream()
                 .filter(replica -> !isLive(replica, roster))

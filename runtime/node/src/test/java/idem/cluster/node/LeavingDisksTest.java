@@ -82,7 +82,6 @@ class LeavingDisksTest {
     }
 
     @Test
-    @OpenBug(name = "last-removal-waits-for-dead-nodes", symptom = "why the drain waits")
     void itSaysWhichMachineItWaitsFor() throws IOException {
         try (var cluster = new InProcessCluster(root, 3)) {
             Address leaving = drainWhileTheLastIsDown(cluster);

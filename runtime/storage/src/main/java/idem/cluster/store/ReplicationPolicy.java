@@ -211,7 +211,7 @@ public final class ReplicationPolicy {
                 .filter(site -> site.server() && site.live() && site.stays())
                 .filter(site -> crowded ? !serving.contains(site.disk().id()) : !taken.contains(site.machine()))
                 .toList();
-        long fewest = bearsOneReplicaPerZone(serving, site -> site.live() && site.stays())
+        long fewest = bearsOneReplicaPerZone(zonesOf(serving, Site::stays), site -> site.live() && site.stays())
                 ? 0
                 : spares.stream()
                         .mapToLong(site -> replicasBeside(site.disk().id(), serving))
@@ -235,8 +235,11 @@ public final class ReplicationPolicy {
         Set<String> taken = machinesOf(others);
         boolean full = count(Site::voter, domainOf) >= MOST_REPLICAS;
         Predicate<Site> counted = site -> (site.live() && site.stays()) || (full && site.voter());
+        Site own = sites.get(disk);
+        // Draining replicas vote too, but only another that is draining gives way to them.
+        List<String> rivals = zonesOf(others, site -> site.stays() || (own != null && own.draining()));
         return (taken.size() > 1 && taken.containsAll(machinesOf(List.of(disk))))
-                || (bearsOneReplicaPerZone(others, counted) && replicasBeside(disk, others) > 0);
+                || (own != null && rivals.contains(own.zone()) && bearsOneReplicaPerZone(rivals, counted));
     }
 
     /** Returns what must have synced a blob before its put completes. */
@@ -320,8 +323,8 @@ public final class ReplicationPolicy {
      * Says whether a group should keep to one replica in each zone. Three replicas in three zones outlive any zone. So do five, with
      * two in a zone at most, but the {@code counted} servers may not allow that.
      */
-    private boolean bearsOneReplicaPerZone(Collection<Integer> replicas, Predicate<Site> counted) {
-        return zonesOf(replicas).distinct().count() >= 3
+    private boolean bearsOneReplicaPerZone(List<String> replicaZones, Predicate<Site> counted) {
+        return replicaZones.stream().distinct().count() >= 3
                 && sites.values().stream()
                                 .filter(counted.and(Site::server))
                                 .collect(Collectors.groupingBy(
@@ -336,14 +339,15 @@ public final class ReplicationPolicy {
     /** Counts the replicas that stay in a disk's zone. */
     private long replicasBeside(int disk, Collection<Integer> replicas) {
         Site site = sites.get(disk);
-        return site == null ? 0 : zonesOf(replicas).filter(site.zone()::equals).count();
+        return site == null ? 0 : Collections.frequency(zonesOf(replicas, Site::stays), site.zone());
     }
 
-    private Stream<String> zonesOf(Collection<Integer> replicas) {
+    private List<String> zonesOf(Collection<Integer> replicas, Predicate<Site> counted) {
         return replicas.stream()
                 .flatMap(replica -> Stream.ofNullable(sites.get(replica)))
-                .filter(Site::stays)
-                .map(Site::zone);
+                .filter(counted)
+                .map(Site::zone)
+                .toList();
     }
 
     private int count(Predicate<Site> kind, Function<Site, String> domain) {

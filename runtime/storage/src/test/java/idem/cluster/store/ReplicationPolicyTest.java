@@ -2,7 +2,6 @@ package idem.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.cluster.transport.Address;
 import java.util.Collections;
 import java.util.List;
@@ -123,7 +122,6 @@ class ReplicationPolicyTest {
 
     /** The first server is down and has lost its replica, and both of zone b are drained. */
     @Test
-    @OpenBug(name = "drained-zone-keeps-half-the-voters", symptom = "a replica of the drained zone is surplus")
     void aDrainedZoneDoesNotKeepTwoOfFourVoters() {
         List<Site> sites = IntStream.range(0, 5)
                 .mapToObj(id ->
