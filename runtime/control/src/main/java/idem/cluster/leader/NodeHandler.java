@@ -1,6 +1,5 @@
 package idem.cluster.leader;
 
-import java.util.List;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeIdentity;
@@ -11,6 +10,7 @@ import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.Reply;
 import idem.cluster.store.ReplicationPolicy;
 import idem.cluster.transport.Address;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
