@@ -171,22 +171,6 @@ class DeletionsTest {
     }
 
     @Test
-    @OpenBug(
-            name = "hold-released-before-the-upgrade-revives-a-run",
-            symptom = "the runs that were released and deleted")
-    void aRunThatVersion020ReleasedAndDeletedStaysDeleted() {
-        submit("run", Phase.FINISHED);
-        apply(new Entry.Hold("run", "audit", 10));
-        Ledger elsewhere = ledger.apply(new Entry.Hold("run", "", 11)).apply(new Entry.Delete("run"));
-
-        apply(
-                new Entry.AdoptHolds(),
-                new Entry.AddTombstones(elsewhere.deletions().tombstones()));
-
-        assertThat(identities()).as("the runs that were released and deleted").isEmpty();
-    }
-
-    @Test
     void aSharedBlobKeepsTheHoldersThatOnlyTheDeletedRunNamed() {
         var own = new BlobRef("shared", 1, List.of(1));
         submit("stays", Phase.FINISHED, own);

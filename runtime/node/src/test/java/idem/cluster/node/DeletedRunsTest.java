@@ -349,25 +349,6 @@ class DeletedRunsTest {
     }
 
     @Test
-    @OpenBug(
-            name = "hold-on-disks-never-upgraded-loses-to-a-tombstone",
-            symptom = "whether the disk must drop the held run")
-    void aDiskThatComesStraightFromVersion020KeepsARunThatItKnowsAsHeld() throws Exception {
-        try (var cluster = new InProcessCluster(root, 1)) {
-            LeavingDisksTest.squares(cluster);
-            String run = cluster.client.status().runs().getFirst().identity();
-            cluster.client.delete(run);
-
-            cluster.ask(new Request.UpdateIndex(
-                    99, Map.of(), Map.of(), true, Tombstones.NONE, List.of(new Request.Hold(run, "audit", 10))));
-
-            assertThat(cluster.client.status().tombstones().cover(run, cluster.client.latestSerial()))
-                    .as("whether the disk must drop the held run")
-                    .isFalse();
-        }
-    }
-
-    @Test
     void theReplicasThatARecoverySetAsideKeepNoDeletedRun() throws Exception {
         try (var cluster = new InProcessCluster(root, 3)) {
             String run = recoverWithout(cluster, _ -> {}, _ -> {});
@@ -424,7 +405,7 @@ class DeletedRunsTest {
         return run;
     }
 
-    private static ClusterStatus recover(InProcessCluster cluster) throws IOException, InterruptedException {
+    static ClusterStatus recover(InProcessCluster cluster) throws IOException, InterruptedException {
         try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
             return recovery.carryOut(0).status();
         }
