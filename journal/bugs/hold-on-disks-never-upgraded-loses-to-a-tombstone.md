@@ -1,12 +1,14 @@
-# A disk that comes straight from version 0.2.0 drops a held run
+# A disk that came straight from version 0.2.0 dropped a held run
 
-**Open.** **Found by** reading, during the fix of [the same loss on upgraded disks](missed-old-hold-loses-to-a-tombstone.md).
+**Found by** reading, during the fix of [the same loss on upgraded disks](missed-old-hold-loses-to-a-tombstone.md).
 
-**How it shows.** Version 0.2.0 holds a run. Before this build has led any disk that knows of that, it recovers the cluster from an older one, and the run is deleted. The other disks drop it when they return. This was shown only with the request that such a disk sends.
+**How it showed.** Version 0.2.0 held a run. Before this build had led any disk that knew of that, it recovered the cluster from an older one, and the run was deleted. The other disks dropped it when they returned.
 
-**Cause.** The leader takes a disk's unnamed hold only for a run that it still has.
+**Cause.** Only a leader named such a hold, and only for a run that it still had.
 
-**Why it stays, by reasoning.** Taking it for a deleted run would [bring back](hold-released-before-the-upgrade-revives-a-run.md) each run that version 0.2.0 released and deleted while one disk was away, even with no recovery.
-Tombstones that say which build made them could tell the two apart. That has not been tried.
+**Fix.** An index names the hold itself, in the same record as the tombstone that would take the run, and tells the leader (`Tombstones.yieldingToHoldsOn`). A recovery and `results --data` do the same when they add disks up.
+The leader could not do it alone, since a tombstone may reach a disk before that has asked for anything. It is safe because [the releases of version 0.2.0 are now known](hold-released-before-the-upgrade-revives-a-run.md).
 
-**Test.** `DeletedRunsTest.aDiskThatComesStraightFromVersion020KeepsARunThatItKnowsAsHeld` is expected to fail.
+**Test.** `HoldsOfVersion020Test.aDiskKeepsARunThatItKnowsAsHeld` and `soDoesAReadingOfTheDisksBeforeTheyHaveMet` fail without the fix. They replace a test that only forged such a disk's request.
+
+**Cost.** An index passes over its runs for each new tombstone. No format or protocol changes.

@@ -1,12 +1,19 @@
-# A run that version 0.2.0 held, released and deleted comes back held
+# A run that version 0.2.0 held, released and deleted came back held
 
-**Open.** **Found by** a tester of the holds. It came with [the fix that lets a hold outlast a tombstone](old-tombstone-beats-a-hold.md), whose bug lost data and was worse.
+**Found by** a tester of the holds. It came with [the fix that lets a hold outlast a tombstone](old-tombstone-beats-a-hold.md), whose bug lost data and was worse.
 
-**How it shows.** A voter is down while version 0.2.0 releases and deletes a run. This build recovers the cluster from that voter, and the others return. The run stays, held.
+**How it showed.** A voter was down while version 0.2.0 released and deleted a run. This build recovered the cluster from that voter, and the others returned. The run stayed, held.
 
-**Cause.** A tombstone of version 0.2.0 names no released holds, so the stale hold counts as unknown to the deletion.
+**Cause.** A tombstone of version 0.2.0 names no released holds, so the stale hold counted as unknown to the deletion.
 
-**Why it stays, by reasoning.** The ledger gets the same record and the same tombstone if version 0.2.0 held the run after a recovery that had missed its deletion. Letting such a tombstone win would delete that held run.
-Telling the two apart takes the generations of the hold and of the deletion, which neither record has. No fix was built. Releasing the hold again deletes the run.
+**Rejected.** Tombstones could say which build wrote them, and those of version 0.2.0 could win. But the ledger gets the same record and the same tombstone if that version held the run after a recovery that had missed its deletion, and that held run would be lost.
 
-**Test.** `DeletionsTest.aRunThatVersion020ReleasedAndDeletedStaysDeleted` is expected to fail.
+**Fix.** Version 0.2.0 wrote each hold and release to the log of changes, which every server keeps for good. As a folder of format 8 or earlier is imported, `OldReleases` turns those lines into released names in its index, from where they spread as any others do.
+A hold counts as released if the log has its run and its reason, and it is older than the run's record on that disk. If the run has been deleted, it must be no later than the last such line.
+
+**What stays, by reasoning.** For a deleted run that compares a client's clock with a leader's. If the client's was ahead by more than the hold lasted, or the reason was so long that the log cut it (about 350 characters), a stale disk still keeps the run, held.
+If a client of another history held the deleted run again for the same reason, with a clock that was still before the release, the run goes, as it did in version 0.2.0.
+
+**Test.** `HoldsOfVersion020Test.aRunThatWasReleasedAndDeletedStaysDeleted` fails without the fix, and `unlessAnotherHistoryHeldItAfterwards` guards the other side. They replace a test of the ledger alone, which can't tell the two apart.
+
+**Cost.** An import reads the folder once more if its log of changes has a hold. Each hold from before the upgrade leaves a range in the tombstones. No format or protocol changes.

@@ -8,7 +8,7 @@
 
 **Fix.** The leader adopts any hold that only a record has as soon as it sees one, and sends it to the voters' indexes.
 
-**What stays.** Disks that have never been led by this build [still drop the run](hold-on-disks-never-upgraded-loses-to-a-tombstone.md).
+Disks that have never been led by this build needed [a fix of their own](hold-on-disks-never-upgraded-loses-to-a-tombstone.md).
 
 **Test.** `DeletedRunsTest.aHoldOfVersion020ThatARecoveryMissedSavesItsRun` failed before.
 

@@ -99,7 +99,8 @@ public final class ChangeLog implements AutoCloseable {
         unwritten.subList(0, count).clear();
     }
 
-    private List<Change> read() {
+    /** Returns every record that is sound. */
+    public synchronized List<Change> read() {
         try {
             return Stream.concat(file.readAll().records().stream().map(CODEC::decode), unwritten.stream())
                     .distinct()

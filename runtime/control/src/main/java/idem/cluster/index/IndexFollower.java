@@ -88,7 +88,7 @@ public final class IndexFollower implements AutoCloseable {
                         loop);
     }
 
-    /** Adds whatever the leader has sent, and says whether that was nothing, and nothing is left to read. */
+    /** Adds whatever the leader has sent, and says whether that was nothing, and nothing is left to read or to tell. */
     private synchronized boolean addsNothing(Reply reply, News news) {
         try {
             if (!closed && reply instanceof Reply.IndexUpdates(List<IndexUpdate> updates, Tombstones deleted)) {
@@ -98,7 +98,7 @@ public final class IndexFollower implements AutoCloseable {
                 index.add(updates);
                 index.keepLastRun(news.lastRun());
                 index.compact().forEach(onDeleted);
-                return updates.isEmpty() && !index.isUnreadable();
+                return updates.isEmpty() && !index.isUnreadable() && deleted.include(index.tombstones());
             }
         } catch (IOException | OutOfMemoryError e) {
             log.report("this disk's index of results is behind: " + e.getMessage());

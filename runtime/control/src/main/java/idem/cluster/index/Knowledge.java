@@ -1,6 +1,7 @@
 package idem.cluster.index;
 
 import idem.cluster.ledger.IndexProgress;
+import idem.cluster.ledger.KnownRun;
 import idem.cluster.ledger.Lifecycle;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunOptions;
@@ -78,6 +79,10 @@ final class Knowledge {
                 && listing.results().isEmpty()
                 && listing.number() <= number
                 && lifecycle.equals(listing.lifecycle());
+    }
+
+    synchronized KnownRun about(String identity) {
+        return new KnownRun(identity, lifecycle, booking);
     }
 
     synchronized Lifecycle lifecycle() {

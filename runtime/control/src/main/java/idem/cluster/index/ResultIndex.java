@@ -216,7 +216,9 @@ public final class ResultIndex implements ResultNames {
     /** Notes durably that some runs have been deleted. Their blobs are still named until the next {@link #compact}. */
     public void keepTombstones(Tombstones more) throws IOException {
         if (!tombstones.include(more)) {
-            append(noting(more));
+            append(noting(more.yieldingToHoldsOn(knowledge.entrySet().stream()
+                    .map(run -> run.getValue().about(run.getKey()))
+                    .toList())));
         }
         // Another thread may have written them, and not yet synced them.
         file.sync();

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -59,6 +60,23 @@ public record Holds(
         return plus(more);
     }
 
+    /** Names the holds of version 0.2.0 that a disk has for those of its runs that are {@code chosen}. */
+    static Holds unnamedOn(List<KnownRun> runs, Predicate<KnownRun> chosen) {
+        var found = new Holds(new TreeMap<>(), new TreeMap<>());
+        for (KnownRun run : runs) {
+            if (run.lifecycle().hasUnnamedHold() && chosen.test(run)) {
+                found.place(unnamed(run.identity(), run.lifecycle()), run.identity(), run.partnerAmong(runs));
+            }
+        }
+        return found;
+    }
+
+    /** Lifts the holds for one reason that version 0.2.0 placed on a run up to some time. */
+    static Holds releasingUnnamed(String identity, String reason, long upToMs) {
+        var times = new NumberRanges(List.of(new NumberRanges.Span(0, upToMs)));
+        return new Holds(new TreeMap<>(), new TreeMap<>(Map.of(drawOfUnnamed(identity, reason), times)));
+    }
+
     Holds plus(Holds more) {
         SortedMap<Long, NumberRanges> released = new TreeMap<>(releasedByDraw);
         more.releasedByDraw.forEach((draw, numbers) -> released.merge(draw, numbers, NumberRanges::plus));
@@ -98,12 +116,16 @@ public record Holds(
     }
 
     private void place(Hold hold, RunRecord run, Optional<RunRecord> partner) {
-        list(hold, run);
+        place(hold, run.identity(), partner.map(RunRecord::identity));
+    }
+
+    private void place(Hold hold, String identity, Optional<String> partner) {
+        list(hold, identity);
         partner.ifPresent(other -> list(new Hold(hold.draw, hold.number, ""), other));
     }
 
-    private void list(Hold hold, RunRecord run) {
-        byRun.computeIfAbsent(run.identity(), _ -> new ArrayList<>()).add(hold);
+    private void list(Hold hold, String identity) {
+        byRun.computeIfAbsent(identity, _ -> new ArrayList<>()).add(hold);
     }
 
     private boolean isReleased(Hold hold) {
@@ -115,15 +137,20 @@ public record Holds(
                 .filter(hold -> !isReleased(hold) && !placedOn(run.identity()).contains(hold));
     }
 
-    /** Names a hold of version 0.2.0 as every history does. No leader's draw is even. */
     private static List<Hold> inRecordOf(RunRecord run) {
         Lifecycle record = run.lifecycle();
-        if (!record.hasUnnamedHold()) {
-            return record.shown();
-        }
-        String hash = Sha256.of((run.identity() + record.hold()).getBytes(StandardCharsets.UTF_8));
-        return List.of(
-                new Hold(HexFormat.fromHexDigitsToLong(hash, 0, 16) & ~1L, record.holdChangedAtMs(), record.hold()));
+        return record.hasUnnamedHold() ? List.of(unnamed(run.identity(), record)) : record.shown();
+    }
+
+    /** Names a hold of version 0.2.0 as every history does. */
+    private static Hold unnamed(String identity, Lifecycle record) {
+        return new Hold(drawOfUnnamed(identity, record.hold()), record.holdChangedAtMs(), record.hold());
+    }
+
+    /** No leader's draw is even. */
+    private static long drawOfUnnamed(String identity, String reason) {
+        return HexFormat.fromHexDigitsToLong(Sha256.of((identity + reason).getBytes(StandardCharsets.UTF_8)), 0, 16)
+                & ~1L;
     }
 
     private long lastNumberOf(long draw) {

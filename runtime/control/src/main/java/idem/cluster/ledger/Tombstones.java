@@ -67,6 +67,17 @@ public record Tombstones(
         return cover(run.identity(), run.lifecycle().serial());
     }
 
+    /** Adds the holds of version 0.2.0 on those of a disk's runs that would otherwise go. No leader may have heard of them. */
+    public Tombstones yieldingToHoldsOn(List<KnownRun> runs) {
+        return with(holds.plus(Holds.unnamedOn(
+                runs, run -> cover(run.identity(), run.lifecycle().serial()))));
+    }
+
+    /** See {@link Holds#releasingUnnamed}. */
+    public Tombstones releasingUnnamed(String identity, String reason, long upToMs) {
+        return with(holds.plus(Holds.releasingUnnamed(identity, reason, upToMs)));
+    }
+
     public boolean include(Tombstones others) {
         return plus(others).equals(this);
     }

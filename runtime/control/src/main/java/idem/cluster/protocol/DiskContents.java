@@ -44,6 +44,10 @@ public record DiskContents(
                         .toList());
     }
 
+    public DiskContents with(Tombstones next) {
+        return new DiskContents(runs, starts, next, copies, nodes, lastRun, unreadable);
+    }
+
     /** Says whether this disk may have a copy of a run's blob that another has not. */
     public boolean mayHoldMoreThan(DiskContents other) {
         return !unreadable.isEmpty()

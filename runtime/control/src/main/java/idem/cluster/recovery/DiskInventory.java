@@ -1,5 +1,6 @@
 package idem.cluster.recovery;
 
+import idem.cluster.ledger.KnownRun;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunStart;
 import idem.cluster.ledger.RunStarts;
@@ -10,6 +11,7 @@ import idem.engine.run.SavedResult;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,15 +37,26 @@ public final class DiskInventory {
 
     private List<RunListing> runs = List.of();
     private RunStarts starts = RunStarts.NONE;
+    private Tombstones stored = Tombstones.NONE;
     private Tombstones tombstones = Tombstones.NONE;
+
+    /** The identities of the runs that some disk lists without knowing of their deletion. */
+    private final Set<String> standing = new HashSet<>();
 
     /** Takes in one disk, which the results will name by the given number. */
     public void add(int disk, DiskContents contents) {
         contents.copies()
                 .forEach(sha256 ->
                         holders.computeIfAbsent(sha256, _ -> new ArrayList<>()).add(disk));
-        tombstones = tombstones.plus(contents.tombstones());
+        stored = stored.plus(contents.tombstones());
+        contents.runs().stream()
+                .filter(run -> !contents.tombstones().cover(run))
+                .forEach(run -> standing.add(run.identity()));
         listed = RunListing.byRun(Stream.concat(listed.stream(), contents.runs().stream()));
+        tombstones = stored.yieldingToHoldsOn(listed.stream()
+                .filter(run -> standing.contains(run.identity()))
+                .map(KnownRun::of)
+                .toList());
         runs = listed.stream().filter(run -> !tombstones.cover(run)).toList();
         starts = starts.plus(contents.starts());
     }

@@ -175,11 +175,19 @@ final class DataFolder implements AutoCloseable {
     }
 
     RecordLog changes() {
+        return changesIn(root);
+    }
+
+    static RecordLog changesIn(Path root) {
         return RecordLog.in(root.resolve("changes"));
     }
 
     ResultIndex openIndex() throws IOException {
-        return ResultIndex.open(indexIn(root), new DurableFiles(blobs()));
+        return openIndexIn(root);
+    }
+
+    static ResultIndex openIndexIn(Path root) throws IOException {
+        return ResultIndex.open(indexIn(root), new DurableFiles(blobsIn(root)));
     }
 
     /** Notes how to start the runs that the replicas have as running. Call it before they open, since they may be from a backup. */

@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import idem.cluster.access.ChangeLog;
 import idem.cluster.consensus.ratis.OfflineVoterReader;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.RunListing;
@@ -10,6 +11,7 @@ import idem.cluster.store.DurableFiles;
 import idem.cluster.store.Folders;
 import idem.cluster.transport.BadSetupException;
 import idem.cluster.upgrade.Importer;
+import idem.cluster.upgrade.OldReleases;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -61,7 +63,17 @@ public record DiskReader(Path root) {
             throw new BadSetupException(
                     root + " is being imported into this build's format; start its node, which finishes that");
         }
-        return contents(this, part, new ArrayList<>());
+        DiskContents contents = contents(this, part, new ArrayList<>());
+        return contents.with(oldReleases().addedTo(contents));
+    }
+
+    /** Finds those that the folder's index has yet to be given, which happens as it is imported. */
+    OldReleases oldReleases() throws IOException {
+        int format = FolderFormat.of(root);
+        return new OldReleases(
+                format < FolderFormat.CURRENT && format <= OldReleases.LAST_FORMAT
+                        ? new ChangeLog(DataFolder.changesIn(root)).read()
+                        : List.of());
     }
 
     /** Imports the records into a scratch folder, and reads those. */

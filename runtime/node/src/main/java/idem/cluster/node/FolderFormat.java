@@ -73,6 +73,7 @@ public final class FolderFormat {
             old.prepare();
         } else if (format < CURRENT && !Importer.isUnfinished(root)) {
             DataFolder.requireCluster(root, cluster);
+            keepOldReleases(root);
             Importer.prepareOnlyMarks(root);
         }
         if (Importer.isUnfinished(root)) {
@@ -83,6 +84,21 @@ public final class FolderFormat {
                     root,
                     CURRENT,
                     root.resolve(Importer.REPLACED));
+        }
+    }
+
+    /** A disk that is too full for them must still start, and gets them from any other that has them. */
+    private static void keepOldReleases(Path root) {
+        var disk = new DiskReader(root);
+        try {
+            if (!disk.oldReleases().isEmpty()) {
+                DataFolder.openIndexIn(root)
+                        .keepTombstones(disk.contents(
+                                        disk.firstPartFor(Runtime.getRuntime().maxMemory()))
+                                .tombstones());
+            }
+        } catch (IOException e) {
+            LOG.warn("{} can't note which holds version 0.2.0 has released: {}", root, e.toString());
         }
     }
 

@@ -1,28 +1,30 @@
 package idem.cluster.node;
 
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import idem.cluster.transport.Sha256;
-import idem.cluster.transport.Address;
-import idem.cluster.recovery.FoundRun;
-import idem.cluster.recovery.DiskInventory;
-import idem.cluster.protocol.RunStatus;
-import idem.cluster.protocol.DiskContents;
-import idem.cluster.ledger.RunListing;
-import idem.cluster.ledger.Lifecycle;
-import idem.cluster.index.ResultIndex;
-import idem.cluster.index.RecordLog;
-import idem.cluster.access.ChangeLog;
-import idem.cluster.access.Change;
 import static idem.cluster.node.DeletedRunsTest.recover;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.access.Change;
+import idem.cluster.access.ChangeLog;
+import idem.cluster.index.RecordLog;
+import idem.cluster.index.ResultIndex;
+import idem.cluster.ledger.Lifecycle;
+import idem.cluster.ledger.RunListing;
+import idem.cluster.protocol.DiskContents;
+import idem.cluster.protocol.RunStatus;
+import idem.cluster.recovery.DiskInventory;
+import idem.cluster.recovery.FoundRun;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.Sha256;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
 /** A hold of version 0.2.0 outlasts a deletion unless it was released, whichever build deleted the run. The disks here come straight from that version. */
 @Execution(ExecutionMode.CONCURRENT)
 class HoldsOfVersion020Test {
@@ -65,7 +67,9 @@ class HoldsOfVersion020Test {
 
             recoverTheLastDiskBeforeTheOthersReturn(cluster);
 
-            assertThat(recover(cluster).runs()).as("the runs that were released and deleted").isEmpty();
+            assertThat(recover(cluster).runs())
+                    .as("the runs that were released and deleted")
+                    .isEmpty();
         }
     }
 
@@ -80,7 +84,8 @@ class HoldsOfVersion020Test {
         }
     }
 
-    private static RunStatus deleteWhileTheLastDiskIsAway(InProcessCluster cluster, long heldThereAtMs) throws Exception {
+    private static RunStatus deleteWhileTheLastDiskIsAway(InProcessCluster cluster, long heldThereAtMs)
+            throws Exception {
         LeavingDisksTest.squares(cluster);
         RunStatus run = cluster.awaitSettled(3).runs().getFirst();
         Path index = DataFolder.indexIn(cluster.data(cluster.addresses().getLast()));
@@ -98,9 +103,10 @@ class HoldsOfVersion020Test {
         cluster.kill(nodes);
         for (Address node : nodes) {
             Path data = cluster.data(node);
-            new ChangeLog(RecordLog.in(data.resolve("changes"))).keep(List.of(
-                    new Change(1, 1, HELD_AT_MS, "", "", "", "hold run " + run.identity() + " (audit)", "done"),
-                    new Change(1, 3, RELEASED_AT_MS, "", "", "", "release run " + run.identity(), "done")));
+            new ChangeLog(RecordLog.in(data.resolve("changes")))
+                    .keep(List.of(
+                            new Change(1, 1, HELD_AT_MS, "", "", "", "hold run " + run.identity() + " (audit)", "done"),
+                            new Change(1, 3, RELEASED_AT_MS, "", "", "", "release run " + run.identity(), "done")));
             for (String copy : List.of("", ".mirror")) {
                 Files.move(data.resolve("format-" + FolderFormat.CURRENT + copy), data.resolve("format-7" + copy));
             }
