@@ -16,8 +16,8 @@ That alone left the tester's case as it was, since a recovery sets the replicas 
 
 Taking the whole log was rejected. A leader that was cut off may have logged a deletion, a release or a step of the retention rule that never took effect, and a recovery would then destroy a run that the cluster had kept.
 
-**Still open,** as `latest-deletion-needs-a-sound-index`. A change that none of the three follows is still known only from the indexes. A second copy of that record in the index would narrow this, and has not been tried.
+A change that none of the three follows needed [a fix of its own](latest-deletion-needs-a-sound-index.md).
 
-**Test.** In `DeletedRunsTest`, `aRecoveryKeepsWhatOnlyTheLogThatItSetsAsideKnows`, `aSoundLogStandsInForADamagedIndexOnceALaterRunWasPlaced` and `aSoundLogStandsInForADamagedIndexOnceALaterLeaderHasServed` fail without the fix. `aDeletionThatMayNotHaveBeenCommittedTakesNoRun` guards the other side, and `aSoundLogStandsInForADamagedIndexAtOnce` shows what is open.
+**Test.** In `DeletedRunsTest`, `aRecoveryKeepsWhatOnlyTheLogThatItSetsAsideKnows`, `aSoundLogStandsInForADamagedIndexOnceALaterRunWasPlaced` and `aSoundLogStandsInForADamagedIndexOnceALaterLeaderHasServed` fail without the fix. `aDeletionThatMayNotHaveBeenCommittedTakesNoRun` guards the other side.
 
 **Cost.** Reading a log keeps one reference for each run since the snapshot. No format or protocol changes.

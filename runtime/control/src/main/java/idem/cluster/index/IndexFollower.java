@@ -91,14 +91,21 @@ public final class IndexFollower implements AutoCloseable {
     /** Adds whatever the leader has sent, and says whether that was nothing, and nothing is left to read or to tell. */
     private synchronized boolean addsNothing(Reply reply, News news) {
         try {
-            if (!closed && reply instanceof Reply.IndexUpdates(List<IndexUpdate> updates, Tombstones deleted)) {
+            if (!closed
+                    && reply
+                            instanceof
+                            Reply.IndexUpdates(List<IndexUpdate> updates, Tombstones deleted, boolean knowsAll)) {
                 if (!index.tombstones().include(deleted)) {
                     index.keepTombstones(deleted);
                 }
                 index.add(updates);
                 index.keepLastRun(news.lastRun());
+                if (updates.isEmpty()) {
+                    index.settle(knowsAll);
+                }
+                boolean rewrites = index.needsCompacting();
                 index.compact().forEach(onDeleted);
-                return updates.isEmpty() && !index.isUnreadable() && deleted.include(index.tombstones());
+                return updates.isEmpty() && !rewrites && !index.isUnreadable() && deleted.include(index.tombstones());
             }
         } catch (IOException | OutOfMemoryError e) {
             log.report("this disk's index of results is behind: " + e.getMessage());

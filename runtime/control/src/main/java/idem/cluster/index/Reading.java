@@ -13,8 +13,12 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** All that can be had from an index's file. A record that can't be decoded costs only itself, as a damaged one does. */
-record Reading(List<IndexUpdate> updates, boolean damaged, boolean unreadable) {
+/**
+ * All that can be had from an index's file. A record that can't be decoded costs only itself, as a damaged one does.
+ *
+ * @param wasDamaged whether it has a record of {@link UnnamedBlobs}, in the place of earlier damage
+ */
+record Reading(List<IndexUpdate> updates, boolean damaged, boolean wasDamaged, boolean unreadable) {
     static Reading of(RecordLog file) {
         return of(file, InventoryPart.WHOLE);
     }
@@ -22,7 +26,7 @@ record Reading(List<IndexUpdate> updates, boolean damaged, boolean unreadable) {
     static Reading of(RecordLog file, InventoryPart part) {
         List<IndexUpdate> updates = new ArrayList<>();
         Reading rest = oneByOne(file, update -> within(part, update).ifPresent(updates::add));
-        return new Reading(updates, rest.damaged, rest.unreadable);
+        return new Reading(updates, rest.damaged, rest.wasDamaged, rest.unreadable);
     }
 
     /** Hands the updates over instead of keeping them, since together they take several times the file's size. */
@@ -30,9 +34,12 @@ record Reading(List<IndexUpdate> updates, boolean damaged, boolean unreadable) {
         try {
             RecordLog.Contents contents = file.readAll();
             boolean damaged = contents.damaged();
+            boolean wasDamaged = false;
             for (byte[] record : contents.records()) {
                 try {
-                    taker.accept(ResultIndex.UPDATES.decode(record));
+                    IndexUpdate update = ResultIndex.UPDATES.decode(record);
+                    wasDamaged |= update.doubt() == IndexUpdate.Doubt.UNNAMED;
+                    taker.accept(update);
                 } catch (MalformedException e) {
                     damaged = true;
                 }
@@ -40,10 +47,10 @@ record Reading(List<IndexUpdate> updates, boolean damaged, boolean unreadable) {
             if (contents.unreadable()) {
                 ResultIndex.ERRORS.report(file + " can't all be read; check this node's disk");
             }
-            return new Reading(List.of(), damaged, contents.unreadable());
+            return new Reading(List.of(), damaged, wasDamaged, contents.unreadable());
         } catch (IOException e) {
             ResultIndex.ERRORS.report(file + " can't be read; check this node's disk: " + e);
-            return new Reading(List.of(), false, true);
+            return new Reading(List.of(), false, false, true);
         }
     }
 
@@ -61,7 +68,7 @@ record Reading(List<IndexUpdate> updates, boolean damaged, boolean unreadable) {
     }
 
     boolean isWhole() {
-        return !damaged && !unreadable;
+        return !damaged && !wasDamaged && !unreadable;
     }
 
     /** Leaves out a record that only lists other parts' results. */

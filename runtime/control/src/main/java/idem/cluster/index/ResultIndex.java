@@ -20,7 +20,6 @@ import idem.engine.wire.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,6 +49,7 @@ public final class ResultIndex implements ResultNames {
     static final DistinctLog ERRORS = new DistinctLog();
 
     private final RecordLog file;
+    private final UnnamedBlobs unnamed;
     private final Predicate<SavedResult> hasCopy;
     private final Map<String, IndexUpdate.Position> positions = new ConcurrentHashMap<>();
     private final Set<String> hashes = ConcurrentHashMap.newKeySet();
@@ -77,11 +77,12 @@ public final class ResultIndex implements ResultNames {
     }
 
     public ResultIndex(RecordLog file) {
-        this(file, _ -> true);
+        this(file, _ -> true, new UnnamedBlobs(null));
     }
 
-    private ResultIndex(RecordLog file, Predicate<SavedResult> hasCopy) {
+    private ResultIndex(RecordLog file, Predicate<SavedResult> hasCopy, UnnamedBlobs unnamed) {
         this.file = file;
+        this.unnamed = unnamed;
         this.hasCopy = hasCopy;
         var records = new AtomicLong();
         Reading reading = Reading.oneByOne(file, update -> {
@@ -89,23 +90,28 @@ public final class ResultIndex implements ResultNames {
             records.incrementAndGet();
         });
         unreadable = reading.unreadable();
-        incomplete = !reading.isWhole() || records.get() == 0;
+        incomplete = reading.damaged() || unreadable || records.get() == 0;
     }
 
     /**
      * Opens the index of a disk that may already hold blobs. If any of the index is lost, each of those may be a result
-     * that it once named, so it goes on naming them all.
+     * that it once named, so it goes on naming them as {@link UnnamedBlobs}.
      */
     public static ResultIndex open(Path path, DurableFiles blobs) throws IOException {
         ResultIndex index = new ResultIndex(
                 new RecordFile(path),
-                result -> result.chunks().stream().map(BlobRef::sha256).anyMatch(blobs::mayHave));
+                result -> result.chunks().stream().map(BlobRef::sha256).anyMatch(blobs::mayHave),
+                new UnnamedBlobs(path));
         if (index.incomplete) {
             Set<String> found = blobs.hashes();
-            if (index.isEmpty() && !index.unreadable) {
+            boolean isBlank = index.isEmpty() && !index.unreadable;
+            if (isBlank) {
                 index.begin(found.isEmpty() ? UPDATES.encode(aside(numberOnly(RunListing.NO_NUMBER))) : GAP);
             }
-            index.hashes.addAll(found);
+            if (!isBlank || !found.isEmpty()) {
+                index.unnamed.add(found);
+                index.needsCompacting = true;
+            }
         }
         return index;
     }
@@ -156,7 +162,7 @@ public final class ResultIndex implements ResultNames {
 
     @Override
     public boolean names(String sha256) {
-        return hashes.contains(sha256);
+        return hashes.contains(sha256) || unnamed.contain(sha256);
     }
 
     @Override
@@ -224,6 +230,17 @@ public final class ResultIndex implements ResultNames {
         file.sync();
     }
 
+    /** Hears whether the ledger knows all that the index does, once it has nothing more to send. */
+    void settle(boolean ledgerKnowsAll) {
+        try {
+            if (!unreadable && unnamed.settle(ledgerKnowsAll)) {
+                needsCompacting = true;
+            }
+        } catch (IOException e) {
+            ERRORS.report("the note beside " + file + " can't be changed: " + e);
+        }
+    }
+
     Tombstones tombstones() {
         return tombstones;
     }
@@ -244,6 +261,10 @@ public final class ResultIndex implements ResultNames {
         } finally {
             collectAppendedIn(null);
         }
+    }
+
+    boolean needsCompacting() {
+        return needsCompacting;
     }
 
     boolean isEmpty() {
@@ -327,19 +348,26 @@ public final class ResultIndex implements ResultNames {
             }
         }
         if (reading.damaged()) {
-            records.add(GAP);
+            unnamed.add(hashes);
         }
-        Set<String> freed = gone.stream()
-                .flatMap(RunListing::blobs)
-                .map(BlobRef::sha256)
-                .collect(Collectors.toCollection(HashSet::new));
-        kept.stream().flatMap(RunListing::blobs).map(BlobRef::sha256).forEach(freed::remove);
+        Set<String> named = hashesIn(kept);
+        unnamed.removeAll(named);
+        unnamed.removeAll(hashesIn(gone));
+        unnamed.asRecord().map(UPDATES::encode).ifPresent(records::add);
         // The blobs go first, since there may be no room for the new file until they have.
         file.sync();
-        hashes.removeAll(freed);
+        hashes.retainAll(named);
         file.replaceAll(records);
+        if (reading.damaged()) {
+            // The damage may have come since the positions were read, so the leader must send all again.
+            positions.replaceAll((_, _) -> IndexUpdate.Position.START);
+        }
         needsCompacting = false;
         return gone.stream().map(RunListing::identity).collect(Collectors.toSet());
+    }
+
+    private static Set<String> hashesIn(List<RunListing> runs) {
+        return runs.stream().flatMap(RunListing::blobs).map(BlobRef::sha256).collect(Collectors.toSet());
     }
 
     private void forgetDeletedRuns() {
@@ -381,7 +409,9 @@ public final class ResultIndex implements ResultNames {
         }
         RunListing listing = update.listing();
         lastRun.accumulateAndGet(listing.number(), Math::max);
-        if (!listing.identity().equals(NO_RUN)) {
+        if (update.doubt() == IndexUpdate.Doubt.UNNAMED) {
+            unnamed.add(hashesIn(List.of(listing)));
+        } else if (!listing.identity().equals(NO_RUN)) {
             listing.blobs().forEach(blob -> hashes.add(blob.sha256()));
             listing.confirmed()
                     .forEach(result -> labelled.remove(new ResultLabel(

@@ -7,6 +7,7 @@ import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NumberRanges;
 import idem.cluster.ledger.RetentionRule;
 import idem.cluster.ledger.RunRecord;
+import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import java.time.Duration;
@@ -28,6 +29,8 @@ final class DeletionHandler {
     private final RunPorts ports;
     private long countedUntilMs;
     private long searchedVersion;
+    private Tombstones repeated = Tombstones.NONE;
+    private CompletableFuture<?> repetition = CompletableFuture.completedFuture(true);
     private CompletableFuture<?> adoption = CompletableFuture.completedFuture(true);
 
     DeletionHandler(Term term, VoterIndexes indexes, RunPorts ports) {
@@ -101,6 +104,7 @@ final class DeletionHandler {
     /** The rule spares the runs of which a disk knows more than the ledger, until they are recovered. */
     void tick(Ledger ledger, long nowMs, RecoveryHandler recovery) {
         adoptHolds(ledger);
+        var _ = repeatTombstones();
         RetentionRule rule = ledger.deletions().rule();
         long elapsedMs = nowMs - countedUntilMs;
         boolean knowsArchive = ledger.deletions().safeguards().archive().isSet();
@@ -133,8 +137,19 @@ final class DeletionHandler {
         }
     }
 
+    /** Nothing else in a log says that a change to them was committed, and a recovery may find every index damaged. */
+    private CompletableFuture<?> repeatTombstones() {
+        Tombstones committed = term.ledger().deletions().tombstones();
+        if (!committed.equals(repeated) || repetition.isCompletedExceptionally()) {
+            repetition = term.commitLarge(new Entry.AddTombstones(committed));
+        }
+        repeated = committed;
+        return repetition;
+    }
+
     private CompletableFuture<Reply> doneOnceOnDisks(Ledger ledger, String deed) {
-        return indexes.sync(ledger.deletions().tombstones())
+        return repeatTombstones()
+                .thenCompose(_ -> indexes.sync(ledger.deletions().tombstones()))
                 .thenApply(synced -> synced
                         ? new Reply.Done()
                         : new Reply.NotYet(deed + ", but too few of the voters' disks have noted that"));

@@ -123,8 +123,10 @@ final class RecoveryHandler {
             }
         }
         return term.loop().offload(() -> {
-            reportsByNode.put(request.node(), new IndexSummary(request.known(), request.whole()).beyond(ledger));
-            return new Reply.IndexUpdates(feed.between(request.held(), ledger), deleted);
+            IndexSummary ahead = new IndexSummary(request.known(), request.whole()).beyond(ledger);
+            reportsByNode.put(request.node(), ahead);
+            return new Reply.IndexUpdates(
+                    feed.between(request.held(), ledger), deleted, ahead.equals(IndexSummary.EMPTY));
         });
     }
 

@@ -16,7 +16,7 @@ import java.util.function.Function;
 
 /**
  * Writes to the voters' indexes before a client is answered. A recovery can't tell which of a log's entries were committed, so it takes
- * deletions, and the numbers of runs that have not begun, only from indexes. Only the control thread may call it.
+ * the numbers of runs that have not begun only from indexes. Only the control thread may call it.
  */
 record VoterIndexes(VoterReconfigurer replicas, Calls calls) {
     /** Waits for every voter that answers, and yields whether a majority has synced. */

@@ -197,7 +197,7 @@ public sealed interface Entry {
     @Tag(30)
     record Delete(@Tag(1) String identity) implements Entry {}
 
-    /** Repeats deletions that a disk knows of, and that the ledger has forgotten. */
+    /** Repeats what has been committed before: in another history, or in this one, whose log then shows that it was. */
     @Tag(31)
     record AddTombstones(@Tag(1) Tombstones tombstones) implements Entry {}
 

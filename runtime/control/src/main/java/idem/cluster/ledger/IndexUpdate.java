@@ -33,7 +33,11 @@ public record IndexUpdate(
 
         /** A recovery has left them out. */
         @Tag(2)
-        DISPUTED
+        DISPUTED,
+
+        /** They stand for the blobs that a lost part of the index may have named. */
+        @Tag(3)
+        UNNAMED
     }
 
     public IndexUpdate(RunListing listing, Position from, Position to) {

@@ -99,7 +99,8 @@ public sealed interface Reply {
 
     record Listed(RunListing run) implements Reply {}
 
-    record IndexUpdates(List<IndexUpdate> updates, Tombstones tombstones) implements Reply {}
+    /** Also says whether the ledger {@code knowsAll} that the index does. */
+    record IndexUpdates(List<IndexUpdate> updates, Tombstones tombstones, boolean knowsAll) implements Reply {}
 
     /** The disk's number is -1 until the node has joined. */
     record Whereabouts(ClusterGeneration generation, int disk) implements Reply {}

@@ -3,7 +3,6 @@ package idem.cluster.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import idem.bugs.OpenBug;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.IndexFeed;
 import idem.cluster.ledger.IndexUpdate;
@@ -141,7 +140,6 @@ class ResultIndexTest {
     }
 
     @Test
-    @OpenBug(name = "deleted-data-stays-on-disk", symptom = "the deleted run's blob is kept")
     void evenIfTheIndexWasDamagedBeforeTheRun() throws IOException {
         Files.writeString(folder.resolve("index"), "what is left of a record");
 

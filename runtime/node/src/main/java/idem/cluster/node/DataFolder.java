@@ -6,6 +6,7 @@ import idem.cluster.consensus.ratis.SealedFile;
 import idem.cluster.consensus.ratis.VoterFolders;
 import idem.cluster.index.RecordLog;
 import idem.cluster.index.ResultIndex;
+import idem.cluster.index.UnnamedBlobs;
 import idem.cluster.input.ChunkCache;
 import idem.cluster.ledger.RunStarts;
 import idem.cluster.store.BlobFolder;
@@ -48,6 +49,7 @@ import org.slf4j.LoggerFactory;
  * mark       how far it was told that the control group had committed; mirrored
  * leaders    the draws of the leaders up to there; mirrored
  * index      the runs, and their results' names and hashes
+ * settled    see {@link UnnamedBlobs}
  * starts     see {@link StartsFile}; mirrored
  * changes    see {@link idem.cluster.access.ChangeLog}
  * revoked    see {@link idem.cluster.transport.Revocations}
@@ -89,6 +91,10 @@ final class DataFolder implements AutoCloseable {
             }
             FolderFormat.upgrade(root, config.id().hashCode());
             this.identity = identify(config.id().hashCode());
+            // Without its watermark, a disk is admitted to any history.
+            if (MirroredFile.read(mark()).isEmpty()) {
+                UnnamedBlobs.unsettle(indexIn(root));
+            }
         } catch (IOException e) {
             lock.close();
             throw e;
@@ -255,6 +261,7 @@ final class DataFolder implements AutoCloseable {
 
     private void setReplicasAside() throws IOException {
         VoterFolders.giveUpReserve(control());
+        UnnamedBlobs.unsettle(indexIn(root));
         ResultIndex index = openIndex();
         List<OfflineVoterReader> replicas = OfflineVoterReader.readAll(control());
         for (OfflineVoterReader replica : replicas) {

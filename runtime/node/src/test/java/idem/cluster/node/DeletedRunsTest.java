@@ -3,7 +3,6 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import idem.bugs.OpenBug;
 import idem.cluster.consensus.ratis.OfflineVoterReader;
 import idem.cluster.index.IndexFollower;
 import idem.cluster.index.ResultIndex;
@@ -20,14 +19,19 @@ import idem.cluster.transport.Address;
 import idem.cluster.transport.RunSerial;
 import idem.cluster.transport.Sha256;
 import idem.engine.run.SavedResult;
+import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.io.FilenameFilter;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -132,7 +136,6 @@ class DeletedRunsTest {
     }
 
     @Test
-    @OpenBug(name = "latest-deletion-needs-a-sound-index", symptom = "what the disk knows")
     void aSoundLogStandsInForADamagedIndexAtOnce() throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
             Tombstones confirmed = deleteHoldAndSafeguard(cluster);
@@ -143,6 +146,21 @@ class DeletedRunsTest {
         }
     }
 
+    @Test
+    void aSoundLogStandsInForADamagedIndexAfterTheRuleHasDeleted() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            LeavingDisksTest.squares(cluster);
+            cluster.client.retain(Duration.ofMillis(1), false);
+            Tombstones listed =
+                    cluster.awaitStatus(status -> status.runs().isEmpty()).tombstones();
+
+            Path replicas =
+                    DataFolder.controlIn(cluster.data(cluster.addresses().getFirst()));
+            InProcessCluster.await(() ->
+                    OfflineVoterReader.readAll(replicas).getFirst().tombstones().equals(listed));
+        }
+    }
+
     /** The disk is left as that of a leader which logged a deletion, and could not commit it. */
     @Test
     void aDeletionThatMayNotHaveBeenCommittedTakesNoRun() throws Exception {
@@ -150,9 +168,16 @@ class DeletedRunsTest {
             LeavingDisksTest.squares(cluster);
             Path data = cluster.data(cluster.addresses().getFirst());
             byte[] index = Files.readAllBytes(DataFolder.indexIn(data));
-            cluster.client.delete(cluster.client.status().runs().getFirst().identity());
+            String run = cluster.client.status().runs().getFirst().identity();
+            cluster.client.delete(run);
             cluster.kill(cluster.config.founders());
             Files.write(DataFolder.indexIn(data), index);
+            cutAfterDeletion(cluster.logSegments(cluster.addresses().getFirst()).getFirst(), run);
+            assertThat(OfflineVoterReader.readAll(DataFolder.controlIn(data))
+                            .getFirst()
+                            .runs())
+                    .as("the runs at the end of the log")
+                    .isEmpty();
 
             assertThat(new DiskReader(data).contents().tombstones()).isEqualTo(Tombstones.NONE);
         }
@@ -382,7 +407,20 @@ class DeletedRunsTest {
         return new DiskReader(data).contents().tombstones();
     }
 
-    private static void zeroIndexIn(Path data) throws IOException {
+    /** No later entry has the deleted run's identity. */
+    private static void cutAfterDeletion(Path segment, String identity) throws IOException {
+        byte[] log = Files.readAllBytes(segment);
+        int deletion = new String(log, StandardCharsets.ISO_8859_1).lastIndexOf(identity);
+        var rest = new ByteArrayInputStream(log);
+        rest.skipNBytes(Long.BYTES);
+        while (log.length - rest.available() < deletion) {
+            assertThat(LogEntryProto.parseDelimitedFrom(rest).getTerm()).isPositive();
+            rest.skipNBytes(Integer.BYTES);
+        }
+        Files.write(segment, Arrays.copyOf(log, log.length - rest.available()));
+    }
+
+    static void zeroIndexIn(Path data) throws IOException {
         Path index = DataFolder.indexIn(data);
         Files.write(index, new byte[Math.toIntExact(Files.size(index))]);
     }

@@ -216,7 +216,10 @@ public record OfflineVoterReader(
             if (logged.getIndex() >= Math.max(nextIndex, last.getIndex() + 1) && logged.getTerm() >= last.getTerm()) {
                 last = logged;
                 if (logged.hasStateMachineLogEntry()) {
-                    LedgerMachine.entryOf(logged).ifPresent(entry -> later.apply(entry, ledger));
+                    LedgerMachine.entryOf(logged).ifPresent(entry -> {
+                        later.apply(entry, ledger);
+                        takeTombstonesOf(entry);
+                    });
                 }
             }
         }
@@ -238,7 +241,14 @@ public record OfflineVoterReader(
             }
         }
 
+        private void takeTombstonesOf(Entry entry) {
+            if (entry instanceof Entry.AddTombstones(Tombstones repeated)) {
+                committed = committed.plus(repeated);
+            }
+        }
+
         private void apply(Entry entry) {
+            takeTombstonesOf(entry);
             Tombstones before = ledger.deletions().tombstones();
             ledger = ledger.apply(entry);
             beforeRun.putIfAbsent(ledger.lastRun(), before);
