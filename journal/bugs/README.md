@@ -160,6 +160,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [late-retry-reruns-a-deleted-run](late-retry-reruns-a-deleted-run.md): A submission that is sent again very late runs a deleted run again.
 - [latecomer-is-fenced-but-never-joins](latecomer-is-fenced-but-never-joins.md): A node that was told of a recovery never joined.
 - [later-era-disk-stops-a-restored-cluster](later-era-disk-stops-a-restored-cluster.md): A disk of a later era stopped a restored cluster (open in part).
+- [latest-deletion-needs-a-sound-index](latest-deletion-needs-a-sound-index.md): A recovery undid the latest deletion if every index was damaged.
 - [leader-whose-log-blocks-stays](leader-whose-log-blocks-stays.md): A leader whose log blocked stopped the cluster.
 - [leader-whose-syncs-hang-stays](leader-whose-syncs-hang-stays.md): A leader whose syncs hung kept its office.
 - [lease-from-before-the-first-mark-is-dropped](lease-from-before-the-first-mark-is-dropped.md): A lease from just before a disk's first mark did not count.
