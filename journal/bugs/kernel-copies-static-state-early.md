@@ -10,7 +10,8 @@ That last step is only reasoning: one run of 400,000 such children, on two nodes
 
 **Fix.** A kernel makes no copy. While the object has none, it reads the original, which is equal, and to which nothing else that the object holds can lead.
 If the loop might change something that the field leads to, the kernel takes no iteration until the loop itself has made the copy.
+Reading the original [made the opposite mistake](spot-check-disputes-a-kernel-that-reads-a-constant.md), so the second rule now holds for every such field.
 
-**Test.** `VectorizedLoopsTest.aKernelCopiesNoStaticStateThatTheLoopDoesNotUse`.
+**Test.** `VectorizedLoopsTest.anObjectHasTheSameCopiesOfStaticStateWithAKernel`.
 
 **Cost.** A loop that might change a library's static state stays scalar until its object has used that state.

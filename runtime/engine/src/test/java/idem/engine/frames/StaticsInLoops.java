@@ -56,20 +56,23 @@ final class StaticsInLoops {
         var program = new LoadedProgram(Suspendable.transform(checked.classes()));
         var _ = StaticObjects.of(checked.classes(), program);
         ContinuationContext.beginSlice(() -> false, 1).allowKernels();
-        readingNeedsNoCopy(program.loadClass(CLASS).getMethod("read", double.class));
+        onlyTheLoopMakesTheCopyThatItReads(program.loadClass(CLASS).getMethod("read", double.class));
         Method count = program.loadClass("org.apache.commons.math3.Outliers").getMethod("count", double.class);
         onlyTheLoopMakesTheCopyThatItChanges(count);
         onlyTheLoopMakesTheCopyThatItChanges(count);
         System.out.println("done");
     }
 
-    private static void readingNeedsNoCopy(Method read) throws ReflectiveOperationException {
+    private static void onlyTheLoopMakesTheCopyThatItReads(Method read) throws ReflectiveOperationException {
         var task = new TaskActivity();
         Activity.enter(task);
         read.invoke(null, 2.0);
         assertThat(task.statics).as("the copies, with no outlier").isNull();
         assertThat(read.invoke(null, 0.0)).isEqualTo(1250.0);
-        assertThat(Kernel.iterationsTaken()).isEqualTo(2000);
+        assertThat(task.statics).as("the copies, once the table was read").isNotNull();
+        long before = Kernel.iterationsTaken();
+        assertThat(read.invoke(null, 0.0)).isEqualTo(1250.0);
+        assertThat(Kernel.iterationsTaken() - before).isEqualTo(1000);
     }
 
     private static void onlyTheLoopMakesTheCopyThatItChanges(Method count) throws ReflectiveOperationException {

@@ -58,7 +58,7 @@ class VectorizedLoopsTest {
     }
 
     @Test
-    void aKernelCopiesNoStaticStateThatTheLoopDoesNotUse() throws Exception {
+    void anObjectHasTheSameCopiesOfStaticStateWithAKernel() throws Exception {
         assertThat(run(WIDEST, StaticsInLoops.class)).isEqualTo("done");
     }
 

@@ -44,11 +44,6 @@ public final class StaticField {
                 && (activity == null || !activity.hasStatics() || activity.statics(field.groups)[place.group] == null);
     }
 
-    /** {@return what {@link #read} would, or the original where that would be a new copy} The caller must then not change it. */
-    public static @Nullable Object peek(@Nullable Object real, @Nullable StaticField field) {
-        return isYetToCopy(field) ? real : read(real, field);
-    }
-
     /** {@return the running object's value, given the one that the real field holds} */
     public static @Nullable Object read(@Nullable Object real, @Nullable StaticField field) {
         return field == null ? real : field.read(0, real);

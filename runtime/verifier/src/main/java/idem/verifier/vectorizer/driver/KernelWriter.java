@@ -22,7 +22,6 @@ import java.lang.invoke.MethodHandle;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.objectweb.asm.Label;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -120,9 +119,7 @@ public final class KernelWriter {
                 }
                 case STOP -> values.jumpIf(true, node.operand(0), declined);
                 case OWN_STATIC -> {
-                    if (leadsToAChange(node)) {
-                        requireCopy(node, declined);
-                    }
+                    requireCopy(node, declined);
                     values.compute(node);
                 }
                 case LIMIT -> {}
@@ -131,17 +128,7 @@ public final class KernelWriter {
         }
     }
 
-    /** {@return whether the loop needs a node to find an array or an object that it changes} */
-    private boolean leadsToAChange(Node node) {
-        List<Node> changed = Stream.concat(
-                        body.where(Node::isStore).stream(), variables().stream().map(KernelWriter::homeOf))
-                .filter(place -> !place.is(Operation.LOCAL))
-                .map(place -> place.operand(0))
-                .toList();
-        return LoopBody.of(changed).nodes().contains(node);
-    }
-
-    /** A kernel must neither change what the initializers left, nor make a copy that the loop might never have made. */
+    /** Only the loop knows whether it uses a field, and a spot check compares which copies an object has. */
     private void requireCopy(Node read, Label declined) {
         values.load(read.operand(1));
         code.checkCast(getType(StaticField.class));

@@ -246,7 +246,7 @@ final class ScalarCode {
                 node.operands().forEach(this::load);
                 code.checkCast(getType(StaticField.class));
                 owner.invokeStatic(
-                        StaticField.class, "peek", getMethodDescriptor(OBJECT, OBJECT, getType(StaticField.class)));
+                        StaticField.class, "read", getMethodDescriptor(OBJECT, OBJECT, getType(StaticField.class)));
             }
             case LENGTH ->
                 orZero(node, () -> readLength(node), wrong -> {
