@@ -154,11 +154,13 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [large-task-holds-its-shard](large-task-holds-its-shard.md): One task with a large argument stopped every object of its shard.
 - [large-value-before-the-first-view](large-value-before-the-first-view.md): A large value that came before a host's first view threw.
 - [large-value-never-arrives](large-value-never-arrives.md): A large value that held a future was sent again in every epoch.
+- [last-removal-waits-for-dead-nodes](last-removal-waits-for-dead-nodes.md): A drain waited for dead nodes without naming them.
 - [last-result-of-a-restored-run-is-left-out](last-result-of-a-restored-run-is-left-out.md): A result of the last second was dropped if its restored run was cancelled or failed.
 - [last-seed-runs-nothing](last-seed-runs-nothing.md): `idem simulate` reported success for schedules that it had not run.
 - [late-retry-reruns-a-deleted-run](late-retry-reruns-a-deleted-run.md): A submission that is sent again very late runs a deleted run again.
 - [latecomer-is-fenced-but-never-joins](latecomer-is-fenced-but-never-joins.md): A node that was told of a recovery never joined.
 - [later-era-disk-stops-a-restored-cluster](later-era-disk-stops-a-restored-cluster.md): A disk of a later era stopped a restored cluster (open in part).
+- [latest-deletion-needs-a-sound-index](latest-deletion-needs-a-sound-index.md): A recovery undid the latest deletion if every index was damaged.
 - [leader-whose-log-blocks-stays](leader-whose-log-blocks-stays.md): A leader whose log blocked stopped the cluster.
 - [leader-whose-syncs-hang-stays](leader-whose-syncs-hang-stays.md): A leader whose syncs hung kept its office.
 - [lease-from-before-the-first-mark-is-dropped](lease-from-before-the-first-mark-is-dropped.md): A lease from just before a disk's first mark did not count.
@@ -374,6 +376,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [submitted-file-is-not-synced](submitted-file-is-not-synced.md): A power cut could take a run out of the file `submitted`.
 - [substitute-skips-an-override](substitute-skips-an-override.md): A rewrite skipped the program's own override of a JDK method.
 - [successor-and-founder-evict-each-other](successor-and-founder-evict-each-other.md): Two nodes under one host name replaced each other without end.
+- [successor-loses-its-seat-at-a-drain](successor-loses-its-seat-at-a-drain.md): A node at a removed one's address lost its replica at a mere drain.
 - [surplus-copies-are-never-dropped](surplus-copies-are-never-dropped.md): A copy that stood in for an absent holder stayed when that was back.
 - [surviving-disk-stops-the-recomputing](surviving-disk-stops-the-recomputing.md): Any surviving disk kept a restored run from computing its lost results.
 - [sweep-repeats-a-run-for-reordered-settings](sweep-repeats-a-run-for-reordered-settings.md): A keyed sweep started a second run for the same settings in another order.

@@ -24,6 +24,8 @@ import java.util.stream.Collectors;
 final class NodeHandler {
     private static final String STILL_VOTES =
             "it is still a voter, and stays one while too many others are down; start or remove those first";
+    private static final String AWAITS_COPIES =
+            "it is still a voter, and stays one until the saved files have been copied to the next voters; check that those have room";
 
     private final Term term;
     private final VoterReconfigurer replicas;
@@ -105,7 +107,7 @@ final class NodeHandler {
             if (!node.isLive()) {
                 // It may be back at any moment, and the group may have come to need its replica by then.
                 return votes(node)
-                        ? CompletableFuture.completedFuture(new Reply.NotYet(STILL_VOTES))
+                        ? CompletableFuture.completedFuture(new Reply.NotYet(whyItVotes()))
                         : commit(new Entry.Remove(node.disk()));
             }
             if (ledger.roster().disks().stream().filter(NodeRecord::isLive).count() == 1) {
@@ -164,7 +166,21 @@ final class NodeHandler {
     }
 
     private Optional<String> obstacle(NodeRecord node, Ledger ledger) {
-        return votes(node) ? Optional.of(STILL_VOTES) : dependant(node, ledger);
+        return votes(node) ? Optional.of(whyItVotes()) : dependant(node, ledger);
+    }
+
+    private String whyItVotes() {
+        if (replicas.awaitsCopies()) {
+            return AWAITS_COPIES;
+        }
+        List<Address> down = replicas.addresses().stream()
+                .filter(voter -> term.ledger()
+                        .roster()
+                        .serverAt(voter)
+                        .filter(NodeRecord::isLive)
+                        .isEmpty())
+                .toList();
+        return down.isEmpty() ? STILL_VOTES : STILL_VOTES + " (down: " + down + ")";
     }
 
     private boolean votes(NodeRecord node) {
