@@ -35,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  * @param isSurelyOwn false for a place that a command names, which may be a copy with the same label, and so can only take reports back
  */
 record Archiver(Archive archive, @Nullable String cluster, Safeguards.@Nullable Setting setting, boolean isSurelyOwn) {
-    /** What came of archiving a run: whether anything of it was added, and whether the archive has its input too. */
-    record Archived(RunStatus run, boolean wasAdded, boolean hasInput) {}
+    /** What came of archiving a run: whether anything of it was added, and whether the archive has all of it, with its input. */
+    record Archived(RunStatus run, boolean wasAdded, boolean isWhole) {}
 
     /** Only the submitter has all of an input, so this comes before the submission. */
     void addInput(ProgramOptions program) throws IOException {
@@ -52,8 +52,7 @@ record Archiver(Archive archive, @Nullable String cluster, Safeguards.@Nullable 
     Archived add(ClusterClient client, RunStatus stopped, PrintWriter err) throws IOException {
         Optional<Manifest> kept = manifestIfKept(client, stopped);
         if (kept.isPresent()) {
-            return new Archived(
-                    stopped, false, hasInput(stopped, kept.get().provenance().inputs(), err));
+            return new Archived(stopped, false, hasInput(stopped, kept.get(), err));
         }
         Reply.Watched listing = client.listing(stopped.id());
         RunStatus run = listing.status();
@@ -82,7 +81,8 @@ record Archiver(Archive archive, @Nullable String cluster, Safeguards.@Nullable 
                                     .orElse(null)),
                     fetchOrWarn(client, origin.jar(), "the program of run " + run.id(), err)
                             .orElse(new byte[0]));
-            return new Archived(run, true, hasInput(run, inputs.byName(), err));
+            Optional<Manifest> added = manifestIfKept(client, run);
+            return new Archived(run, true, added.isPresent() && hasInput(run, added.get(), err));
         } catch (UnreadableInputError e) {
             throw CommandException.runFailed(String.valueOf(e.getMessage()), e);
         }
@@ -113,7 +113,7 @@ record Archiver(Archive archive, @Nullable String cluster, Safeguards.@Nullable 
             failed.forEach(run -> isWhole.put(run.identity(), false));
             archived.forEach(one -> isWhole.put(
                     one.run().identity(),
-                    one.hasInput() && now.doubtAboutResults(one.run()).isEmpty()));
+                    one.isWhole() && now.doubtAboutResults(one.run()).isEmpty()));
             if (setting.isSet() && !setting.isDisputed() && (now.keepMs() > 0 || isWhole.containsValue(false))) {
                 // What is taken back goes first and alone, since a submitter's report of another's run is refused.
                 for (boolean whole : isSurelyOwn ? List.of(false, true) : List.of(false)) {
@@ -138,14 +138,25 @@ record Archiver(Archive archive, @Nullable String cluster, Safeguards.@Nullable 
             return Optional.empty();
         }
         return archive.manifestIfWhole(known.get())
+                .filter(manifest -> manifest.account() != null || run.outcome() == null)
+                .filter(manifest -> namesItsInput(manifest, client, run))
                 .filter(manifest -> run.phase() == Phase.FINISHED
                         || client.results(run.id()).stream()
                                 .allMatch(result -> result.sha256()
                                         .equals(manifest.results().get(result.name()))));
     }
 
-    private boolean hasInput(RunStatus run, Map<String, String> hashesByName, PrintWriter err) throws IOException {
-        List<String> lacking = archive.lackingInput(hashesByName);
+    /** One that names no file may have been written while no disk had the input's hashes. */
+    private static boolean namesItsInput(Manifest manifest, ClusterClient client, RunStatus run) {
+        return !manifest.provenance().inputs().isEmpty()
+                || client.fetchUnlessGone(run.origin().inputs())
+                        .map(StoredBlobs::inputHashes)
+                        .filter(given -> given.byName().isEmpty() && given.entry().equals(manifest.provenance().entry()))
+                        .isPresent();
+    }
+
+    private boolean hasInput(RunStatus run, Manifest manifest, PrintWriter err) throws IOException {
+        List<String> lacking = archive.lackingInput(manifest.provenance().inputs());
         if (!lacking.isEmpty()) {
             Errors.warn(
                     err,
@@ -159,7 +170,7 @@ record Archiver(Archive archive, @Nullable String cluster, Safeguards.@Nullable 
     private static Optional<byte[]> fetchOrWarn(ClusterClient client, BlobRef blob, String what, PrintWriter err) {
         Optional<byte[]> bytes = client.fetchUnlessGone(blob);
         if (bytes.isEmpty()) {
-            Errors.warn(err, "no disk has " + what + ", so neither will the archive");
+            Errors.warn(err, "no disk has " + what + ", so the run is not whole in the archive");
         }
         return bytes;
     }

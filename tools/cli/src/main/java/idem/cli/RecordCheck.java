@@ -45,6 +45,8 @@ record RecordCheck(CheckedProgram program, ProgramMatch match, List<String> note
         program.setByDefault(made.settings());
         program.chooseByDefault(made.entry());
         if (made.build().equals(Build.describe())) {
+            // An earlier build may have submitted the run.
+            program.mergeSettingsAsIn(made.inputs());
             return compare(recorded, program, results, allowsChangedExample, onDifferences);
         }
         String advice = "; the run was made by " + made.nameOfBuild()

@@ -3,6 +3,7 @@ package idem.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cli.manifest.InputHasher;
+import idem.cluster.client.ClusterClient;
 import idem.cluster.node.Node;
 import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
@@ -12,6 +13,7 @@ import idem.verifier.FolderInput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -43,6 +45,18 @@ abstract class ArchivedClusterFixture {
             Thread.sleep(200);
         }
         return idem(0, "runs");
+    }
+
+    /** Shortens the rule through a client that knows of no archive, and lets it take some steps. */
+    void assertThatTheRuleKeepsTheRun() throws Exception {
+        try (var client = ClusterClient.connect(ClusterConfig.load(cluster()))) {
+            client.retain(Duration.ofSeconds(1), true);
+            long version = client.status().version();
+            while (client.status().version() < version + 4) {
+                Thread.sleep(200);
+            }
+            assertThat(client.status().runs()).hasSize(1);
+        }
     }
 
     void found(int nodes, Object archive) throws IOException {

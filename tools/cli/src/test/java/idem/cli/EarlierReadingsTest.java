@@ -34,7 +34,9 @@ class EarlierReadingsTest {
         record(row + "\n" + added);
         edit("\ninput ", "\nset " + setting + "$0");
         var _ = write(row);
-        assertThat(idem("verify").exitCode()).as("this build never merges so").isNotZero();
+        assertThat(idem("verify").out())
+                .as("a run that ended after an upgrade names the later build")
+                .startsWith("identical");
 
         edit("\nidem \\d.*", "\nidem " + BUILD);
         assertThat(idem("verify").out()).startsWith("identical");

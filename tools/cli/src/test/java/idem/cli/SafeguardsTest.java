@@ -144,6 +144,7 @@ class SafeguardsTest extends ArchivedClusterFixture {
 
         assertThat(idem(0, "runs")).contains("early");
         ClusterConfig.archiveIn(cluster(), archive().toString());
+        assertThat(idem(2, "retention", "1s")).as("with its witness").contains("the cluster's archive is " + next);
         Folders.delete(archive().resolve("witness"));
         assertThat(idem(2, "retention", "1s")).contains("the cluster's archive is " + next);
         ClusterConfig.archiveIn(
@@ -321,18 +322,6 @@ class SafeguardsTest extends ArchivedClusterFixture {
         found(1, archive());
         idem(0, "retention", "1d");
         idem(0, "submit", "hello");
-    }
-
-    /** Shortens the rule through a client that knows of no archive, and lets it take some steps. */
-    private void assertThatTheRuleKeepsTheRun() throws Exception {
-        try (var client = ClusterClient.connect(ClusterConfig.load(cluster()))) {
-            client.retain(Duration.ofSeconds(1), true);
-            long version = client.status().version();
-            while (client.status().version() < version + 4) {
-                Thread.sleep(200);
-            }
-            assertThat(client.status().runs()).hasSize(1);
-        }
     }
 
     /** Returns once the rule has deleted a run that ended after all the others. */

@@ -76,6 +76,7 @@ final class GraphWriter {
     void forgetClasses() {
         if (classesWritten > 0) {
             classes.values().forEach(type -> type.number = -1);
+            sharedClass.number = -1;
         }
         classesWritten = 0;
         strings.clear();

@@ -96,6 +96,38 @@ class ImageTest {
     }
 
     @Test
+    void aSharedValueIsFoundAgainInEverySection() {
+        long[] table = {7};
+        Externals sharing = new Externals() {
+            @Override
+            public boolean isExternal(Class<?> type) {
+                return false;
+            }
+
+            @Override
+            public boolean isShared(Object object) {
+                return object == table;
+            }
+
+            @Override
+            public void write(Object external, ImageWriter out) {}
+
+            @Override
+            public Object read(ImageReader in) {
+                return table;
+            }
+        };
+        List<Object[]> graphs = List.of(new Object[] {table}, new Object[] {table}, new Object[] {1L, table});
+        ImageWriter out = new ImageWriter(STATICS);
+        graphs.forEach(graph -> out.writeSection(() -> out.writeGraph(graph, sharing)));
+
+        ImageReader in = new ImageReader(STATICS, List.of(out.finish().blob()));
+
+        graphs.forEach(
+                graph -> in.readSection(() -> assertThat(in.readGraph(sharing)).isEqualTo(graph)));
+    }
+
+    @Test
     void writesAnExternalOnceInEachGraph() {
         List<String> written = new ArrayList<>();
         Externals threads = new Externals() {
