@@ -12,7 +12,7 @@ They also passed reworded or omitted failures and waits, altered samples of a ha
 failures and waits (`TroubleOwners`). Only an object that halted or was left waiting may have unserved requests. What one waits for depends on those, so its senders run too.
 A plain `verify` hashes the tapes that the reference would write (`TapeHasher`).
 
-One gap stays. A record has one sum for all children, and does not say whose they are. If they belong to objects of several parts, a sum that is forged along with the receipt looks,
+One gap stayed, and [was closed later](parts-pass-forged-children.md). A record has one sum for all children, and does not say whose they are. If they belong to objects of several parts, a sum that is forged along with the receipt looks,
 to each part, like a true record in which the others' children did something else. Each part says so, and prints its share. The children themselves are repeated, so no result escapes.
 
 **Test.** `AlteredRecordsTest`. Without the fix, all 28 cases of an altered record failed, and the 8 of a true one passed.

@@ -96,7 +96,7 @@ record PartialAudit(int repeated, List<String> differences, Optional<String> abo
         try (var _ = new ProgressLine(err, () -> ReferenceProgress.served(reference))) {
             var tapes = new TapeFolder(results, manifest, program);
             part = reference.runPart(
-                    troubles.withOtherOwners(isPart ? reference.withCircles(picked, tapes) : picked),
+                    troubles.withOtherOwners(isPart ? reference.withCircles(withParents(picked, account), tapes) : picked),
                     tapes,
                     troubles.troubled(),
                     published::add);
@@ -136,9 +136,18 @@ record PartialAudit(int repeated, List<String> differences, Optional<String> abo
                                         .stream())
                         .toList(),
                 Optional.of(
-                                "the manifest has only the sum of all children, which no one part can confirm; these objects add "
+                                "the manifest has only the sum of all children, which part 1 confirms; these objects add "
                                         + ManifestText.lineOf(outcome.children()))
                         .filter(_ -> !outcome.children().equals(account.children())));
+    }
+
+    /** A record has one sum for all children, and does not say whose they are. So the first part repeats every object that may have any. */
+    private static BitSet withParents(BitSet picked, Account account) {
+        var more = (BitSet) picked.clone();
+        if (picked.get(0) && account.children().count() != 0) {
+            more.set(0, account.histories().size());
+        }
+        return more;
     }
 
     private static PartialAudit failing(String difference) {

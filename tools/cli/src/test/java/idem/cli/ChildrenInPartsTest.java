@@ -16,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** A manifest has one line for all children, and an audit in parts sees only some of them at a time. */
 class ChildrenInPartsTest {
     @Test
-    @OpenBug(name = "parts-pass-forged-children", symptom = "the parts' exit codes")
     void somePartNoticesALineOfChildrenThatWasAlteredAlongWithTheReceipt(@TempDir Path folder) throws IOException {
         Path jar = folder.resolve("parents.jar");
         Path out = folder.resolve("out");
