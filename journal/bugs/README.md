@@ -250,6 +250,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [parts-miss-a-circle-of-waits](parts-miss-a-circle-of-waits.md): An audit in parts missed a circle of waits.
 - [parts-pass-a-merge-that-never-ran](parts-pass-a-merge-that-never-ran.md): Every part passed a merge that would have waited for a silent sender.
 - [parts-pass-an-invented-failure](parts-pass-an-invented-failure.md): Every part passed an invented failure of an object with a slash in its name.
+- [parts-pass-forged-children](parts-pass-forged-children.md): Every part passed a forged line of children.
 - [pause-ends-a-healthy-run](pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
 - [pauses-leave-long-timeouts](pauses-leave-long-timeouts.md): Voters that were paused again and again had no leader for a minute afterwards.
 - [power-cut-while-founding](power-cut-while-founding.md): A power cut just after the first election left no leader for good.
