@@ -10,7 +10,6 @@ import idem.api.RequestFailedException;
 import idem.api.Selective;
 import idem.api.Sender;
 import idem.api.Wiring;
-import idem.bugs.OpenBug;
 import idem.engine.shard.Tuning;
 import idem.verifier.outcome.Outcome;
 import java.util.ArrayList;
@@ -82,7 +81,6 @@ class SameTraceTest {
     }
 
     @Test
-    @OpenBug(name = "failure-report-shows-other-frames", symptom = "the callers of the kept exception")
     void anExceptionThatIsKeptAndThrownLaterHasTheCallersThatMadeIt() {
         Subject subject = Workload.sized(Deferring.class).subject();
         var simulation = new Simulation(subject, Conditions.calm(3, 3, new Tuning(0, 1, 1 << 20, true)), 1);
@@ -93,6 +91,18 @@ class SameTraceTest {
                 .extracting(Outcome::reportWithTraces)
                 .as("the callers of the kept exception")
                 .isEqualTo(subject.outcome().reportWithTraces());
+    }
+
+    @Test
+    void soHasOneThatALaterCallOfTheSameMethodThrowsWhetherItWasMadeOrCaught() {
+        assertThat(reportOfBoth(Caching.class)).contains("Caching.first").doesNotContain("Caching.second");
+    }
+
+    @Test
+    void noStackIsShownForARequestIfItMayHaveHadAnother() {
+        assertThat(String.join("\n", outcomeOfBoth(TwoFaults.class).traces().ofHalted(1)))
+                .contains("which came from curve, request 3", "its own stack was not kept")
+                .doesNotContain("parseInt");
     }
 
     @Test
@@ -298,6 +308,61 @@ class SameTraceTest {
         private static IllegalStateException objection(Loss table) {
             int year = table.loss(31).get();
             return new IllegalStateException("no rate in year " + year);
+        }
+    }
+
+    public static final class Caching implements Program {
+        static final class Gap extends RuntimeException {
+            Gap(long year, Throwable cause) {
+                super("no rate in year " + year, cause);
+            }
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            Loss table = wiring.create("table", Loss.class, Future::of);
+            wiring.create("portfolio", Runner.class, () -> {
+                        List<RuntimeException> kept = new ArrayList<>();
+                        first(table, kept);
+                        second(table, kept);
+                    })
+                    .run();
+        }
+
+        private static void first(Loss table, List<RuntimeException> kept) {
+            lookUp(table, kept);
+        }
+
+        private static void second(Loss table, List<RuntimeException> kept) {
+            lookUp(table, kept);
+        }
+
+        private static void lookUp(Loss table, List<RuntimeException> kept) {
+            int year = table.loss(31).get();
+            if (!kept.isEmpty()) {
+                throw kept.getFirst();
+            }
+            try {
+                var _ = Integer.parseInt("n/a" + year);
+            } catch (NumberFormatException e) {
+                kept.add(new Gap(table.loss(year).get(), e));
+            }
+        }
+    }
+
+    public static final class TwoFaults implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Loss curve = wiring.create(
+                    "curve",
+                    Loss.class,
+                    year -> year == 1 ? Future.of(Integer.parseInt("n/a")) : Tolerant.refuse(year));
+            wiring.create("portfolio", Runner.class, () -> {
+                        var _ = curve.loss(1);
+                        var _ = curve.loss(2);
+                        curve.loss(3).get();
+                    })
+                    .run();
         }
     }
 

@@ -2,6 +2,7 @@ package idem.engine.frames;
 
 import idem.verifier.outcome.Backtraces;
 import idem.verifier.program.Stacks;
+import idem.verifier.runtime.Exceptions;
 import idem.verifier.runtime.MachineFailures;
 import idem.verifier.runtime.kernel.Workspace;
 import idem.verifier.suspension.FrameHeader;
@@ -27,6 +28,10 @@ public final class ContinuationContext {
 
     private static final ThreadLocal<ContinuationContext> OF_OTHER_THREADS =
             ThreadLocal.withInitial(ContinuationContext::new);
+
+    static {
+        Exceptions.completeStacksWith(thrown -> current().addCallers(thrown));
+    }
 
     private boolean suspending;
     private int fuel = DEFAULT_QUANTUM;

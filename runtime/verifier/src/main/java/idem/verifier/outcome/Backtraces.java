@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 /**
  * Reads an exception's stack and causes, past any methods that the program has overridden, and makes the stack the same
  * on both executors. That takes two steps. The executors' own frames are left out. And a node resumes a method without its
- * callers, so it {@link #addCallers adds those} when an exception leaves that method.
+ * callers, so it {@link #addCallers adds those} as soon as the program has made or caught an exception, or that leaves the method.
  */
 public final class Backtraces {
     /** No report shows more of one stack. */
@@ -34,7 +34,7 @@ public final class Backtraces {
     /**
      * Completes the stacks of {@code thrown} and its causes, where they end in a method that was resumed.
      *
-     * @param running the method that {@code thrown} has just left, and then its callers, by the names of their resume copies
+     * @param running the method that was last resumed, and then its callers, by the names of their resume copies
      */
     public static void addCallers(Throwable thrown, Supplier<List<StackTraceElement>> running) {
         for (Link link : chainOf(thrown)) {
@@ -72,18 +72,15 @@ public final class Backtraces {
         return frames.reversed().subList(0, Math.min(frames.size(), MOST_FRAMES));
     }
 
-    /** If the method has returned since it made the exception, its callers can't be known. */
+    /** If the JDK has kept the exception since another method ran, its callers can't be known. */
     private static void complete(Throwable thrown, List<StackTraceElement> stack, List<StackTraceElement> running) {
         StackTraceElement resumed = stack.getLast();
-        for (int i = 0; i < running.size(); i++) {
-            if (running.get(i).getClassName().equals(resumed.getClassName())
-                    && running.get(i).getMethodName().equals(resumed.getMethodName())) {
-                List<StackTraceElement> whole = new ArrayList<>(stack.subList(0, stack.size() - 1));
-                whole.add(asOriginal(resumed));
-                running.subList(i + 1, running.size()).forEach(caller -> whole.add(asOriginal(caller)));
-                RawFields.putReference(thrown, STACK, whole.toArray(StackTraceElement[]::new));
-                return;
-            }
+        if (running.getFirst().getClassName().equals(resumed.getClassName())
+                && running.getFirst().getMethodName().equals(resumed.getMethodName())) {
+            List<StackTraceElement> whole = new ArrayList<>(stack.subList(0, stack.size() - 1));
+            whole.add(asOriginal(resumed));
+            running.stream().skip(1).forEach(caller -> whole.add(asOriginal(caller)));
+            RawFields.putReference(thrown, STACK, whole.toArray(StackTraceElement[]::new));
         }
     }
 

@@ -18,7 +18,6 @@ public record Traces(@Tag(1) List<Trace> halts, @Tag(2) List<Trace> thrown) {
 
     private static final int MOST_HALTS = 5;
     private static final int MOST_STACKS = 32;
-    private static final int MOST_STAND_INS = 3;
     private static final String INDENT = "  ";
 
     private static final Comparator<Trace> EARLIEST_FIRST = Comparator.comparing(
@@ -69,22 +68,23 @@ public record Traces(@Tag(1) List<Trace> halts, @Tag(2) List<Trace> thrown) {
             String heading = "which came from " + hop.describe();
             List<Trace> own =
                     thrown.stream().filter(kept -> kept.site().equals(hop)).toList();
-            add(lines, heading, own.isEmpty() ? standIns(hop) : own.getFirst().lines());
+            add(lines, heading, own.isEmpty() ? standIn(hop) : own.getFirst().lines());
         }
         return lines;
     }
 
-    /** A request's own trace is dropped if an earlier one has its stack, so it is likely to be among these. */
-    private List<String> standIns(ThrowSite hop) {
-        List<String> lines = new ArrayList<>();
-        thrown.stream()
+    /** Until the table is full, a trace is dropped only if an earlier one of its method has its stack. So if there is just one, that has. */
+    private List<String> standIn(ThrowSite hop) {
+        List<Trace> candidates = thrown.stream()
                 .filter(kept -> kept.site().during().equals(hop.during()))
-                .limit(MOST_STAND_INS)
-                .forEach(kept -> {
-                    lines.add("its own stack was not kept; this is that of "
-                            + kept.site().describe());
-                    lines.addAll(kept.lines());
-                });
+                .toList();
+        if (candidates.size() != 1 || thrown.size() == MOST_STACKS) {
+            return List.of("its own stack was not kept; log it there with printStackTrace()");
+        }
+        Trace same = candidates.getFirst();
+        List<String> lines = same.lines();
+        lines.addFirst("its own stack was not kept; this is that of "
+                + same.site().describe() + ", which had the same frames");
         return lines;
     }
 

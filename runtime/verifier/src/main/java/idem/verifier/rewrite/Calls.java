@@ -68,6 +68,9 @@ final class Calls {
             return;
         }
         String member = called.owner().name + "." + call.name;
+        if (takesAStack(call) && call.getNext().getOpcode() != Opcodes.ATHROW) {
+            passOnReceiver(call);
+        }
         boolean isHash = call.name.equals("hashCode") && call.desc.equals("()I");
         boolean isText = call.name.equals("toString") && call.desc.equals("()Ljava/lang/String;");
         if ((isHash || isText) && called.isVirtual()) {
@@ -120,6 +123,23 @@ final class Calls {
             }
         }
         site.desc = Type.getMethodDescriptor(Type.getReturnType(site.desc), parts);
+    }
+
+    private boolean takesAStack(MethodInsnNode call) {
+        return (call.name.equals("<init>") || call.name.equals("fillInStackTrace"))
+                && call.getOpcode() != Opcodes.INVOKESTATIC
+                && hierarchy.isSubtype(call.owner, "java/lang/Throwable");
+    }
+
+    /** Has {@link idem.verifier.runtime.Exceptions#made} follow the call. */
+    private void passOnReceiver(MethodInsnNode call) {
+        Type[] arguments = Type.getArgumentTypes(call.desc);
+        int[] slots = spill(call, arguments);
+        before(call, new InsnNode(Opcodes.DUP));
+        for (int i = 0; i < slots.length; i++) {
+            before(call, new VarInsnNode(arguments[i].getOpcode(Opcodes.ILOAD), slots[i]));
+        }
+        method.instructions.insert(call, Substitutes.runtime("Exceptions", "made", "(Ljava/lang/Throwable;)V"));
     }
 
     private static boolean needsText(Type part) {

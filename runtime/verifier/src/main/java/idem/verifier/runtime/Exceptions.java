@@ -7,6 +7,7 @@ import idem.verifier.heap.Layout;
 import idem.verifier.heap.RawFields;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.regex.PatternSyntaxException;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,19 @@ public final class Exceptions {
             "Cannot store to ",
             "Cannot throw exception");
 
+    private static volatile Consumer<Throwable> addCallers = _ -> {};
+
     private Exceptions() {}
+
+    /** Has {@code action} given each exception that a program makes or catches, while the method that made it is still running. */
+    public static void completeStacksWith(Consumer<Throwable> action) {
+        addCallers = action;
+    }
+
+    /** Runs when the program has made an exception that it does not throw at once. */
+    public static void made(Throwable exception) {
+        addCallers.accept(exception);
+    }
 
     /** {@return a message that is the same in every run, or the empty string if there is none} */
     public static String message(Throwable thrown) {
@@ -107,6 +120,7 @@ public final class Exceptions {
     public static Throwable caught(Throwable thrown) {
         MachineFailures.rethrowAnyIn(thrown);
         Unavailable.rethrowIfOne(thrown);
+        addCallers.accept(thrown);
         return settle(thrown);
     }
 

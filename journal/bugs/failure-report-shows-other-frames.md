@@ -1,0 +1,16 @@
+# A report showed frames that were not the exception's
+
+**Found by** those who [built the reports](../where-an-exception-came-from.md).
+
+**How it showed.** An exception that a program kept, and threw after the method that made it had returned, lacked that method's callers on a cluster. If a later call of the same
+method threw it, it got that call's callers. And a request whose stack was not kept was shown with up to three stacks of other requests, of which at most one was like its own.
+
+**Cause.** A node resumes a method without its callers, and added them only when an exception left a resumed method, by matching names.
+
+**Fix.** The callers are added while the method that made the exception is still running: when the program has made one that it does not throw at once (`Exceptions.made`), when it catches one, and
+when one leaves the method. Another request's stack is shown only if it must be the same, because the table is not full and has just one stack for that method. Otherwise the report says how to log it.
+
+**Test.** Three cases of `SameTraceTest`, which begin at `anExceptionThatIsKeptAndThrownLaterHasTheCallersThatMadeIt`.
+
+**Cost.** An exception that is made or caught under a resumed method now has its stack built at once. By the earlier figure for that step, this is a few microseconds; it was not measured again. A method that
+throws often from several places gets no stand-in for a later request.
