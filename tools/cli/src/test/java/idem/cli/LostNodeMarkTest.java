@@ -2,7 +2,6 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.cli.report.NodeNames;
 import idem.cli.report.ResultsOverTime;
 import idem.cluster.client.ClusterClient;
@@ -32,15 +31,26 @@ class LostNodeMarkTest {
     }
 
     @Test
-    @OpenBug(name = "plot-omits-a-lost-node", symptom = "the plot")
     void itIsMarkedAlsoIfAnotherResultTookLonger() throws IOException {
         assertThat(plotIfTheOtherPublishesAt(9 * SECOND_US)).as("the plot").contains(MARK);
     }
 
+    @Test
+    void andIfNoResultWaitedForItAtAll() throws IOException {
+        RunTrace trace = RunTrace.EMPTY
+                .withLosses(List.of(new RunTrace.Loss(7, 4 * SECOND_US)))
+                .with(List.of(result("undisturbed", WaitKind.START, 0, 9 * SECOND_US)));
+
+        assertThat(plotOf(trace)).contains(MARK + "\"ms\":4000");
+    }
+
     private String plotIfTheOtherPublishesAt(long timeUs) throws IOException {
-        RunTrace trace = RunTrace.EMPTY.with(List.of(
+        return plotOf(RunTrace.EMPTY.with(List.of(
                 result("undisturbed", WaitKind.START, 0, timeUs),
-                result("recovered", WaitKind.FAILOVER, 5 * SECOND_US, 6 * SECOND_US)));
+                result("recovered", WaitKind.FAILOVER, 5 * SECOND_US, 6 * SECOND_US))));
+    }
+
+    private String plotOf(RunTrace trace) throws IOException {
         try (var node = new OneNode(folder);
                 var client = ClusterClient.connect(ClusterConfig.load(node.cluster()))) {
             return new ResultsOverTime(2, trace, new NodeNames(client.status()))

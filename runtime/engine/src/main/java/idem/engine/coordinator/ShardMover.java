@@ -9,11 +9,14 @@ import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.run.ExecutionState;
 import idem.engine.run.RunCommand;
+import idem.engine.trace.RunClock;
+import idem.engine.trace.RunTrace;
 import java.lang.System.Logger.Level;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
@@ -28,6 +31,7 @@ final class ShardMover {
     private final Proposer proposer;
     private final NodePool pool;
     private final LongSupplier nanoClock;
+    private final RunClock runClock;
     private final Handovers handovers;
     private final Standbys standbys;
     private Direction.Borrowers borrowers = Direction.Borrowers.NONE;
@@ -37,6 +41,7 @@ final class ShardMover {
         this.proposer = proposer;
         this.pool = pool;
         this.nanoClock = nanoClock;
+        runClock = new RunClock(nanoClock);
         handovers = new Handovers(network);
         standbys = new Standbys(network, nowNs);
     }
@@ -63,6 +68,7 @@ final class ShardMover {
     }
 
     void hear(EpochContext now, Report.Published published) {
+        published.traces().forEach(trace -> runClock.arrival(trace.offeredUs()));
         published.traces().forEach(trace -> now.rebalancer().hear(trace, nanoClock.getAsLong()));
     }
 
@@ -110,7 +116,20 @@ final class ShardMover {
                 now.epoch().hasBegunCheckpoints()
                         && now.epoch().hasSurvivorsOf(moves)
                         && !now.epoch().hasFrailLayer(NodePool.disksOf(pool.live())),
-                false));
+                false,
+                lossesBehind(moves, now)));
+    }
+
+    /** A new leader knows only that the run is no younger than its results and its commits. */
+    private List<RunTrace.Loss> lossesBehind(List<RunCommand.Move> moves, EpochContext now) {
+        now.state().trace().results().forEach(result -> runClock.arrival(result.offeredUs()));
+        runClock.arrival(TimeUnit.MILLISECONDS.toMicros(now.execution().ranMs()));
+        long nowUs = runClock.nowUs();
+        return moves.stream()
+                .filter(move -> move.cause() == RunCommand.Cause.LOST_NODE)
+                .map(move -> new RunTrace.Loss(now.nodes()[move.shard()], nowUs))
+                .distinct()
+                .toList();
     }
 
     void abandonMoves() {

@@ -3,6 +3,7 @@ package idem.engine.run;
 import idem.engine.checkpoint.NewLayers;
 import idem.engine.ports.BlobRef;
 import idem.engine.trace.ResultTrace;
+import idem.engine.trace.RunTrace;
 import idem.engine.wire.Excerpts;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.stored.Tag;
@@ -24,13 +25,20 @@ public sealed interface RunCommand {
      *
      * @param carriesOver whether the other shards go on with the checkpoints that they are taking, instead of abandoning them
      * @param afresh whether a rollback passes over the fallbacks, as it must if they too may name what was lost
+     * @param losses for the trace
      */
     @Tag(6)
     record Reassign(
             @Tag(1) int epoch,
             @Tag(2) List<Move> moves,
             @Tag(3) boolean carriesOver,
-            @Tag(4) boolean afresh) implements RunCommand {
+            @Tag(4) boolean afresh,
+            @Tag(5) List<RunTrace.Loss> losses)
+            implements RunCommand {
+        public Reassign(int epoch, List<Move> moves, boolean carriesOver, boolean afresh) {
+            this(epoch, moves, carriesOver, afresh, List.of());
+        }
+
         public Reassign(int epoch, List<Move> moves) {
             this(epoch, moves, false, false);
         }

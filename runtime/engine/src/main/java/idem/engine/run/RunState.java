@@ -322,7 +322,9 @@ public record RunState(
 
     private RunState after(RunCommand command) {
         return switch (command) {
-            case RunCommand.Reassign reassign -> with(execution.reassign(reassign), results);
+            case RunCommand.Reassign reassign ->
+                with(execution.reassign(reassign), results)
+                        .withTrace(reassign.epoch() == execution.epoch() ? trace.withLosses(reassign.losses()) : trace);
             case RunCommand.BeginFallback _ -> with(execution.beginFallback(), results);
             case RunCommand.SecureFallback secure -> with(execution.secureFallback(secure), results);
             case RunCommand.Commit commit -> with(execution.commit(commit), results);

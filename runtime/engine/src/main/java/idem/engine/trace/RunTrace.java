@@ -5,18 +5,31 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The traces of a run's results, which the control group keeps.
  *
  * @param results in the order published. One that a replay published again is here twice, since later results may have
  *     waited for that. When there are too many, the first stands for all that were dropped.
+ * @param losses the latest nodes that were lost with shards of the run, whether or not any result waited for them
  */
-public record RunTrace(@Tag(1) List<ResultTrace> results) {
-    public static final RunTrace EMPTY = new RunTrace(List.of());
+public record RunTrace(
+        @Tag(1) List<ResultTrace> results, @Tag(2) List<Loss> losses) {
+    public static final RunTrace EMPTY = new RunTrace(List.of(), List.of());
 
     static final int MOST_RESULTS = 1024;
     private static final int SPANS_KEPT_OF_DROPPED = 64;
+
+    private static final int MOST_LOSSES = 256;
+
+    /** A node that was lost, and about when, by the {@link RunClock}. */
+    public record Loss(@Tag(1) int node, @Tag(2) long timeUs) {}
+
+    public RunTrace withLosses(List<Loss> more) {
+        List<Loss> all = Stream.concat(losses.stream(), more.stream()).toList();
+        return new RunTrace(results, all.subList(Math.max(0, all.size() - MOST_LOSSES), all.size()));
+    }
 
     /** Adds those that it doesn't have. */
     public RunTrace with(List<ResultTrace> offered) {
@@ -29,7 +42,7 @@ public record RunTrace(@Tag(1) List<ResultTrace> results) {
             older.clear();
             next.addFirst(summary);
         }
-        return new RunTrace(next);
+        return new RunTrace(next, losses);
     }
 
     /** Returns the path from the start to the last result, which there must be. */
