@@ -16,7 +16,7 @@ zones: []
 graceSeconds: 25
 
 servers:
-  # In each zone, if there are zones. Drain a server before you lower this.
+  # In each zone, if there are zones. Run `idem cluster remove` for a server before you lower this.
   replicas: 3
   cores: 4
   memory: 8Gi
