@@ -157,6 +157,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [whole-nodes-simulated](whole-nodes-simulated.md): the cluster's own protocols in the simulator, and what that found.
 - [ten-thousand-schedules](ten-thousand-schedules.md): a long search on whole nodes, with wider faults than the usual ones.
 - [weak-tests](weak-tests.md): the fault tests that were loosened or may fail by chance, and the state of each.
+- [contradictions-in-the-manual](contradictions-in-the-manual.md): eleven places where two pages disagreed, and which promise was kept.
 - [leads-on-answers-and-hangs](leads-on-answers-and-hangs.md): what became of the things that a review had only suspected.
 - [what-earns-its-place](what-earns-its-place.md): which doubtful mechanisms could show their worth when they were switched off.
 - [the-price-of-a-loop](the-price-of-a-loop.md): why some schedules of a long method were stuck, and three wrong remedies.
