@@ -23,6 +23,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [checkpoint-copies-shared-records](checkpoint-copies-shared-records.md): A checkpoint copied a shared list for each holder.
 - [checkpoint-lost-under-churn](checkpoint-lost-under-churn.md): A checkpoint that loses all of its holders costs only time.
 - [checkpoint-of-idle-holders-of-a-shared-value-is-unreadable](checkpoint-of-idle-holders-of-a-shared-value-is-unreadable.md): A checkpoint of many idle objects that kept a shared value could not be read.
+- [checkpoint-over-2-gib](checkpoint-over-2-gib.md): A shard with over 2 GiB of new state failed its run.
 - [child-waits-only-on-cluster](child-waits-only-on-cluster.md): A child was left waiting only on a cluster.
 - [chunks-with-one-hash](chunks-with-one-hash.md): Two arrays with one XXH3 hash became one array.
 - [churn-outruns-checkpoints](churn-outruns-checkpoints.md): Machines that went one at a time took a run's committed checkpoint.
@@ -84,6 +85,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [failure-report-shows-other-frames](failure-report-shows-other-frames.md): A report showed frames that were not the exception's.
 - [fallback-names-a-lost-chunk](fallback-names-a-lost-chunk.md): A run that had lost a chunk of an open result went back to its fallback for ever.
 - [false-stall-runs-a-sound-run-out-of-memory](false-stall-runs-a-sound-run-out-of-memory.md): A stall that was none ran a sound run out of memory.
+- [faults-put-off-the-end](faults-put-off-the-end.md): Steady faults kept a run from ending after its last result.
 - [finished-run-is-not-computed-again](finished-run-is-not-computed-again.md): A restored run computed nothing again if a voter's log had it as finished.
 - [first-try-of-a-deleted-run-returns](first-try-of-a-deleted-run-returns.md): An uncommitted submission escapes its run's tombstone.
 - [forgotten-run-is-called-deleted](forgotten-run-is-called-deleted.md): A forgotten run is called deleted, if another with its number was.
@@ -187,6 +189,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [lost-initial-state-hangs-silently](lost-initial-state-hangs-silently.md): A run whose initial state was lost hung, and said nothing.
 - [lost-leaders-log-renumbers-runs](lost-leaders-log-renumbers-runs.md): A dead leader's uncommitted entries renumbered saved runs.
 - [lost-seat-counts-until-replaced](lost-seat-counts-until-replaced.md): A lost seat counts as missing until it has been replaced.
+- [lost-shard-goes-to-a-node-in-a-long-call](lost-shard-goes-to-a-node-in-a-long-call.md): A shard that could get no worker stopped all of a run's saves.
 - [lull-in-an-overload-evicts-a-healthy-node](lull-in-an-overload-evicts-a-healthy-node.md): A lull in an overload evicted a healthy node.
 - [manifest-forges-the-verdict](manifest-forges-the-verdict.md): A manifest could make `verify` display "identical".
 - [manifest-hashes-other-input](manifest-hashes-other-input.md): A manifest could name an input that the results did not come from.
@@ -313,6 +316,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [replay-loses-childs-credit](replay-loses-childs-credit.md): A replayed parent had no credit for its child.
 - [replay-misleads-other-shards](replay-misleads-other-shards.md): A replay that differed had results saved before its run failed.
 - [replay-saves-a-renamed-result](replay-saves-a-renamed-result.md): A result that a replay gave another name was saved.
+- [replay-that-never-catches-up](replay-that-never-catches-up.md): A replay that never catches up does not fail an endless run.
+- [replays-ignore-credit](replays-ignore-credit.md): A replay arrived all at once, whatever the credit.
 - [report-differs-without-line-numbers](report-differs-without-line-numbers.md): The report differed between the executors for classes without line numbers.
 - [request-over-frame-limit-hangs](request-over-frame-limit-hangs.md): A request of over half its receiver's heap was sent for ever.
 - [resent-release-lifts-a-later-hold](resent-release-lifts-a-later-hold.md): A release that is sent again lifts a later hold.
@@ -341,6 +346,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [run-keep-reuses-a-forgotten-number](run-keep-reuses-a-forgotten-number.md): After a restore, `run --keep` gave a forgotten run's number again, and an earlier run passed for the latest.
 - [run-keep-then-recover-in-a-copy-founds-again](run-keep-then-recover-in-a-copy-founds-again.md): `run --keep` and then `recover` in a copy founded an empty cluster.
 - [run-waits-for-a-twin-that-never-comes](run-waits-for-a-twin-that-never-comes.md): A confirmed run never ends if its client dies before the twin is submitted.
+- [runs-wait-for-holders-or-space](runs-wait-for-holders-or-space.md): A run waited minutes for a checkpoint that took seconds to compute.
 - [s3-loser-leaves-results-in-the-winners-prefix](s3-loser-leaves-results-in-the-winners-prefix.md): A run that lost a shared prefix left its other results there.
 - [s3-lost-reply-fails-a-finished-upload](s3-lost-reply-fails-a-finished-upload.md): One lost reply from S3 failed an upload that had succeeded.
 - [s3-out-overwrites-another-runs-results](s3-out-overwrites-another-runs-results.md): `--out s3://` overwrote another run's results.
