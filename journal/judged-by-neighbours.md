@@ -96,4 +96,4 @@ Letting probes linger for 34 ms, to share a write, gave 9.1, 8.5, 7.6 and 9.8 (`
 That changed `HealthTest`'s draws, and showed an older flaw. Its verdict on a tenth took 1.55 s against a limit of 1.5, where 39 other seeds took 0.95 to 1.15. Four of a roll call's eight were victims. The other four had answered at once,
 but such a tie counts the time that it takes to accuse the victims as the usual delay, and the accused get eight times that. By arithmetic, one roll call in 200 is so misled by a cut of a tenth.
 
-Giving a tie to those who answered passed the tests of whole nodes that we ran, overloads included. But `BaselineProbesTest` holds the present rule, as a guard against overload. So neither change is kept, and both weaknesses remain.
+Giving a tie to those who answered passed the tests of whole nodes that we ran, overloads included. But `BaselineProbesTest` holds the present rule, as a guard against overload. So neither change was kept then. [A later fix](bugs/tied-roll-call-delays-a-verdict.md) keeps the guard, and probes linger again.

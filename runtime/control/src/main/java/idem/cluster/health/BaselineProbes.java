@@ -35,6 +35,7 @@ final class BaselineProbes {
     private record Round(long endedMs, long tookMs) {}
 
     private final Set<Integer> awaited = new HashSet<>();
+    private int liveAtCall;
     private int answers;
     private int accused;
     private long lastAnswerMs;
@@ -63,14 +64,19 @@ final class BaselineProbes {
             Optional.of(live.get(next)).filter(unaccused).ifPresent(called::add);
         }
         called.forEach(node -> awaited.add(node.node()));
+        liveAtCall = live.size();
         answers = 0;
         accused = 0;
         begunMs = nowMs;
         return called;
     }
 
-    /** Stops waiting for a node, which has answered or has been accused. */
-    void strikeOff(int node, boolean answered, long nowMs) {
+    /**
+     * Stops waiting for a node, which has answered or has been accused.
+     *
+     * @param owing how many nodes of the whole cluster owe an answer
+     */
+    void strikeOff(int node, boolean answered, int owing, long nowMs) {
         if (awaited.remove(node)) {
             if (answered) {
                 answers++;
@@ -79,10 +85,7 @@ final class BaselineProbes {
                 accused++;
             }
             if (answers >= 3 * awaited.size()) {
-                // A round may be called just after a few of its nodes have failed. How long it took to accuse those
-                // says
-                // nothing of the rest, unless they are no minority.
-                end(answers > accused + awaited.size() ? lastAnswerMs : nowMs);
+                end(areSilentAMinority(owing) ? lastAnswerMs : nowMs);
             }
         }
     }
@@ -117,6 +120,15 @@ final class BaselineProbes {
         return usualDelayMs(nowMs) < LONGEST_ROUND_MS
                 ? 0
                 : Math.min(2 * LongStream.of(slowestMs).reduce(0, Math::max), LONGEST_PATIENCE_MS);
+    }
+
+    /**
+     * A round may be called just after a few of its nodes have failed. How long it took to accuse those says nothing of the rest,
+     * unless they are no minority. A tie is chance if the cluster is far from one.
+     */
+    private boolean areSilentAMinority(int owing) {
+        int silent = accused + awaited.size();
+        return answers > silent || (answers == silent && 4 * owing <= liveAtCall);
     }
 
     private void end(long nowMs) {

@@ -119,7 +119,7 @@ final class CutDetector {
                     open.refusals.add(accusation.judge());
                 }
 
-                baselineProbes.strikeOff(node, false, nowMs);
+                baselineProbes.strikeOff(node, false, cases.size(), nowMs);
             }
         }
     }
@@ -138,7 +138,7 @@ final class CutDetector {
         }
         answered.add(answer.node());
         warnings.clear(answer.node());
-        baselineProbes.strikeOff(answer.node(), true, nowMs);
+        baselineProbes.strikeOff(answer.node(), true, cases.size(), nowMs);
         long delayMs = Duration.ofNanos(loop.nanoTime() - answer.sinceNs()).toMillis();
         windows.computeIfAbsent(answer.node(), _ -> new AdaptiveTimeout(LEAST_WINDOW_MS, loop))
                 .observe(delayMs);

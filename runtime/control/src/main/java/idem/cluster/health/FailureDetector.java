@@ -5,6 +5,7 @@ import idem.cluster.time.AdaptiveTimeout;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Label;
+import idem.cluster.transport.Linger;
 import idem.cluster.transport.Peer;
 import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
@@ -34,6 +35,10 @@ final class FailureDetector {
 
     /** Nodes that fail at once are accused this far apart: one may have just been heard, and another have been due a probe. */
     static final long SPREAD_MS = REPEAT_MS + 2 * TICK_MS;
+
+    /** A quiet node is often one that its judge sends to, so a probe can share a write. Its echo still comes within the tick. */
+    private static final Linger PROBE_LINGER =
+            Linger.upTo(Duration.ofMillis(TICK_MS / 2).toNanos());
 
     static final long LEAST_TIMEOUT_MS = 600;
 
@@ -126,7 +131,7 @@ final class FailureDetector {
         Watch watch = watches.get(peer);
         if (watch != null && watch.quietMs <= REPEAT_MS && !watch.refused) {
             watch.excusedUntilMs = nowMs + RECONNECTING_MS;
-            probe(peer);
+            probe(peer, Linger.NONE);
         }
     }
 
@@ -251,7 +256,7 @@ final class FailureDetector {
         watch.quietMs += TICK_MS;
         if (watch.probesFirst ? watch.quietMs > REPEAT_MS : isRepeatDue(watch.quietMs)) {
             watch.probesFirst = false;
-            probe(watch.node.address());
+            probe(watch.node.address(), PROBE_LINGER);
         }
         boolean due = !watch.accused && isOverdueIn(0, watch);
         watch.accused |= due;
@@ -352,7 +357,7 @@ final class FailureDetector {
         return transport.bytesFrom(new Peer(node.address(), node.who().life()));
     }
 
-    private void probe(Address peer) {
-        transport.send(peer, Service.HEALTH, Label.NONE, new HealthMessage.Probe().encode());
+    private void probe(Address peer, Linger linger) {
+        transport.send(peer, Service.HEALTH, Label.NONE, new HealthMessage.Probe().encode(), linger);
     }
 }

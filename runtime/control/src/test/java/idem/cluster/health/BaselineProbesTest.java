@@ -27,13 +27,13 @@ class BaselineProbesTest {
             .toList();
 
     @ParameterizedTest
-    @CsvSource({"5, 25", "4, 750", "0, 750"})
-    void theTimeThatItTakesToAccuseNodesCountsOnlyIfTheyAreNoMinority(int answering, long usualDelayMs) {
+    @CsvSource({"5, 32, 25", "4, 32, 750", "4, 17, 750", "4, 6, 25", "3, 6, 750", "0, 32, 750", "0, 8, 750"})
+    void theTimeThatItTakesToAccuseNodesCountsOnlyIfTheyAreNoMinority(int answering, int owing, long usualDelayMs) {
         var baselineProbes = new BaselineProbes();
         List<NodeRecord> called = baselineProbes.begin(LIVE, _ -> true, 0, 0);
         assertThat(called).hasSize(8);
         for (int i = 0; i < called.size(); i++) {
-            baselineProbes.strikeOff(called.get(i).node(), i < answering, i < answering ? 25 : 750);
+            baselineProbes.strikeOff(called.get(i).node(), i < answering, owing, i < answering ? 25 : 750);
         }
 
         assertThat(baselineProbes.usualDelayMs(800)).isEqualTo(usualDelayMs);
@@ -61,6 +61,6 @@ class BaselineProbesTest {
     private static void answerRound(BaselineProbes baselineProbes, long begunMs, long tookMs) {
         baselineProbes
                 .begin(LIVE, _ -> true, 0, begunMs)
-                .forEach(node -> baselineProbes.strikeOff(node.node(), true, begunMs + tookMs));
+                .forEach(node -> baselineProbes.strikeOff(node.node(), true, 0, begunMs + tookMs));
     }
 }

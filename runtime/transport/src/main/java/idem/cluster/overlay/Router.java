@@ -100,6 +100,11 @@ public final class Router {
         send(pairWith(to), message);
     }
 
+    /** Sends on a connection that routed frames use too, and so leaves it to the same end to open that again. */
+    public void sendUnrouted(Route route, Frame message) {
+        var _ = hops.send(route, message);
+    }
+
     public void call(Address to, Call call) {
         PeerSession pair = pairWith(to);
         if (!send(pair, pair.calls().open(call))) {

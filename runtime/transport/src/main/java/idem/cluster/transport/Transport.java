@@ -211,6 +211,8 @@ public final class Transport implements AutoCloseable {
                     () -> handlers.deliver(self, service, label, message.whole().body(), Transit.NONE));
         } else if (router != null && service.isRouted()) {
             router.send(to, message);
+        } else if (router != null && service == Service.GOSSIP) {
+            router.sendUnrouted(new Route(to, service.lane()), message);
         } else {
             links.send(new Route(to, service.lane()), message);
         }
