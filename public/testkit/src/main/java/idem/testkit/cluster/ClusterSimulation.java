@@ -4,6 +4,7 @@ import idem.cluster.ledger.Checks;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.NodeState;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
@@ -302,13 +303,21 @@ public final class ClusterSimulation {
         checkersOf(advance.run())
                 .forEach((promise, checker) ->
                         checker.committed(before, advance.command(), after, world.breach(promise)));
-        int quorum = Math.min(3, world.conditions.machines()) / 2 + 1;
+        int quorum = hasShrunkToOneDisk() ? 1 : Math.min(3, world.conditions.machines()) / 2 + 1;
         after.results().stream()
                 .skip(before.results().size())
                 .filter(result ->
                         result.chunks().stream().anyMatch(chunk -> world.timesSynced(chunk.sha256()) < quorum))
                 .forEach(result -> world.breach(Promise.P2)
                         .accept(result.name() + " counts as saved, but has not been synced on a quorum"));
+    }
+
+    private boolean hasShrunkToOneDisk() {
+        return world.history.replicas().size() == 1
+                && seen.roster().disks().stream()
+                                .filter(disk -> disk.standing() != NodeState.REMOVED)
+                                .count()
+                        == 1;
     }
 
     private static String describe(LogEntry entry) {

@@ -31,7 +31,14 @@ public record Conditions(
         long faultGapNs) {
     private static final List<Integer> SHARD_COUNTS = List.of(1, 3, 3, 3, 7, 7, 7, 12);
 
+    /** No node spills its logs, as none does by default. */
     public static Conditions draw(Dice dice) {
+        Conditions drawn = drawWithSpills(dice);
+        return drawn.with(drawn.settings.withSpillBytes(0));
+    }
+
+    /** As {@link #draw}, but two times in three the nodes spill. */
+    static Conditions drawWithSpills(Dice dice) {
         long clockStepNs = dice.scale(MS / 20, 10 * MS);
         var tuning = new Tuning(
                 dice.oneIn(8) ? 0 : clockStepNs * dice.scale(1, 30),

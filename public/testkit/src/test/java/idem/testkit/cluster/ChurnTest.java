@@ -67,8 +67,7 @@ class ChurnTest {
                         .forEach(this::destroy);
             }
             case 2 -> {
-                // The simulator's own check of a save asks for two disks.
-                if (world.servers.size() > 2 && !isFounder(any)) {
+                if (world.servers.size() > 1 && !isFounder(any)) {
                     remove(any);
                     destroy(any);
                 }

@@ -23,15 +23,18 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Workers, zones and notice, each in a scene of its own. */
 @Execution(ExecutionMode.CONCURRENT)
 class RentedMachinesTest {
     private static final Fleet FLEET = new Fleet(5, 3);
 
-    @Test
-    void aRunThatLosesEveryWorkerAndAZoneGoesOnFromItsFallback() {
-        var scene = new Scene(Periods.on(14, 1200), Conditions.standard(14), FLEET, 1);
+    @ParameterizedTest
+    @CsvSource({"14, 1200", "4, 3500"})
+    void aRunThatLosesEveryWorkerAndAZoneGoesOnFromItsFallback(int busyNodes, int periods) {
+        var scene = new Scene(Periods.on(busyNodes, periods), Conditions.standard(14), FLEET, 1);
         World world = scene.world;
         scene.await(
                 "a fallback", 90, () -> execution(world).fallbacks().stream().anyMatch(Fallback::secured));

@@ -18,6 +18,11 @@ public final class Hooks {
 
     private Hooks() {}
 
+    /** Stands for a call that finds nothing. */
+    public static Object nothing(Object receiver) {
+        return null;
+    }
+
     public static void reach(String place) {
         REACHED.count(place);
     }

@@ -57,7 +57,28 @@ public class PartialCommitTest {
 
     @Test
     void aRoundWhoseLayersHaveLostTheirHoldersIsAbandoned() {
-        assertThat(afterManyLosses().layersInUse()).allMatch(layer -> layer.epoch() > ExecutionState.FIRST_INCARNATION);
+        ExecutionState committed = afterManyLosses(false).state().execution();
+
+        assertThat(committed.layersInUse()).allMatch(layer -> layer.epoch() > ExecutionState.FIRST_INCARNATION);
+        assertThat(committed.shards()).allMatch(shard -> shard.checkpoint().size() <= 3);
+    }
+
+    /** The model of the store goes on writing to a node that is only suspected, so these are down. */
+    @Test
+    void afterManyLossesACommitHasFewLayersAndEachHasItsCopies() {
+        Script script = afterManyLosses(true);
+
+        ExecutionState committed = script.state().execution();
+        List<Integer> lost = script.cluster.slandered.stream()
+                .map(node -> node.machine.disk.id)
+                .toList();
+        assertThat(committed.layersInUse())
+                .allMatch(layer -> layer.epoch() > ExecutionState.FIRST_INCARNATION)
+                .allMatch(layer ->
+                        layer.blob().holders().stream().filter(lost::contains).count() <= 1);
+        assertThat(committed.shards())
+                .as("an image, values and batches")
+                .allMatch(shard -> shard.checkpoint().size() <= 3);
     }
 
     /** On a large cluster many losses may well miss the holders, and the patch stands for that. */
@@ -72,13 +93,13 @@ public class PartialCommitTest {
     }
 
     public static int mostLayersAfterManyLosses() {
-        return afterManyLosses().shards().stream()
+        return afterManyLosses(false).state().execution().shards().stream()
                 .mapToInt(shard -> shard.checkpoint().size())
                 .max()
                 .orElseThrow();
     }
 
-    private static ExecutionState afterManyLosses() {
+    private static Script afterManyLosses(boolean crashed) {
         var script = new Script(scenarios(40), 20, 40);
         Cluster cluster = script.cluster;
         assertThat(script.reachesCallForCheckpoints()).isTrue();
@@ -88,13 +109,16 @@ public class PartialCommitTest {
             Machine leader = Objects.requireNonNull(cluster.log.leader()).node.machine;
             cluster.wires.slowDown(cluster.machines.getLast(), leader, 300 * Timeline.MS);
             cluster.slandered.add(machine.node);
+            if (crashed) {
+                cluster.crash(machine);
+            }
             pass(script, 200);
         }
         assertThat(script.state().committedEpoch()).isZero();
         script.runUntil(() -> script.state().committedEpoch() > 0);
 
         assertThat(script.state().recoveries()).isEqualTo(12);
-        return script.state().execution();
+        return script;
     }
 
     public static List<String> ofRequests() {

@@ -32,11 +32,14 @@ class SchedulesTest {
                 .flatMap(workloads -> workloads);
     }
 
+    static long firstSeedOf(Workload workload) {
+        return Integer.toUnsignedLong(workload.toString().hashCode()) * 100_000 + SKIPPED_EACH;
+    }
+
     @ParameterizedTest
     @MethodSource("workloads")
     void everyScheduleKeepsEveryPromise(Workload workload) {
-        long firstSeed = Integer.toUnsignedLong(workload.toString().hashCode()) * 100_000 + SKIPPED_EACH;
-        Campaign campaign = Campaign.run(workload.subject(), firstSeed, SCHEDULES_EACH, THREADS);
+        Campaign campaign = Campaign.run(workload.subject(), firstSeedOf(workload), SCHEDULES_EACH, THREADS);
         campaign.coverage().counts().forEach(TOTAL::add);
         if (!campaign.failures().isEmpty()) {
             fail(campaign.describeFailure(seed -> "./idem simulate " + workload + " --seed " + seed));
@@ -53,8 +56,6 @@ class SchedulesTest {
         assertThat(TOTAL.of("shards recovered with an interim checkpoint")).isGreaterThan(runs / 5);
         assertThat(TOTAL.of("shards moved with an interim checkpoint")).isGreaterThan(runs / 20);
         assertThat(TOTAL.counts())
-                .containsKeys("epochs committed, widening a stall", "recoveries from a lost checkpoint", "runs failed")
-                .containsKeys(
-                        "spilled pages read back", "spills that could not be written", "spills that could not be read");
+                .containsKeys("epochs committed, widening a stall", "recoveries from a lost checkpoint", "runs failed");
     }
 }

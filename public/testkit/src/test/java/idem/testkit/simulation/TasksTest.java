@@ -17,6 +17,7 @@ import idem.examples.common.Scramble;
 import idem.examples.common.Sizes;
 import idem.examples.tangle.Tangle;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -25,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class TasksTest {
+public class TasksTest {
     private static final int STEPS = 60;
     private static final int WORK = 2_000;
     private static final int LAST_STEPS = 15;
@@ -64,17 +65,46 @@ class TasksTest {
     }
 
     /** The last tasks can't begin until the stall ends. Beyond their time on three nodes, a quarter of the stall may be lost, as above. */
-    @Test
-    void onlyTheTasksThatCouldNotBeginAreLeftAfterTheStallOfABorrower() {
-        long[] aloneNs = timesOfLastResults(STEPS / 2, 0, Borrowers.NOBODY, false);
+    @ParameterizedTest
+    @ValueSource(ints = {WORK, 2 * WORK})
+    void onlyTheTasksThatCouldNotBeginAreLeftAfterTheStallOfABorrower(int work) {
+        long[] aloneNs = timesOf(STEPS / 2, 0, Borrowers.NOBODY, false, work).savedNs();
         long taskNs = (aloneNs[LAST_STEPS - 1] - aloneNs[0]) / (LAST_STEPS - 1);
         int lateTasks = STEPS - (STEPS / 4 + STEPS / 2 + 1);
 
-        Times stalled = timesOf(STEPS / 2, STALL_NS, Borrowers.ALL, false);
+        Times stalled = timesOf(STEPS / 2, STALL_NS, Borrowers.ALL, false, work);
 
         assertThat(stalled.savedNs()[LAST_STEPS - 1] - stalled.resumedNs())
                 .as(LOST)
                 .isLessThan(Math.ceilDiv(lateTasks, 3) * taskNs + STALL_NS / 4);
+        // Results come back a loan at a time, so the median one may wait for a later task too.
+        assertThat(stalled.savedNs()[LAST_STEPS / 2] - stalled.resumedNs())
+                .as(LOST)
+                .isLessThan((Math.ceilDiv(lateTasks - LAST_STEPS / 2, 3) + 1) * taskNs + STALL_NS / 4);
+    }
+
+    @Test
+    void loansThatNeverComeBackCostLittleTime() {
+        assertThat(endWithoutAnswersNs())
+                .as(LOST)
+                .isLessThan(timesOfLastResults(STEPS / 2, 0, Borrowers.NOBODY, false)[LAST_STEPS - 1] + STALL_NS / 4);
+    }
+
+    @Test
+    void theyWouldStopALenderThatNeverTookOneBack() throws Exception {
+        String queue = "idem/engine/tasks/TaskQueue";
+        List<Patch> never = List.of(Patch.emptied(queue, "promote"), Patch.call(queue, "first", "getValue", "nothing"));
+
+        assertThat(PatchedIdem.<Long>run(never, TasksTest.class, "endWithoutAnswersNs"))
+                .isEqualTo(Long.MAX_VALUE);
+    }
+
+    public static long endWithoutAnswersNs() {
+        var script = paced(Workload.sized(Paced.class, "lag=" + STEPS / 2), 3, 3, false);
+        script.cluster.lost = packet -> PacketKind.of(packet) == PacketKind.LOAN;
+        return script.reaches(() -> script.state().results().size() == STEPS)
+                ? script.cluster.timeline.nowNs()
+                : Long.MAX_VALUE;
     }
 
     @Test
@@ -140,6 +170,17 @@ class TasksTest {
         assertThat(Simulation.run(subject, seed).violations()).isEmpty();
     }
 
+    /** Each request to lend is mail, which goes before tasks. Shards that had none to spare were asked so often that they ran none. */
+    @ParameterizedTest
+    @CsvSource({"12,168651414834007", "10,337545789003008", "12,168651414803029"})
+    void askingForTasksToLendDoesNotStarveThem(long tangle, long seed) {
+        Subject subject =
+                Workload.sized(Tangle.class, "seed=" + tangle, "task_odds=3").subject();
+        assertThat(Simulation.run(subject, Conditions.drawWithSpills(new Dice(seed)), seed)
+                        .violations())
+                .isEmpty();
+    }
+
     /** Virtual time passes as the clock is read, so these programs take as long as is meant only at a fixed quantum. */
     private static Script paced(Workload workload, int machines, int shards, boolean shortcuts) {
         var tuning = new Tuning(Timeline.MS, 8, 1 << 20, false);
@@ -170,12 +211,12 @@ class TasksTest {
 
     /** With {@code lending}, idle nodes speed the calm run up, so that less work is left to fill a stall with. */
     private static long[] timesOfLastResults(int lag, long stallNs, Borrowers borrowers, boolean shortcuts) {
-        return timesOf(lag, stallNs, borrowers, shortcuts).savedNs();
-    }
-
-    private static Times timesOf(int lag, long stallNs, Borrowers borrowers, boolean shortcuts) {
         // Two nodes get twice the work, so that the tasks ahead can fill the stall as they do for one.
         int work = borrowers == Borrowers.ALL_BUT_THE_CLOCKS_NODE ? 2 * WORK : WORK;
+        return timesOf(lag, stallNs, borrowers, shortcuts, work).savedNs();
+    }
+
+    private static Times timesOf(int lag, long stallNs, Borrowers borrowers, boolean shortcuts, int work) {
         var script = paced(Workload.sized(Paced.class, "lag=" + lag, "work=" + work), 3, 3, shortcuts);
         script.cluster.lost = packet -> PacketKind.of(packet) == PacketKind.DIRECTION
                 && Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.Room room

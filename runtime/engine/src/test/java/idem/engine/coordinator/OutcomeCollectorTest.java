@@ -8,9 +8,12 @@ import idem.engine.protocol.Report;
 import idem.engine.run.Owner;
 import idem.engine.run.ShardRecord;
 import idem.engine.wire.PacketKind;
+import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Children;
 import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.Outcome;
+import idem.verifier.outcome.ThrowSite;
+import idem.verifier.outcome.Thrown;
 import idem.verifier.outcome.Wait;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,6 +60,15 @@ class OutcomeCollectorTest {
         }
         assertThat(LongStream.rangeClosed(3_601, 3_610).mapToObj(second -> ask(1_000 * second)))
                 .contains(List.of(0));
+    }
+
+    @Test
+    void whatThrewIsKeptInAStoredOutcome() {
+        Thrown thrown = Thrown.byTask(new ThrowSite(0, "book", 3, "a task", ""), "java.lang.Error");
+        var outcome = new Outcome(List.of(), Children.NONE, Map.of(), List.of(), List.of(), thrown, NOTHING.traces());
+        RecordCodec<Outcome> codec = RecordCodec.of(Outcome.class);
+
+        assertThat(codec.decode(codec.encode(outcome))).isEqualTo(outcome);
     }
 
     @Test

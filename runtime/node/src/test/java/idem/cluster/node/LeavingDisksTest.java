@@ -21,13 +21,18 @@ import idem.cluster.recovery.Recovery;
 import idem.cluster.store.BlobClient;
 import idem.cluster.store.Folders;
 import idem.cluster.transport.Address;
+import idem.cluster.transport.Build;
 import idem.cluster.transport.Sha256;
 import idem.cluster.transport.Transport;
+import idem.engine.plan.Submission;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
+import idem.verifier.MemoryInput;
+import idem.verifier.ProgramSource;
+import idem.verifier.Verifier;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -41,6 +46,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is on a disk that leaves must have been read back from those that stay. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -383,21 +390,31 @@ class LeavingDisksTest {
         }
     }
 
-    @Test
-    void aProgramThatIsOnlyOnNodesThatHaveLeftIsNotAccepted() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aProgramThatIsOnlyOnNodesThatHaveLeftIsNotAccepted(boolean stopped) throws IOException {
         try (var cluster = new InProcessCluster(root, 3)) {
             cluster.start(List.of(cluster.newAddress(), cluster.newAddress()));
             ClusterStatus status = cluster.awaitSettled(5);
             Directory leaving = new Directory(_ -> new CompletableFuture<>());
             leaving.update(status.nodes().subList(3, 5));
-            BlobRef plan;
+            Submission submission = Submission.inShards(
+                    Verifier.check(ProgramSource.ofClass(LostGroupTest.Squares.class), MemoryInput.EMPTY), 1);
+            RunState live;
             try (Transport transport = Transport.client(cluster.config);
                     BlobClient blobs = new BlobClient(transport, leaving)) {
-                plan = blobs.putDurable(new byte[] {1}).join();
+                live = RunState.submitted(
+                        blobs.putDurable(submission.plan()).join(),
+                        submission.packsAndOriginals().stream()
+                                .map(pack -> blobs.putDurable(pack).join())
+                                .toList(),
+                        submission.shards());
             }
             // The plan of a run that has stopped is not checked, so only its copies can keep it out.
-            RunState stopped = RunState.submitted(plan, List.of(), 1).apply(new RunCommand.Cancel());
-            var submit = new Request.Submit("late", new Origin("late", plan, "", plan, "", "", 0), stopped);
+            var submit = new Request.Submit(
+                    "late",
+                    new Origin("late", live.plan(), "", live.plan(), "", Build.describe(), 0),
+                    stopped ? live.apply(new RunCommand.Cancel()) : live);
 
             for (NodeRecord node : leaving.records()) {
                 cluster.client.drain(node.address(), true);

@@ -64,7 +64,7 @@ public final class HarshSchedules {
 
     private static Conditions extremeConditions(long seed) {
         var dice = new Dice(seed);
-        Conditions usual = Conditions.draw(dice);
+        Conditions usual = Conditions.drawWithSpills(dice);
         Tuning tuning = usual.settings().tuning();
         tuning = dice.oneIn(3) ? tuning.with(new Paging((int) dice.scale(4, 200), 1)) : tuning;
         tuning = dice.oneIn(3) ? tuning.withEagerInterims() : tuning;
