@@ -2,9 +2,12 @@ package idem.testkit.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.NodeState;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.transport.Address;
 import idem.engine.ports.BlobRef;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +71,11 @@ class ChurnTest {
             }
             case 2 -> {
                 if (world.servers.size() > 1 && !isFounder(any)) {
-                    remove(any);
+                    if (world.servers.size() == 2) {
+                        // A drain leaves two copies for as long as another machine may return.
+                        unremoved().forEach(this::remove);
+                    }
+                    remove(any.address);
                     destroy(any);
                 }
             }
@@ -107,7 +114,7 @@ class ChurnTest {
                 // A group with no spare keeps a dead replica until it is told that the machine is gone.
                 scene.voters().stream()
                         .filter(voter -> !world.servers.contains(voter))
-                        .forEach(this::remove);
+                        .forEach(voter -> remove(voter.address));
             }
         }
         List<Server> voters = scene.voters();
@@ -134,10 +141,17 @@ class ChurnTest {
         return status.join().status();
     }
 
-    private void remove(Server server) {
+    private List<Address> unremoved() {
+        return status().nodes().stream()
+                .filter(node -> node.standing() == NodeState.SUSPECTED)
+                .map(NodeRecord::address)
+                .toList();
+    }
+
+    private void remove(Address node) {
         long deadlineNs = world.timeline.nowNs() + Scene.seconds(120);
         while (true) {
-            var reply = scene.simulation.client.ask(new Request.Remove(server.address), Reply.class);
+            var reply = scene.simulation.client.ask(new Request.Remove(node), Reply.class);
             scene.await("an answer", 120, reply::isDone);
             if (reply.join() instanceof Reply.Done) {
                 return;
