@@ -6,12 +6,12 @@
 
 **Cause.** After the host's 30 s, [the coordinator waited](short-outage-restarts-the-whole-run.md) for three minutes, or for as long as the run had taken.
 
-**Fix.** It waits for a tenth of the work that going back would lose, whether to the beginning or to a fallback. So waiting adds at most that tenth to the cost of carrying on, and a run of half an hour still outwaits a reboot.
-Not waiting at all was not built: a switch that restarts would then cost a run all its hours.
+**Fix.** It waits for a minute, or for a tenth of the work that going back would lose if that is longer. So a run of half an hour still outwaits a reboot. A run with a fallback waits no longer than that work would take, as before.
+A first fix had no floor, and so let a pause of 45 s cost a young run its work again. Not waiting at all was not built: a switch that restarts would then cost a run all its hours.
 
 Two other waits were listed with this one, and stay. While most voters are full, a result can't be stored, and a run can't carry on without its results. A `submit` can't tell a cluster that has gone from one that will return.
 
-**Test.** `OutageTest.oneThatTookSecondsIsComputedAgainWithoutDelay` failed without the fix. The cases that outwait 45 and 170 s now have a run whose work seems to have taken half an hour.
-The simulator excused no new start after an outage of under three minutes, and now none after one of under 25 s. `OutageTimerTest` has the new times.
+**Test.** `OutageTest.oneThatTookSecondsIsComputedAgainAfterTheLeastWait` allows 100 s. The case that outwaits 170 s now has a run whose work seems to have taken half an hour.
+The simulator excused no new start after an outage of under three minutes, and now none after one of under 85 s. `OutageTimerTest` has the new times.
 
 **Cost.** A run whose holders return after its wait has lost its work. No format or protocol changed.

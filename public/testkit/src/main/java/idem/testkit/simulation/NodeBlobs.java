@@ -13,8 +13,8 @@ import java.util.concurrent.CompletableFuture;
 /** A model of one node's access to the replicated store. */
 final class NodeBlobs implements Blobs {
     private static final long RETRY_NS = 400 * Timeline.MS;
-    /** No outage that is much shorter than a host's patience excuses a run for starting again. */
-    private static final long OUT_OF_REACH_NS = 25 * Timeline.SECOND;
+    /** No outage that is much shorter than the least wait excuses a run for starting again. */
+    private static final long OUT_OF_REACH_NS = 85 * Timeline.SECOND;
 
     private final Node node;
     private final Cluster cluster;

@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Many nodes are away, with sound disks, while the voters stay. */
 class OutageTest {
@@ -31,9 +31,9 @@ class OutageTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {45, 170})
-    void aCheckpointThatTookHalfAnHourIsWaitedFor(int seconds) {
-        commitSomeWork(HALF_AN_HOUR_MS);
+    @CsvSource({"0, 45", "0, 80", HALF_AN_HOUR_MS + ", 170"})
+    void aCheckpointWhoseHoldersAreAwayIsWaitedFor(long pretendedMs, int seconds) {
+        commitSomeWork(pretendedMs);
         List<Machine> away = crashAnOwnerAndItsHolders();
         pass(seconds);
         assertThat(blockedReason()).map(BlockedReason::lack).contains(BlockedReason.Lack.CHECKPOINT);
@@ -54,14 +54,14 @@ class OutageTest {
     }
 
     @Test
-    void oneThatTookSecondsIsComputedAgainWithoutDelay() {
+    void oneThatTookSecondsIsComputedAgainAfterTheLeastWait() {
         commitSomeWork(0);
         var _ = crashAnOwnerAndItsHolders();
         long crashedNs = script.cluster.timeline.nowNs();
 
         script.runUntil(() -> script.state().execution().ranMs() == 0);
 
-        assertThat(script.cluster.timeline.nowNs() - crashedNs).isLessThan(40 * SECOND);
+        assertThat(script.cluster.timeline.nowNs() - crashedNs).isBetween(90 * SECOND, 100 * SECOND);
         assertThat(finishAndCountFreshStarts()).isOne();
     }
 

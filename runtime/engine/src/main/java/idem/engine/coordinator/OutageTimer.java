@@ -12,9 +12,12 @@ import java.util.function.Supplier;
 
 /**
  * Times a run's wait for nodes that are away. Nobody can know whether they will return. Checkpoints can be computed
- * again, so a run waits for them only a small part of the time that this would take.
+ * again, so a run waits for them only a minute, or a small part of the time that this would take.
  */
 final class OutageTimer {
+    /** A pause or a cut of a minute must not cost even a young run its work. */
+    private static final long LEAST_PATIENCE_NS = 60_000_000_000L;
+
     /** A run of half an hour thus outwaits the reboot of a machine or a switch. */
     private static final int WORK_PER_WAIT = 10;
 
@@ -42,7 +45,11 @@ final class OutageTimer {
     boolean favoursStartingAfresh(ExecutionState execution) {
         long lostMs = execution.ranMs()
                 - execution.nextFallback().map(Fallback::ranMs).orElse(0L);
-        return heardNs - sinceNs >= lostMs * 1_000_000 / WORK_PER_WAIT;
+        // Going back to a fallback may cost less than even that wait.
+        long leastNs = execution.nextFallback().isPresent()
+                ? Math.min(LEAST_PATIENCE_NS, lostMs * 1_000_000)
+                : LEAST_PATIENCE_NS;
+        return heardNs - sinceNs >= Math.max(leastNs, lostMs * 1_000_000 / WORK_PER_WAIT);
     }
 
     void end() {

@@ -27,7 +27,7 @@ class OutageTimerTest {
         hearFor(10);
         nowNs += 3600 * SECOND;
         hearFor(10);
-        assertThat(outage.favoursStartingAfresh(after(1800))).isFalse();
+        assertThat(outage.favoursStartingAfresh(after(1))).isFalse();
     }
 
     private void hearFor(int seconds) {
