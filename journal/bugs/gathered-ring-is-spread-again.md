@@ -19,6 +19,8 @@ as slow (4 of 4), or about 2 s after an election (3 of 3), and was not gathered 
 the turns of an overloaded machine outweigh. Once it is spread, overload makes its shards look busy, and they are not gathered while they seem to need more than two cores.
 That the real audit failed in this way is likely, but has not been shown.
 
-**What was tried.** Nothing. The estimate would have to outlast an election, and be scaled by the nodes' slowness.
+**What was tried.** A host that had the whole run reported its shards as too dear to move, for as long as no more than 1.25 of them wanted a worker on average. That needs no estimate, and so would outlast an election.
+But the gathered ring had 1.6 to 8.2 of its 14 shards ready, probably for mail, and was spread as before. Counting only shards that leave work undone was not tried, since parallel programs with short turns leave none either.
+Otherwise the estimate would have to outlast an election, and be scaled by the nodes' slowness.
 
 **Test.** `GatheredRingTest`, which is expected to fail.

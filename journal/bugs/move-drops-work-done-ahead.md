@@ -16,3 +16,6 @@ the stall ends. Tasks that could be lent don't count as their shard's load, so t
 
 **What is left** is `moving-lender-loses-a-stall`. `soDoesOneThatLendsAndTakesShortcuts` loses 750 to 830 ms, although the new owner was seen to start with 16 finished tasks, and none to do again.
 When the move was named, the stalled run had finished 34 tasks and the calm one 42, and its move took 300 ms against 100. So dropped work was not the only cause. We have not found the rest.
+
+Later the test's own schedule lost only 59 ms, and passed. Over twenty seeds the stalled run ended from 352 ms sooner to 566 ms later than the calm one, and without shortcuts from 437 sooner to 644 later.
+Adding a second to the price of moving a shard that has tasks changed none of those forty figures. So that price is not the remedy, and the loss does not depend on shortcuts.
