@@ -60,6 +60,12 @@ public final class JvmSettings {
 
     private JvmSettings() {}
 
+    /** {@return the {@link #OPTIONS} for a JVM that works for this one} It unpacks input where this one would. */
+    public static List<String> forAnotherProcess() {
+        return Stream.concat(OPTIONS.stream(), Stream.of("-Djava.io.tmpdir=" + System.getProperty("java.io.tmpdir")))
+                .toList();
+    }
+
     /** Throws {@link UnsuitableJvmException} unless this JVM may run programs. */
     public static void require() {
         List<String> remedies;

@@ -89,7 +89,7 @@ final class TwinSubmitter {
     private static Process start(String identity, List<String> arguments) throws IOException {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(JvmSettings.OPTIONS);
+        command.addAll(JvmSettings.forAnotherProcess());
         Collections.addAll(
                 command,
                 OptimizingCompiler.OPTION_WITHOUT,

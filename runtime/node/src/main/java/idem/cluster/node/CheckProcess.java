@@ -131,7 +131,7 @@ final class CheckProcess {
         List<String> command = new ArrayList<>(
                 List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
         // The cache is of full use only with the options that it was made with.
-        command.addAll(JvmSettings.OPTIONS);
+        command.addAll(JvmSettings.forAnotherProcess());
         StartCache.ofThisBuild().filter(StartCache::exists).ifPresent(cache -> command.addAll(cache.optionsToUse()));
         Collections.addAll(
                 command,
