@@ -452,5 +452,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [warm-up-ends-before-it-begins](warm-up-ends-before-it-begins.md): On a busy machine a node's warm-up ended before its program had run.
 - [what-no-check-can-catch](what-no-check-can-catch.md): Four limits of checking, and why they stay.
 - [whole-audit-in-parts-passes-altered-record](whole-audit-in-parts-passes-altered-record.md): An audit in parts, and `replay`, passed altered records.
+- [wiring-process-ignores-the-temporary-folder](wiring-process-ignores-the-temporary-folder.md): A process that wired a run again ignored the chosen temporary folder.
 - [withdrawn-pins-stall-a-run](withdrawn-pins-stall-a-run.md): Forgetting a long chain of values made a run crawl.
 - [zeroed-sector-cuts-the-log](zeroed-sector-cuts-the-log.md): A sector of zeros in a voter's log took the confirmed entries after it.
