@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -68,6 +69,27 @@ class RepairerTest {
                 shelves.stop(holder);
             }
             assertThat(client.get(result).get()).isEqualTo(bytes(5_000));
+        }
+    }
+
+    @Test
+    void aCopyOverASlowLinkGoesOnWhilePiecesCome() throws Exception {
+        try (Shelves shelves = new Shelves(folder, Shelves.machines(2));
+                Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop)) {
+            byte[] content = bytes(8 * BlobRequest.PIECE_BYTES);
+            var result = new BlobRef(Sha256.of(content), content.length, List.of(0));
+            shelves.answerReads(
+                    0,
+                    read -> new CompletableFuture<BlobAnswer>()
+                            .completeOnTimeout(
+                                    new BlobAnswer.Piece(Content.pieceAt(content, read.offset())),
+                                    2,
+                                    TimeUnit.SECONDS));
+            shelves.named.put(result.sha256(), result);
+
+            Thread.sleep(Repairer.timeToCopy(result));
+
+            eventually(() -> shelves.named.get(result.sha256()).holders().contains(1));
         }
     }
 

@@ -13,9 +13,11 @@ import idem.engine.run.SavedResult;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +53,7 @@ final class DiskService implements RequestHandler {
     private final Operations operations;
     private final PendingWrites writes;
     private final AsyncSemaphore heapForRepairs = new AsyncSemaphore(REPAIRS_IN_HEAP_BYTES);
+    private final Map<BlobRef, CompletableFuture<BlobAnswer>> repairs = new ConcurrentHashMap<>();
     private final DistinctLog log = new DistinctLog();
     /** When it last failed to store a blob, unless it has stored one since. */
     private volatile @Nullable Long refusedNs;
@@ -150,12 +153,16 @@ final class DiskService implements RequestHandler {
                         : CompletableFuture.completedFuture(answer));
     }
 
+    /** The leader asks again for a copy that is slow to come. */
     private CompletableFuture<BlobAnswer> replicate(BlobRef blob) {
+        CompletableFuture<BlobAnswer> repair = repairs.computeIfAbsent(blob, this::copy);
+        return repair.whenComplete((_, _) -> repairs.remove(blob, repair));
+    }
+
+    private CompletableFuture<BlobAnswer> copy(BlobRef blob) {
         var ended = new CompletableFuture<Void>();
         CompletableFuture<byte[]> fetched = operations.start(get -> fetchInTurn(get, blob, ended));
-        return disks.loop()
-                .limit(fetched, Repairer.timeToCopy(blob))
-                .thenCompose(bytes -> change(() -> {
+        return fetched.thenCompose(bytes -> change(() -> {
                     Content content = new Content(new RetentionClass.Durable(), blob.sha256(), bytes, null);
                     for (BlobRequest.Write write :
                             content.writes(disks.loop().random().nextLong())) {
@@ -167,6 +174,8 @@ final class DiskService implements RequestHandler {
 
     /** The blob keeps its room in the heap until the whole repair has ended. */
     private void fetchInTurn(Operation<byte[]> get, BlobRef blob, CompletableFuture<Void> ended) {
+        var progress = new FetchProgress(disks.window());
+        failOnceStalled(get, blob, progress);
         AsyncSemaphore.Turn room = heapForRepairs.take(Math.min(blob.size(), REPAIRS_IN_HEAP_BYTES));
         var _ = ended.thenRunAsync(room::end, disks.loop());
         Loop.Timer patience = get.after(
@@ -178,9 +187,22 @@ final class DiskService implements RequestHandler {
             get.atEnd(turn::end);
             get.when(turn.granted, _ -> {
                 patience.cancel();
-                Get.startRepair(get, disks, blob);
+                Get.startRepair(get, disks, blob, progress);
             });
         });
+    }
+
+    private static void failOnceStalled(Operation<byte[]> get, BlobRef blob, FetchProgress progress) {
+        long bytesBefore = progress.bytes();
+        Loop.Timer check = get.after(Repairer.timeToCopy(blob), () -> {
+            if (progress.bytes() > bytesBefore) {
+                failOnceStalled(get, blob, progress);
+            } else {
+                get.result.completeExceptionally(
+                        new TimeoutException("no more of blob " + blob.sha256() + " is coming"));
+            }
+        });
+        get.atEnd(check::cancel);
     }
 
     private BlobAnswer holdAll(List<BlobRef> blobs, long readWithinMs) {

@@ -74,8 +74,8 @@ final class Get {
     }
 
     /** Asks for one piece at a time. A fault brings many repairs, and they must leave the window to the fetches that a run waits for. */
-    static void startRepair(Operation<byte[]> operation, Disks disks, BlobRef blob) {
-        new Get(operation, disks, blob, new FetchProgress(disks.window()), 1).begin();
+    static void startRepair(Operation<byte[]> operation, Disks disks, BlobRef blob, FetchProgress progress) {
+        new Get(operation, disks, blob, progress, 1).begin();
     }
 
     /** Whoever waits for the blob goes on where it was hashed, and so keeps off the loop. */
