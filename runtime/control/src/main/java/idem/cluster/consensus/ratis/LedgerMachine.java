@@ -46,11 +46,17 @@ final class LedgerMachine extends BaseStateMachine {
 
     static final RecordCodec<Ledger> LEDGERS = RecordCodec.of(Ledger.class);
 
+    /** A snapshot must not take all the room that is left for the log. */
+    private static final long MOST_SPARED_BYTES = 8 << 20;
+
+    private static final int ENTRIES_BETWEEN_TRIES = 256;
+
     private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
     private final VoterStorage files;
     private final BooleanSupplier mayLead;
     private final Runnable onChange;
     private volatile Ledger ledger = Ledger.EMPTY;
+    private long nextTryIndex;
 
     /** @param mayLead says whether the replica's fence admits its own log */
     LedgerMachine(VoterStorage files, BooleanSupplier mayLead, Runnable onChange) {
@@ -127,7 +133,16 @@ final class LedgerMachine extends BaseStateMachine {
         }
         TermIndex applied = getLastAppliedTermIndex();
         File file = snapshots.getSnapshotFile(applied.getTerm(), applied.getIndex());
-        SealedFile.write(file.toPath(), LEDGERS.encode(ledger));
+        if (applied.getIndex() < nextTryIndex) {
+            return RaftLog.INVALID_LOG_INDEX;
+        }
+        byte[] content = LEDGERS.encode(ledger);
+        if (file.getParentFile().getUsableSpace() < content.length + Math.min(content.length, MOST_SPARED_BYTES)) {
+            nextTryIndex = applied.getIndex() + ENTRIES_BETWEEN_TRIES;
+            LOG.warn("there is no room for {}, so the log goes on growing; delete runs, or free some space", file);
+            return RaftLog.INVALID_LOG_INDEX;
+        }
+        SealedFile.write(file.toPath(), content);
         MD5Hash digest = MD5FileUtil.computeMd5ForFile(file);
         MD5FileUtil.saveMD5File(file, digest);
         snapshots.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), applied));
