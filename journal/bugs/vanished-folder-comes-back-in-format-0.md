@@ -8,4 +8,7 @@
 A folder with a seat and no mark is taken to be from before formats had numbers, and its records could not be read as those.
 
 **Fix.** `VoterFolders.create` makes no seat once both the seats' folder and the node's lock are gone. `VanishedFolderTest` failed without that.
-A folder that vanishes between that test and the next call could still be made again.
+A folder that vanished just after that test was still made again, and Ratis makes folders of its own accord too. So a folder without marks now counts as old only if it has an identity or a blob.
+`FolderFormatTest.aFolderThatVanishedAndWasMadeAgainInPartIsNotTakenForAnOldOne` fails without that. It sets up what the race leaves, and does not run the race.
+
+**Cost.** A folder of format 0 that has lost its identity and all its blobs is no longer imported.

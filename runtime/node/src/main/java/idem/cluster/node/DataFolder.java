@@ -46,6 +46,7 @@ import org.slf4j.LoggerFactory;
  * identity   which disk this is, and of which cluster; mirrored
  * probe      written now and then, to see that the disk answers
  * generation        which recovery it has followed, if any; mirrored
+ * era-spare  holds the room for that until then; mirrored
  * mark       how far it was told that the control group had committed; mirrored
  * leaders    the draws of the leaders up to there; mirrored
  * index      the runs, and their results' names and hashes
@@ -73,7 +74,8 @@ final class DataFolder implements AutoCloseable {
 
     private static final RecordCodec<Identity> IDENTITIES = RecordCodec.of(Identity.class);
     private static final RecordCodec<ClusterGeneration> GENERATIONS = RecordCodec.of(ClusterGeneration.class);
-    private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
+    private static final String SPARE_ERA = "era-spare";
+private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
 
     private final Path root;
     private final FileChannel lock;
@@ -91,7 +93,8 @@ final class DataFolder implements AutoCloseable {
             }
             FolderFormat.upgrade(root, config.id().hashCode());
             this.identity = identify(config.id().hashCode());
-            // Without its watermark, a disk is admitted to any history.
+            keepRoomForGeneration();
+// Without its watermark, a disk is admitted to any history.
             if (MirroredFile.read(mark()).isEmpty()) {
                 UnnamedBlobs.unsettle(indexIn(root));
             }
@@ -227,7 +230,8 @@ final class DataFolder implements AutoCloseable {
         setReplicasAside();
         VoterFolders.clearMark(mark());
         joined(0);
-        MirroredFile.write(root.resolve("era"), GENERATIONS.encode(later));
+        if (!MirroredFile.exists(root.resolve("era"))) { MirroredFile.move(root.resolve(SPARE_ERA), root.resolve("era")); }
+MirroredFile.write(root.resolve("era"), GENERATIONS.encode(later));
     }
 
     /** Parts from a copy of this folder. The replicas go first, since the copy has replicas of the same names. */
@@ -276,6 +280,12 @@ final class DataFolder implements AutoCloseable {
             SealedFile.sync(root);
         }
     }
+
+    /** The disk may be too full for a new file when the first recovery comes. */
+private void keepRoomForGeneration() {
+Path spare = root.resolve(SPARE_ERA);
+try { if (!MirroredFile.exists(root.resolve("era")) && MirroredFile.readAndMend(spare).isEmpty()) { MirroredFile.write(spare, GENERATIONS.encode(ClusterGeneration.FIRST)); } }
+catch (IOException e) { LOG.warn("{} has no room set aside to note a recovery: {}", root, e.toString()); } }
 
     private boolean tryLock() throws IOException {
         try {

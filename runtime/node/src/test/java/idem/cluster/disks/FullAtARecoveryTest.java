@@ -20,8 +20,7 @@ public class FullAtARecoveryTest {
 
     @Test
     @Timeout(240)
-    @OpenBug(name = "full-disk-stops-at-a-recovery", symptom = STOPPED)
-    void aNodeWithAFullDiskFollowsItsFirstRecovery(@TempDir Path folder) throws Exception {
+        void aNodeWithAFullDiskFollowsItsFirstRecovery(@TempDir Path folder) throws Exception {
         Shim.run(folder, FullAtARecoveryTest.class);
     }
 

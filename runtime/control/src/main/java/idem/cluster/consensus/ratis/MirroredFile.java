@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -62,6 +63,17 @@ public final class MirroredFile {
             }
         }
         return record;
+    }
+
+    /** Renames the copies that there are, durably. They keep their blocks. */
+    public static void move(Path from, Path to) throws IOException {
+        if (Files.exists(from)) {
+            Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+        }
+        if (Files.exists(mirrorOf(from))) {
+            Files.move(mirrorOf(from), mirrorOf(to), StandardCopyOption.ATOMIC_MOVE);
+        }
+        SealedFile.sync(to.resolveSibling("."));
     }
 
     public static void delete(Path file) throws IOException {
