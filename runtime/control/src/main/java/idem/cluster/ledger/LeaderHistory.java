@@ -5,6 +5,7 @@ import idem.verifier.stored.Tag;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,13 @@ public record LeaderHistory(
             last = reign.firstVersion() - 1;
         }
         return draw == 0;
+    }
+
+    /** Says whether another history has a point under one of these leaders that this one left before, and a recovery has followed that. */
+    public boolean wasRecoveredAfterPartingFrom(Point other) {
+        return IntStream.range(1, reigns.size())
+                .anyMatch(next -> reigns.get(next - 1).draw() == other.draw()
+                        && reigns.get(next).firstVersion() <= Math.min(other.version(), recovered.version()));
     }
 
     /** Returns a lineage that knows only the latest few leaders. */

@@ -42,7 +42,9 @@ public record CommitWatermark(
         LeaderHistory.Point latest = lineage.recovered();
         // Had they shared that recovery, this mark's would be the same, or a later one that the ledger lacks.
         return !recovered.equals(latest)
-                && (recovered.version() <= latest.version() || isLacking(latest.draw(), draws));
+                && (recovered.version() <= latest.version()
+                        || isLacking(latest.draw(), draws)
+                        || lineage.wasRecoveredAfterPartingFrom(recovered));
     }
 
     /** Says whether this mark has gone past the end of another's latest recovery, and knows nothing of it. */

@@ -119,8 +119,7 @@ class ReturningDiskTest {
     }
 
     @Test
-    @OpenBug(name = "returning-disk-still-halts-the-group", symptom = "the control group has halted", sometimes = true)
-    void norDoesItHaltARecoveredGroupIfItHasLostItsRecordOfLeaders() throws Exception {
+        void norDoesItHaltARecoveredGroupIfItHasLostItsRecordOfLeaders() throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
             Address returning = restoreBehindARecoveredDisk(cluster);
             recover(cluster);
