@@ -9,9 +9,10 @@
 **Rejected.** Tombstones could say which build wrote them, and those of version 0.2.0 could win. But the ledger gets the same record and the same tombstone if that version held the run after a recovery that had missed its deletion, and that held run would be lost.
 
 **Fix.** Version 0.2.0 wrote each hold and release to the log of changes, which every server keeps for good. As a folder of format 8 or earlier is imported, `OldReleases` turns those lines into released names in its index, from where they spread as any others do.
-A hold counts as released if the log has its run and its reason, and it is older than the run's record on that disk. If the run has been deleted, it must be no later than the last such line.
+A hold counts as released if the log has its run and its reason, and it is older than the run's record on that disk. If the disk has no record of the run, and has deleted any, the last such line must be a release that was done, and the hold no later than that.
+The first fix took any last line. An independent review saw that a disk with a damaged index would then lift a hold that was in force (`OldReleasesTest`).
 
-**What stays, by reasoning.** For a deleted run that compares a client's clock with a leader's. If the client's was ahead by more than the hold lasted, or the reason was so long that the log cut it (about 350 characters), a stale disk still keeps the run, held.
+**What stays, by reasoning.** For a deleted run that compares a client's clock with a leader's. If the client's was ahead by more than the hold lasted, or the release's outcome was never logged, or the reason was so long that the log cut it (about 350 characters), a stale disk still keeps the run, held.
 If a client of another history held the deleted run again for the same reason, with a clock that was still before the release, the run goes, as it did in version 0.2.0.
 
 **Test.** `HoldsOfVersion020Test.aRunThatWasReleasedAndDeletedStaysDeleted` fails without the fix, and `unlessAnotherHistoryHeldItAfterwards` guards the other side. They replace a test of the ledger alone, which can't tell the two apart.

@@ -46,7 +46,7 @@ public record Change(
             case Request.Delete delete -> "delete run " + delete.identity();
             case Request.Hold hold when hold.reason().isEmpty() -> "release run " + hold.identity();
             case Request.Hold hold -> "hold run " + hold.identity() + " (" + hold.reason() + ")";
-            case Request.Retain(long keepMs, boolean awaitsArchive) ->
+            case Request.Retain(long keepMs, boolean awaitsArchive, _) ->
                 "set retention to " + (keepMs == 0 ? "off" : TimeUnit.MILLISECONDS.toSeconds(keepMs) + "s")
                         + (awaitsArchive ? ", sparing what is not archived" : "");
             case Request.Archived archived ->

@@ -3,6 +3,7 @@ package idem.cluster.leader;
 import idem.cluster.ledger.BlobTracker;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.Roster;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.CopyStatus;
 import idem.cluster.store.BlobTable;
@@ -56,6 +57,12 @@ final class CopyCensus {
                 .offload(() -> unvouchedChunks(ledger, run))
                 .thenComposeAsync(holders::withoutACopy, term.loop())
                 .thenCompose(hashes -> term.loop().offload(() -> namesAmong(hashes, run)));
+    }
+
+    boolean hasHeardFromAllOf(Roster roster) {
+        Set<Integer> heard = surveys.nodes;
+        return roster.disks().stream()
+                .allMatch(node -> !node.isLive() || !node.isServer() || heard.contains(node.node()));
     }
 
     /** Gives each only those of its holders that have not been surveyed. */

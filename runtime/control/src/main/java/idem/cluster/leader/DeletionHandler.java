@@ -59,8 +59,13 @@ final class DeletionHandler {
         return term.read()
                 .thenCompose(before -> before.runWithIdentity(hold.identity())
                         .map(run -> commit(
-                                        new Entry.ChangeHold(
-                                                run.identity(), hold.reason(), term.draw(), seenBy(hold, before)),
+                                        Entry.Once.of(
+                                                hold.id(),
+                                                new Entry.ChangeHold(
+                                                        run.identity(),
+                                                        hold.reason(),
+                                                        term.draw(),
+                                                        seenBy(hold, before))),
                                         "now that it is released")
                                 .thenCompose(after -> {
                                     if (after.run(run.id()).isEmpty()
@@ -77,27 +82,32 @@ final class DeletionHandler {
     CompletableFuture<Reply> retain(Request.Retain asked) {
         return term.read()
                 .thenApply(Ledger::deletions)
-                .thenCompose(now -> term.commit(new Entry.Retain(
-                        asked.keepMs(),
-                        asked.awaitsArchive()
-                                || (now.rule().awaitsArchive()
-                                        && !now.safeguards().archive().isSet()))))
+                .thenCompose(now -> term.commit(Entry.Once.of(
+                        asked.id(),
+                        new Entry.Retain(
+                                asked.keepMs(),
+                                asked.awaitsArchive()
+                                        || (now.rule().awaitsArchive()
+                                                && !now.safeguards().archive().isSet())))))
                 .thenApply(_ -> new Reply.Done());
     }
 
     CompletableFuture<Reply> noteArchived(Request.Archived report) {
         return term.read()
-                .thenCompose(ledger -> term.commitLarge(new Entry.Archived(
-                        NumberRanges.of(reportedAs(true, report, ledger)),
-                        reportedAs(false, report, ledger),
-                        report.archive())))
+                .thenCompose(ledger -> term.commitLarge(Entry.Once.of(
+                        report.id(),
+                        new Entry.Archived(
+                                NumberRanges.of(reportedAs(true, report, ledger)),
+                                reportedAs(false, report, ledger),
+                                report.archive()))))
                 .thenApply(ledger -> ledger.deletions().safeguards().archive().id() == report.archive()
                         ? new Reply.Done()
                         : new Reply.Refused("the cluster's archive has just been changed"));
     }
 
     CompletableFuture<Reply> safeguard(Request.Safeguard change) {
-        return term.commit(new Entry.Safeguard(change.asked(), change.replaces(), ports.wallClockMs()))
+        return term.commit(Entry.Once.of(
+                        change.id(), new Entry.Safeguard(change.asked(), change.replaces(), ports.wallClockMs())))
                 .thenCompose(ledger -> doneOnceOnDisks(ledger, "the setting is changed"));
     }
 

@@ -5,6 +5,7 @@ import idem.cluster.consensus.Replica;
 import idem.cluster.consensus.VoterDisk;
 import idem.cluster.health.Health;
 import idem.cluster.ledger.BlobTracker;
+import idem.cluster.ledger.CommandId;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.Roster;
@@ -32,11 +33,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One term of one node's leadership. Unless it says otherwise, a method must be called on the control thread. */
 public final class Leadership implements BlobCatalogue {
+    /** A node that was down can join only once there is a leader. */
+    private static final long TIME_TO_JOIN_MS = 3_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
 
     private final Term term;
@@ -176,6 +181,11 @@ public final class Leadership implements BlobCatalogue {
             return CompletableFuture.completedFuture(recovery.excuse(request));
         }
         return switch (request) {
+            case Request.Command command
+            when mayHaveForgotten(command.id()) ->
+                CompletableFuture.completedFuture(
+                        new Reply.Refused(
+                                "the cluster has been recovered, or has changed much, since this command began, and can't tell whether it was carried out; check that, and repeat it if need be"));
             case Request.Join join -> registrar.join(join);
             case Request.HoldsReplica report
             when !report.mark().isIn(term.ledger()) ->
@@ -202,10 +212,10 @@ public final class Leadership implements BlobCatalogue {
             case Request.AddTombstones found -> recovery.add(found.tombstones());
             case Request.Revoke revoke -> access.revoke(revoke.serial());
             case Request.NoteIssued _ -> CompletableFuture.completedFuture(new Reply.Done());
-            case Request.Drain drain -> nodes.drain(drain.node(), drain.draining());
+            case Request.Drain drain -> nodes.drain(drain.node(), drain.draining(), drain.id());
             case Request.Drained drained -> nodes.drained(drained.node());
             case Request.Leave leave -> nodes.leave(leave.who());
-            case Request.Remove remove -> nodes.remove(remove.node());
+            case Request.Remove remove -> nodes.remove(remove.node(), remove.id());
             case Request.UpdateIndex update -> recovery.updateIndex(update);
             case Request.SkipRuns skip -> recovery.commit(new Entry.SkipRuns(skip.lastRun()));
             case Request.Restore restore ->
@@ -325,6 +335,10 @@ public final class Leadership implements BlobCatalogue {
         }
     }
 
+    private boolean mayHaveForgotten(@Nullable CommandId id) {
+        return id != null && term.ledger().commands().mayHaveForgotten(id, recovery.generation());
+    }
+
     private Reply locate(Ledger ledger, String sha256) {
         List<Integer> recorded = blobs.of(ledger).holdersOf(sha256);
         if (recorded.isEmpty() && !layers.areSurveyed()) {
@@ -336,10 +350,11 @@ public final class Leadership implements BlobCatalogue {
     }
 
     private CompletableFuture<Reply> unreachable(Ledger ledger, long run) {
+        boolean sure = clock.millis() >= TIME_TO_JOIN_MS && census.hasHeardFromAllOf(ledger.roster());
         return ledger.run(run)
                 .map(known -> census.unreachableResults(ledger, known, replicationCheck))
                 .orElseGet(() -> CompletableFuture.completedFuture(List.of()))
-                .thenApply(Reply.Unreachable::new);
+                .thenApply(names -> new Reply.Unreachable(names, sure || names.isEmpty()));
     }
 
     /** The replicas are those of the moment at which the copies are counted, or a new voter might seem to have its share. */

@@ -1,5 +1,6 @@
 package idem.cluster.leader;
 
+import idem.cluster.ledger.CommandId;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeIdentity;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Answers an operator's requests to drain and remove nodes, and a node's own to leave. */
 final class NodeHandler {
@@ -50,11 +52,11 @@ final class NodeHandler {
         this.calls = calls;
     }
 
-    CompletableFuture<Reply> drain(Address address, boolean draining) {
+    CompletableFuture<Reply> drain(Address address, boolean draining, @Nullable CommandId id) {
         return term.read()
                 .thenCompose(ledger -> ledger.roster()
                         .atOrForgotten(address)
-                        .map(node -> setDraining(node, draining))
+                        .map(node -> setDraining(node, draining, id))
                         .orElseGet(() -> CompletableFuture.completedFuture(noSuchNode(address))));
     }
 
@@ -89,12 +91,16 @@ final class NodeHandler {
     }
 
     /** A node that is down goes as soon as it has no replica, on the operator's word. A live one goes when nothing depends on it. */
-    CompletableFuture<Reply> remove(Address address) {
-        return remove(address, false);
+    CompletableFuture<Reply> remove(Address address, @Nullable CommandId id) {
+        return remove(address, id, false);
     }
 
-    private CompletableFuture<Reply> remove(Address address, boolean changesAreCopied) {
+    private CompletableFuture<Reply> remove(Address address, @Nullable CommandId id, boolean changesAreCopied) {
         return term.read().thenCompose(ledger -> {
+            // Another node may have taken the address since.
+            if (id != null && ledger.commands().include(id.draw())) {
+                return CompletableFuture.completedFuture(new Reply.Done());
+            }
             NodeRecord node = ledger.roster().atOrForgotten(address).orElse(null);
             if (node == null) {
                 boolean known = ledger.roster().disks().stream()
@@ -106,20 +112,20 @@ final class NodeHandler {
                 // It may be back at any moment, and the group may have come to need its replica by then.
                 return votes(node)
                         ? CompletableFuture.completedFuture(new Reply.NotYet(STILL_VOTES))
-                        : commit(new Entry.Remove(node.disk()));
+                        : commit(Entry.Once.of(id, new Entry.Remove(node.disk())));
             }
             if (ledger.roster().disks().stream().filter(NodeRecord::isLive).count() == 1) {
                 return CompletableFuture.completedFuture(new Reply.Refused(address + " is the only live node"));
             }
             if (!node.draining()) {
-                return setDraining(node, true).thenApply(_ -> new Reply.NotYet("it is draining"));
+                return setDraining(node, true, null).thenApply(_ -> new Reply.NotYet("it is draining"));
             }
             return unlessHeldUp(
                     obstacle(node, ledger),
                     node,
                     () -> changesAreCopied || !node.isServer()
-                            ? commit(new Entry.Remove(node.disk()))
-                            : copyChangesAndRemove(address));
+                            ? commit(Entry.Once.of(id, new Entry.Remove(node.disk())))
+                            : copyChangesAndRemove(address, id));
         });
     }
 
@@ -153,11 +159,11 @@ final class NodeHandler {
         return CompletableFuture.completedFuture(new Reply.Done());
     }
 
-    private CompletableFuture<Reply> copyChangesAndRemove(Address address) {
+    private CompletableFuture<Reply> copyChangesAndRemove(Address address, @Nullable CommandId id) {
         return voters.copyChangesOf(address)
                 .thenComposeAsync(
                         copied -> copied
-                                ? remove(address, true)
+                                ? remove(address, id, true)
                                 : CompletableFuture.completedFuture(
                                         new Reply.NotYet("too few of the voters have copied its log of changes")),
                         term.loop());
@@ -215,11 +221,11 @@ final class NodeHandler {
         return Optional.empty();
     }
 
-    private CompletableFuture<Reply> setDraining(NodeRecord node, boolean draining) {
+    private CompletableFuture<Reply> setDraining(NodeRecord node, boolean draining, @Nullable CommandId id) {
         if (draining) {
             audit.commanded(node);
         }
-        return commit(new Entry.Drain(node.disk(), draining));
+        return commit(Entry.Once.of(id, new Entry.Drain(node.disk(), draining)));
     }
 
     private CompletableFuture<Reply> commit(Entry entry) {

@@ -50,6 +50,10 @@ final class RecoveryHandler {
         this.generation = generation;
     }
 
+    ClusterGeneration generation() {
+        return generation;
+    }
+
     static Reply.NotYet haltedBy(Address node) {
         return new Reply.NotYet(
                 "the control group has halted, since the disk at " + node + " knows of entries that it lacks,"

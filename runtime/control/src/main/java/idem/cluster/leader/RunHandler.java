@@ -4,6 +4,7 @@ import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.Keys;
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.OversizedEntryException;
 import idem.cluster.ledger.RunRecord;
@@ -90,6 +91,18 @@ final class RunHandler {
         List<BlobRef> blobs = Stream.concat(submit.origin().blobs(), submit.state().durableBlobs().stream())
                 .filter(Origin::isKnown)
                 .toList();
+        // A recovery since the upload has numbered the disks anew. Nothing would ever say that an unknown one has no
+        // copy.
+        int lastDisk = term.ledger().roster().disks().stream()
+                .mapToInt(NodeRecord::disk)
+                .max()
+                .orElse(-1);
+        List<BlobRef> misplaced = blobs.stream()
+                .filter(blob -> blob.holders().stream().anyMatch(disk -> disk > lastDisk))
+                .toList();
+        if (!misplaced.isEmpty()) {
+            return CompletableFuture.completedFuture(new Reply.StoreAgain(misplaced));
+        }
         String build = submit.origin().buildId();
         if (submit.state().phase() == Phase.RUNNING && !planCheck.hasPassed(build, submit.state())) {
             return planCheck

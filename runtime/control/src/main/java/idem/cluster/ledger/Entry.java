@@ -193,6 +193,15 @@ public sealed interface Entry {
             @Tag(2) int earlierBuilds,
             @Tag(3) Rewiring rewiring) implements Entry {}
 
+    /** Applies a client's change, unless it is among the {@link RecentCommands}. */
+    @Tag(45)
+    record Once(@Tag(1) long draw, @Tag(2) Entry change) implements Entry {
+        /** Returns the change itself if it has no id. */
+        public static Entry of(@Nullable CommandId id, Entry change) {
+            return id == null ? change : new Once(id.draw(), change);
+        }
+    }
+
     /** Deletes a run with its twin, unless {@link Deletions#objectionTo} objects. */
     @Tag(30)
     record Delete(@Tag(1) String identity) implements Entry {}

@@ -41,9 +41,18 @@ public record Ledger(
         @Tag(5) List<RunRecord> runs,
         @Tag(6) Map<String, List<Integer>> moved,
         @Tag(7) PartialEntries pieces,
-        @Tag(30) Deletions deletions) {
+        @Tag(30) Deletions deletions,
+        @Tag(45) RecentCommands commands) {
     public static final Ledger EMPTY = new Ledger(
-            0, ClusterGeneration.FIRST, 0, Roster.EMPTY, List.of(), Map.of(), PartialEntries.NONE, Deletions.NONE);
+            0,
+            ClusterGeneration.FIRST,
+            0,
+            Roster.EMPTY,
+            List.of(),
+            Map.of(),
+            PartialEntries.NONE,
+            Deletions.NONE,
+            RecentCommands.NONE);
 
     /** A trace is larger than the list of results that it describes, so only so many stopped runs keep theirs. */
     static final int TRACES_KEPT = 16;
@@ -52,6 +61,7 @@ public record Ledger(
 
     public Ledger {
         deletions = Objects.requireNonNullElse(deletions, Deletions.NONE);
+        commands = Objects.requireNonNullElse(commands, RecentCommands.NONE);
     }
 
     public Ledger apply(Entry entry) {
@@ -76,7 +86,16 @@ public record Ledger(
             case Entry.MoveAll all -> move(all.moves());
             case Entry.Trim trim -> trim(trim);
             case Entry.SkipRuns skip ->
-                new Ledger(next, generation, Math.max(lastRun, skip.lastRun()), roster, runs, moved, pieces, deletions);
+                new Ledger(
+                        next,
+                        generation,
+                        Math.max(lastRun, skip.lastRun()),
+                        roster,
+                        runs,
+                        moved,
+                        pieces,
+                        deletions,
+                        commands);
             case Entry.Restore restore -> withNothingArchived().restore(restore).showingHolds();
             case Entry.EndRecovery end ->
                 new Ledger(
@@ -87,7 +106,8 @@ public record Ledger(
                         runs,
                         moved,
                         pieces,
-                        deletions);
+                        deletions,
+                        commands);
             case Entry.Piece piece -> add(piece);
             case Entry.Import change -> take(change);
             case Entry.Reissue reissue -> reissue(reissue.changes());
@@ -118,6 +138,10 @@ public record Ledger(
                                 deletions.safeguards().changedBy(change.asked(), change.replaces(), change.atMs())));
             case Entry.AwaitArchive doubt -> awaitArchive(doubt.disputes());
             case Entry.Age age -> age(age);
+            case Entry.Once once ->
+                commands.include(once.draw())
+                        ? with(roster)
+                        : apply(once.change()).remembering(once.draw());
         };
     }
 
@@ -193,16 +217,23 @@ public record Ledger(
     }
 
     private Ledger with(Roster nextRoster) {
-        return new Ledger(version + 1, generation, lastRun, nextRoster, runs, moved, pieces, deletions);
+        return new Ledger(version + 1, generation, lastRun, nextRoster, runs, moved, pieces, deletions, commands);
+    }
+
+    private Ledger remembering(long draw) {
+        return new Ledger(
+                version, generation, lastRun, roster, runs, moved, pieces, deletions, commands.with(draw, version));
     }
 
     private Ledger under(RetentionRule rule) {
-        return new Ledger(version + 1, generation, lastRun, roster, runs, moved, pieces, deletions.under(rule));
+        return new Ledger(
+                version + 1, generation, lastRun, roster, runs, moved, pieces, deletions.under(rule), commands);
     }
 
     /** A recovery may add to a run that is archived, or give its number to another. */
     private Ledger withNothingArchived() {
-        return new Ledger(version, generation, lastRun, roster, runs, moved, pieces, deletions.withNothingArchived());
+        return new Ledger(
+                version, generation, lastRun, roster, runs, moved, pieces, deletions.withNothingArchived(), commands);
     }
 
     private Ledger awaitArchive(boolean disputes) {
@@ -253,7 +284,8 @@ public record Ledger(
                 kept,
                 movesAfterDeleting(gone, kept),
                 pieces,
-                deletions.adding(tombstones, gone));
+                deletions.adding(tombstones, gone),
+                commands);
     }
 
     /** Repair counts the holders that any run names, so a blob that is shared may by now have only those of a run that goes. */
@@ -280,7 +312,7 @@ public record Ledger(
     }
 
     private Ledger holding(PartialEntries nextPieces) {
-        return new Ledger(version, generation, lastRun, roster, runs, moved, nextPieces, deletions);
+        return new Ledger(version, generation, lastRun, roster, runs, moved, nextPieces, deletions, commands);
     }
 
     /** Adds a run, or replaces the one with its number. */
@@ -296,7 +328,16 @@ public record Ledger(
         } else {
             next.set(place, run);
         }
-        return new Ledger(version, generation, Math.max(lastRun, run.id()), roster, next, moved, pieces, deletions)
+        return new Ledger(
+                        version,
+                        generation,
+                        Math.max(lastRun, run.id()),
+                        roster,
+                        next,
+                        moved,
+                        pieces,
+                        deletions,
+                        commands)
                 .alignedWith(run.id());
     }
 
@@ -316,7 +357,8 @@ public record Ledger(
                 QueueTransitions.reissue(runs, changes),
                 moved,
                 pieces,
-                deletions);
+                deletions,
+                commands);
         for (QueueTicket.Change change : changes) {
             next = next.alignedWith(change.run());
         }
@@ -419,7 +461,7 @@ public record Ledger(
         List<RunRecord> next = runs.stream()
                 .map(run -> chosen.test(run) ? run.with(run.state().withInput(List.of())) : run)
                 .toList();
-        return new Ledger(version, generation, lastRun, roster, next, moved, pieces, deletions);
+        return new Ledger(version, generation, lastRun, roster, next, moved, pieces, deletions, commands);
     }
 
     private Ledger withoutOldTraces(long justStopped) {
@@ -434,7 +476,7 @@ public record Ledger(
                 next.set(place, run.with(run.state().withTrace(RunTrace.EMPTY)));
             }
         }
-        return new Ledger(version, generation, lastRun, roster, next, moved, pieces, deletions);
+        return new Ledger(version, generation, lastRun, roster, next, moved, pieces, deletions, commands);
     }
 
     /**
@@ -447,7 +489,7 @@ public record Ledger(
         }
         Map<String, List<Integer>> wanted = new HashMap<>(moved);
         wanted.keySet().retainAll(namedBlobs().map(BlobRef::sha256).collect(Collectors.toSet()));
-        return new Ledger(version, generation, lastRun, roster, runs, wanted, pieces, deletions);
+        return new Ledger(version, generation, lastRun, roster, runs, wanted, pieces, deletions, commands);
     }
 
     private long countMovedBesideResults() {
@@ -462,7 +504,7 @@ public record Ledger(
         for (Entry.Move move : moves) {
             nextMoved = nextMoved.plus(move.sha256(), move.holders());
         }
-        return new Ledger(version + 1, generation, lastRun, roster, runs, nextMoved, pieces, deletions);
+        return new Ledger(version + 1, generation, lastRun, roster, runs, nextMoved, pieces, deletions, commands);
     }
 
     /** Versions of the ledger share this map, so a change to it takes logarithmic time. */
@@ -485,6 +527,6 @@ public record Ledger(
             List<Integer> holders = moved.get(sha256);
             nextMoved = holders == null ? nextMoved : nextMoved.plus(sha256, without.apply(holders));
         }
-        return new Ledger(version + 1, generation, lastRun, roster, nextRuns, nextMoved, pieces, deletions);
+        return new Ledger(version + 1, generation, lastRun, roster, nextRuns, nextMoved, pieces, deletions, commands);
     }
 }

@@ -1,5 +1,6 @@
 package idem.cluster.protocol;
 
+import idem.cluster.ledger.CommandId;
 import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.NumberRanges;
@@ -8,6 +9,7 @@ import idem.cluster.ledger.SubmitStamp;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
+import idem.cluster.transport.Secrets;
 import idem.engine.run.Phase;
 import java.util.List;
 import java.util.Optional;
@@ -99,5 +101,10 @@ public record ClusterStatus(
                 && seen.phase() != Phase.RUNNING
                 && now.phase() != Phase.RUNNING
                 && (now.results() > seen.results() || (now.results() == seen.results() && now.phase() != seen.phase()));
+    }
+
+    /** Names a change that is first sent after this status. */
+    public CommandId newCommandId() {
+        return new CommandId(Secrets.drawLong(), generation, version);
     }
 }

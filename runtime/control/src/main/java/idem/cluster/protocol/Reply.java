@@ -97,7 +97,8 @@ public sealed interface Reply {
 
     record Located(List<Integer> holders) implements Reply {}
 
-    record Unreachable(List<String> names) implements Reply {}
+    /** It is not {@code sure} while a node that is just starting may yet turn out to have them. */
+    record Unreachable(List<String> names, boolean sure) implements Reply {}
 
     record Listed(RunListing run) implements Reply {}
 

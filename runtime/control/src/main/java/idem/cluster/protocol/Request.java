@@ -2,6 +2,7 @@ package idem.cluster.protocol;
 
 import idem.cluster.access.Change;
 import idem.cluster.access.ChangeIds;
+import idem.cluster.ledger.CommandId;
 import idem.cluster.ledger.Holds;
 import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.IndexUpdate;
@@ -227,6 +228,12 @@ public sealed interface Request {
     /** Asks what a run's results have waited for. */
     record Trace(long run) implements ForLeader {}
 
+    /** A change that could undo a later one if it were made again. Without an id, it is made as often as it comes. */
+    sealed interface Command extends ForLeader {
+        @Nullable
+        CommandId id();
+    }
+
     record Cancel(long run) implements ForLeader {}
 
     record Delete(String identity) implements ForLeader {}
@@ -241,29 +248,47 @@ public sealed interface Request {
             String identity,
             String reason,
             long atMs,
-            @Nullable List<Holds.Hold> seen) implements ForLeader {
+            @Nullable List<Holds.Hold> seen,
+            @Nullable CommandId id) implements Command {
         public Hold(String identity, String reason, long atMs) {
-            this(identity, reason, atMs, null);
+            this(identity, reason, atMs, null, null);
         }
 
         /** Makes one that lifts no hold placed after a status, however late it is sent again. */
         public static Hold after(ClusterStatus status, String identity, String reason) {
-            return new Hold(identity, reason, 0, status.tombstones().holds().placedOn(identity));
+            return new Hold(identity, reason, 0, status.tombstones().holds().placedOn(identity), status.newCommandId());
         }
     }
 
     /** Sets the {@link idem.cluster.ledger.RetentionRule}. */
-    record Retain(long keepMs, boolean awaitsArchive) implements ForLeader {}
+    record Retain(
+            long keepMs, boolean awaitsArchive, @Nullable CommandId id) implements Command {
+        public Retain(long keepMs, boolean awaitsArchive) {
+            this(keepMs, awaitsArchive, null);
+        }
+    }
 
     /**
      * Says which of some runs, by their identities, the cluster's archive has whole. The retention rule may delete only those.
      *
      * @param archive the {@link Safeguards.Setting#id} of the one that the client looked in
      */
-    record Archived(long archive, Map<String, Boolean> isWhole) implements ForLeader {}
+    record Archived(
+            long archive,
+            Map<String, Boolean> isWhole,
+            @Nullable CommandId id) implements Command {
+        public Archived(long archive, Map<String, Boolean> isWhole) {
+            this(archive, isWhole, null);
+        }
+    }
 
     /** Changes those of the cluster's safeguards that are set in {@code asked}. Unless it {@code replaces}, only those that never were set. */
-    record Safeguard(Safeguards asked, boolean replaces) implements ForLeader {}
+    record Safeguard(
+            Safeguards asked, boolean replaces, @Nullable CommandId id) implements Command {
+        public Safeguard(Safeguards asked, boolean replaces) {
+            this(asked, replaces, null);
+        }
+    }
 
     /** Has the retention rule wait, since a client can't use the cluster's archive, or has another, and so {@code disputes} it. */
     record AwaitArchive(boolean disputes) implements ForLeader {}
@@ -283,7 +308,11 @@ public sealed interface Request {
     /** Asks which of a run's results have no sound copy on a live node. */
     record Unreachable(long run) implements ForLeader {}
 
-    record Drain(Address node, boolean draining) implements ForLeader {}
+    record Drain(Address node, boolean draining, @Nullable CommandId id) implements Command {
+        public Drain(Address node, boolean draining) {
+            this(node, draining, null);
+        }
+    }
 
     /** Is answered with {@link Reply.NotYet} while a run or a saved result depends on a draining node. */
     record Drained(Address node) implements ForLeader {}
@@ -291,7 +320,11 @@ public sealed interface Request {
     /** Says that a node's process is about to stop. It is answered with {@link Reply.NotYet} while others take its work over. */
     record Leave(NodeIdentity who) implements ForLeader {}
 
-    record Remove(Address node) implements ForLeader {}
+    record Remove(Address node, @Nullable CommandId id) implements Command {
+        public Remove(Address node) {
+            this(node, null);
+        }
+    }
 
     /**
      * Asks for what a disk's index lacks.

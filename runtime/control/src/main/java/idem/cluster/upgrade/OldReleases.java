@@ -55,9 +55,12 @@ public final class OldReleases {
         for (Map.Entry<String, Change> latest : latestByRun.entrySet()) {
             String run = latest.getKey();
             Lifecycle record = records.get(run);
-            // A record may come from an entry that was never committed.
-            boolean isSure = record == null
-                    || (record.shown().isEmpty() && latest.getValue().outcome().equals("done"));
+            // A record may come from an entry that was never committed, and one that is missing may only have been
+            // lost.
+            boolean isSure = latest.getValue().outcome().equals("done")
+                    && (record != null
+                            || (latest.getValue().action().startsWith("release")
+                                    && all.numbers().count() > 0));
             long upToMs = record == null ? latest.getValue().atMs() : record.holdChangedAtMs() - 1;
             if (isSure && upToMs > 0 && all.holds().placedOn(run).isEmpty()) {
                 for (String reason : reasonsByRun.getOrDefault(run, Set.of())) {

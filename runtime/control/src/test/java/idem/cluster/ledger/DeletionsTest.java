@@ -3,6 +3,7 @@ package idem.cluster.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.bugs.OpenBug;
+import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.RunSerial;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
@@ -211,6 +212,29 @@ class DeletionsTest {
         Tombstones tombstones = ledger.deletions().tombstones();
         assertThat(tombstones.numbers().spans()).containsExactly(new NumberRanges.Span(1, 10_000));
         assertThat(RecordCodec.of(Tombstones.class).encode(tombstones)).hasSizeLessThan(200);
+    }
+
+    @Test
+    void aReportThatIsSentAgainStaysTakenBack() {
+        submit("run", Phase.FINISHED);
+        var whole = new Entry.Once(1, new Entry.Archived(NumberRanges.of(List.of(1L)), List.of(), 0));
+        apply(
+                new Entry.Retain(1, true),
+                whole,
+                new Entry.Archived(NumberRanges.EMPTY, List.of(1L), 0),
+                whole,
+                new Entry.Age(0, 10),
+                new Entry.Age(10, 20));
+        assertThat(identities()).containsExactly("run");
+
+        for (int draw = 2; draw <= RecentCommands.MOST + 1; draw++) {
+            apply(new Entry.Once(draw, new Entry.Retain(1, true)));
+        }
+        ClusterGeneration now = ledger.generation();
+        assertThat(ledger.commands().mayHaveForgotten(new CommandId(1, now, 1), now))
+                .isTrue();
+        assertThat(ledger.commands().mayHaveForgotten(new CommandId(0, now, 10), now))
+                .isFalse();
     }
 
     private void submit(String identity, Phase phase, BlobRef... results) {

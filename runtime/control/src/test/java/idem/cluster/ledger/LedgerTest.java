@@ -38,7 +38,8 @@ class LedgerTest {
                         List.of(),
                         moved,
                         PartialEntries.NONE,
-                        Deletions.NONE)
+                        Deletions.NONE,
+                        RecentCommands.NONE)
                 .apply(new Entry.Move("first", List.of(1)));
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long before = threads.getCurrentThreadAllocatedBytes();

@@ -1,5 +1,6 @@
 package idem.cluster.client;
 
+import idem.cluster.time.Timeouts;
 import idem.cluster.ledger.Checks;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.NodeRecord;
@@ -52,6 +53,9 @@ public final class ClusterClient implements AutoCloseable {
 
     private static final Duration POLL = Duration.ofMillis(20);
     private static final Duration COUNTERS_WAIT = Duration.ofSeconds(1);
+
+    /** A node that stays live, and says nothing of its disk for this long, is not waited for. */
+private static final Duration HOLDERS_WAIT = Duration.ofSeconds(20);
 
     private final Transport transport;
     private final Calls calls;
@@ -240,7 +244,11 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Lists the names of a run's results of which no live node has a sound copy, as far as the leader knows. */
     public List<String> unreachable(long run) {
-        return line.ask(new Request.Unreachable(run), Reply.Unreachable.class).names();
+        var deadline = new AwakeDeadline(HOLDERS_WAIT);
+while (true) {
+Reply.Unreachable reply = line.ask(new Request.Unreachable(run), Reply.Unreachable.class);
+if (reply.sure() || deadline.hasPassed()) { return reply.names(); }
+LeaderClient.pause(Timeouts.RETRY); }
     }
 
     /** Says whether any disk that a blob names was live when the cluster was last asked. */
@@ -315,17 +323,17 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Has runs deleted once they have been over for so long, or with zero never. */
     public void retain(Duration time, boolean awaitsArchive) {
-        line.ask(new Request.Retain(time.toMillis(), awaitsArchive), Reply.Done.class);
+        line.ask(new Request.Retain(time.toMillis(), awaitsArchive, line.newCommandId()), Reply.Done.class);
     }
 
     /** Tells a retention rule that awaits the cluster's archive which runs are whole there. See {@link Request.Archived}. */
     public void noteArchived(long archive, Map<String, Boolean> isWhole) {
-        line.ask(new Request.Archived(archive, isWhole), Reply.Done.class);
+        line.ask(new Request.Archived(archive, isWhole, line.newCommandId()), Reply.Done.class);
     }
 
     /** See {@link Request.Safeguard}. */
     public void safeguard(Safeguards asked, boolean replaces) {
-        line.ask(new Request.Safeguard(asked, replaces), Reply.Done.class);
+        line.ask(new Request.Safeguard(asked, replaces, line.newCommandId()), Reply.Done.class);
     }
 
     /** See {@link Request.AwaitArchive}. */
@@ -335,7 +343,7 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Moves shards and any replica off a node, or, with false, lets it take them again. It does not wait for them to go. */
     public void drain(Address node, boolean draining) {
-        line.ask(new Request.Drain(node, draining), Reply.Done.class);
+        line.ask(new Request.Drain(node, draining, line.newCommandId()), Reply.Done.class);
     }
 
     /** Waits until a draining node runs nothing, and every saved result that it holds has copies on nodes that stay. */
@@ -345,7 +353,7 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Takes a node out for good, and counts its disk as lost. A live node is drained first, and this waits for that. */
     public void remove(Address node) {
-        line.ask(new Request.Remove(node), Reply.Done.class);
+        line.ask(new Request.Remove(node, line.newCommandId()), Reply.Done.class);
     }
 
     /** Returns what each live node has counted, for its transport and for a running run. A silent node is left out. */

@@ -1,5 +1,6 @@
 package idem.cluster.client;
 
+import idem.cluster.ledger.CommandId;
 import idem.cluster.membership.Directory;
 import idem.cluster.membership.LeaderSearch;
 import idem.cluster.protocol.Calls;
@@ -89,6 +90,9 @@ final class LeaderClient {
         onStatus.accept(status);
         return status;
     }
+
+    /** Needs no witness, since the change may be to replace one that is gone. */
+CommandId newCommandId() { return ask(new Request.Status(), Reply.Status.class).status().newCommandId(); }
 
     /** Hears who votes now. If that is news, other nodes may have come and gone too. */
     void votersAre(List<Address> now) {

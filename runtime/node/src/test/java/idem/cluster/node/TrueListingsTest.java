@@ -1,5 +1,7 @@
 package idem.cluster.node;
 
+import idem.cluster.time.Timeouts;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.api.Program;
@@ -76,6 +78,24 @@ class TrueListingsTest {
                     .isEqualTo(halted.error());
         }
     }
+
+    /** A folder among the uploads keeps the store from opening, while the node already leads. */
+@Test
+void aHolderThatHasYetToOpenItsStoreIsNotTakenToLackAResult() throws Exception {
+    try (var cluster = new InProcessCluster(root, 1)) {
+        LeavingDisksTest.squares(cluster);
+        cluster.kill(cluster.addresses());
+        Path obstacle = Files.createDirectories(DataFolder.blobsIn(cluster.data(cluster.addresses().getFirst())).resolve("uploads/folder/obstacle"));
+        cluster.start(cluster.addresses());
+        cluster.client.status();
+
+        var unreachable = CompletableFuture.supplyAsync(() -> cluster.client.unreachable(1), Thread::startVirtualThread);
+        Thread.sleep(Timeouts.SLOW_ANSWER.plusSeconds(1));
+        Files.delete(obstacle);
+
+        assertThat(unreachable.join()).isEmpty();
+    }
+}
 
     private static List<Phase> indexedEndOf(long run, InProcessCluster cluster) {
         Path index = DataFolder.indexIn(cluster.data(cluster.addresses().getFirst()));

@@ -30,7 +30,7 @@ public final class Secrets {
         return HexFormat.of().formatHex(bits);
     }
 
-    static long drawLong() {
+    public static long drawLong() {
         return new SecureRandom().nextLong();
     }
 
