@@ -10,7 +10,11 @@ cancelled.
 **Fix.** Whoever names a blob now holds it first, and stores it again if it has gone, as for [the result whose copies were
 gone](saved-after-its-copies-are-gone.md). So orphans are collected whatever is running, among them the plans and packs of
 runs that have ended. A client whose upload fails tells the leader, and its blobs go at the next survey, unless something else
-names them. Those of a client that was killed still wait for 30 minutes, which a restart of their node begins again.
+names them. Those of a client that was killed still waited for 30 minutes, which each restart of their node began again.
+
+They now wait for one minute on a disk that is full and [settled](deleted-data-stays-on-disk.md). A live client holds its blobs every 5 s.
+Keeping a blob's age through a restart was rejected. It would have left the half hour, and would have collected at once what a disk that was restored, or has missed a recovery, still holds of a forgotten run.
+`RepairerTest.aKilledClientsUploadGoesSoonFromADiskThatIsFullAndSettled` fails without this. It replaces a test that asked for that age. It costs a field in a survey's answer, and a client that stands still for a minute beside a full disk must store its blobs again.
 
 **Test.** `RepairerTest.anOrphanIsCollectedWhileARunIsRunning`, which fails without the fix. `onlyWhatNothingCanNeedIsCollected`
 demanded that any orphan stay while a run was running; it now demands that of one which is about to be named.

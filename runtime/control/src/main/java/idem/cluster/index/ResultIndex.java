@@ -171,6 +171,11 @@ public final class ResultIndex implements ResultNames {
         return startingHashes.contains(sha256);
     }
 
+    @Override
+    public boolean isSettled() {
+        return unnamed.isSettled();
+    }
+
     /** Has {@link #startsRun} name the blobs of some starts, until their runs are deleted. */
     public synchronized void spare(RunStarts known) {
         starts = known.only((identity, start) -> start.state() != null && !isDeleted(identity, start.serial()));

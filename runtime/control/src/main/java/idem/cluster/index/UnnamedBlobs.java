@@ -39,6 +39,10 @@ public final class UnnamedBlobs {
         return hashes.contains(sha256);
     }
 
+    boolean isSettled() {
+        return settled != null && Files.exists(settled);
+    }
+
     void add(Collection<String> more) {
         hasGap = true;
         hashes.addAll(more);
@@ -56,7 +60,7 @@ public final class UnnamedBlobs {
         }
         if (!ledgerKnowsAll) {
             delete(settled);
-        } else if (hasGap && Files.exists(settled)) {
+        } else if (hasGap && isSettled()) {
             hasGap = false;
             hashes.clear();
             return true;

@@ -4,17 +4,14 @@ import static idem.cluster.store.Shelves.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import idem.bugs.OpenBug;
 import idem.engine.ports.Retention;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -79,29 +76,6 @@ class BlobFolderTest {
 
         BlobAnswer.Stock stock = folder.stock();
         assertThat(stock.nowMs() - stock.durable().getFirst().writtenMs()).isBetween(0L, 60_000L);
-    }
-
-    /** A blob that nothing names is collected at the age of half an hour. */
-    @Test
-    @OpenBug(name = "killed-clients-upload-blocks-a-run", symptom = "the upload's age after a restart")
-    void aRestartDoesNotMakeABlobYoungAgain() throws IOException {
-        var nowNs = new AtomicLong();
-        var first = new BlobFolder(root, nowNs::get);
-        first.write(Content.of(new RetentionClass.Durable(), bytes(100))
-                .writes(1)
-                .iterator()
-                .next());
-        nowNs.set(Duration.ofMinutes(29).toNanos());
-        assertThat(ageOfOnlyBlob(first)).hasMinutes(29);
-
-        assertThat(ageOfOnlyBlob(new BlobFolder(root, nowNs::get)))
-                .as("the upload's age after a restart")
-                .isPositive();
-    }
-
-    private static Duration ageOfOnlyBlob(BlobFolder opened) throws IOException {
-        BlobAnswer.Stock stock = opened.stock();
-        return Duration.ofMillis(stock.nowMs() - stock.durable().getFirst().writtenMs());
     }
 
     @Test

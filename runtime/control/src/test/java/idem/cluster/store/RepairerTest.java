@@ -93,6 +93,25 @@ class RepairerTest {
         }
     }
 
+    /** Only the first disk is both. The usual age is too long for the test to see it out. */
+    @Test
+    void aKilledClientsUploadGoesSoonFromADiskThatIsFullAndSettled() throws Exception {
+        try (Shelves shelves = new Shelves(folder, Shelves.machines(3));
+                BlobClient client = new BlobClient(shelves.client, shelves)) {
+            BlobRef upload = client.putDurable(bytes(5_000)).get();
+            eventually(() -> shelves.disksWith(upload).size() == 3);
+            shelves.capacities.putAll(Map.of(0, 5_000L, 1, 5_000L));
+            Files.createFile(shelves.folderOf(0).resolve("settled"));
+            Files.createFile(shelves.folderOf(2).resolve("settled"));
+
+            try (Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop, Duration.ofMinutes(2))) {
+                eventually(() -> !shelves.disksWith(upload).contains(0));
+                Thread.sleep(4_000);
+                assertThat(shelves.disksWith(upload)).containsExactly(1, 2);
+            }
+        }
+    }
+
     @Test
     void copyingGoesOnWhileTheControlGroupIsSlowToRecordIt() throws Exception {
         try (Shelves shelves = new Shelves(folder, Shelves.machines(4));

@@ -15,6 +15,7 @@ import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -94,7 +95,10 @@ final class Shelves implements DiskDirectory, BlobCatalogue, AutoCloseable {
     void start(int id, Duration betweenLayerScrubs) throws IOException {
         starts.merge(id, 1, Integer::sum);
         transports.put(id, Transport.listen(config, disks.get(id).address(), 1, true));
-        indexes.put(id, new ResultIndex(folderOf(id).resolve("index")));
+        indexes.put(
+                id,
+                ResultIndex.open(
+                        Files.createDirectories(folderOf(id)).resolve("index"), new DurableFiles(folderOf(id))));
         stores.put(
                 id,
                 new BlobStore(

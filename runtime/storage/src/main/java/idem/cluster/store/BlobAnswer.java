@@ -24,6 +24,7 @@ public sealed interface BlobAnswer {
      * @param repairedLayers those of them that were made by {@link BlobRequest.ReplicateLayer}
      * @param nowMs on the clock that stamped the copies
      * @param last the hash after which the next page begins, or null if there is none
+     * @param wantsRoom whether the disk is full, and can hold no run that the cluster has forgotten
      */
     record Stock(
             List<DurableCopy> durable,
@@ -31,8 +32,23 @@ public sealed interface BlobAnswer {
             Set<String> repairedLayers,
             List<Long> checkpointedRuns,
             long nowMs,
-            @Nullable String last)
-            implements BlobAnswer {}
+            @Nullable String last,
+            boolean wantsRoom)
+            implements BlobAnswer {
+        public Stock(
+                List<DurableCopy> durable,
+                Set<String> doubted,
+                Set<String> repairedLayers,
+                List<Long> checkpointedRuns,
+                long nowMs,
+                @Nullable String last) {
+            this(durable, doubted, repairedLayers, checkpointedRuns, nowMs, last, false);
+        }
+
+        Stock wantingRoom(boolean wanted) {
+            return new Stock(durable, doubted, repairedLayers, checkpointedRuns, nowMs, last, wanted);
+        }
+    }
 
     /** Stands in for an answer that did not come, and says nothing about what the disk holds. */
     record Silence() implements BlobAnswer {}

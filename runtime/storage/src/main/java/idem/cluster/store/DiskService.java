@@ -125,7 +125,10 @@ final class DiskService implements RequestHandler {
             case BlobRequest.Hold(List<BlobRef> blobs, long readWithinMs) -> onDisk(() -> holdAll(blobs, readWithinMs));
             case BlobRequest.Confirm(long run, String identity, RunSerial serial, List<SavedResult> results) ->
                 change(() -> timed(0, () -> names.confirm(run, identity, serial, results)));
-            case BlobRequest.Survey(String after) -> onDisk(() -> volume.stock(after, COPIES_PER_PAGE));
+            case BlobRequest.Survey(String after) ->
+                onDisk(() -> volume.stock(after, COPIES_PER_PAGE)
+                        .wantingRoom((isUnwritable() || volume.freeBytes() <= BlobStore.HEADROOM_BYTES)
+                                && names.isSettled()));
             case BlobRequest.Collect collect -> change(() -> collect(collect));
             case BlobRequest.Trim(List<DurableCopy> surplus) ->
                 change(() -> {

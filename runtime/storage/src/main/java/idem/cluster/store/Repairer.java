@@ -43,6 +43,9 @@ public final class Repairer implements AutoCloseable {
     /** A blob is stored before the control state names it. Whoever takes longer than this holds it, or must store it again. */
     private static final Duration ORPHAN_AGE = Duration.ofMinutes(30);
 
+    /** A live client holds its blobs every few seconds, so a full disk need not wait long for those of one that was killed. */
+    private static final int TIMES_SOONER_WHEN_FULL = 30;
+
     /** Stand-ins leave a quarter of a disk's room for blobs free, however large it is and whatever else it is used for. */
     private static final int HELD_PER_FREE_BYTE = 3;
 
@@ -267,7 +270,8 @@ public final class Repairer implements AutoCloseable {
         BlobCatalogue.Disposal disposal = wanted.disposal();
         List<DurableCopy> orphans = stock.durable().stream()
                 .filter(copy -> !isKept.test(copy.sha256()) && disposal.allows(copy.sha256()))
-                .filter(copy -> stock.nowMs() - copy.writtenMs() > orphanAge.toMillis()
+                .filter(copy -> stock.nowMs() - copy.writtenMs()
+                                > orphanAge.toMillis() / (stock.wantsRoom() ? TIMES_SOONER_WHEN_FULL : 1)
                         || disposal.givenUp().contains(copy.sha256()))
                 .toList();
         if (!ended.isEmpty() || !orphans.isEmpty()) {

@@ -19,4 +19,7 @@ public interface ResultNames {
 
     /** Says whether a blob is part of the program, initial state or input of a run that this disk has known as running when its node began. */
     boolean startsRun(String sha256);
+
+    /** Says whether this disk is known to hold nothing of a run that the cluster has forgotten. It may block. */
+    boolean isSettled();
 }
