@@ -10,5 +10,6 @@
 The leader could not do it alone, since a tombstone may reach a disk before that has asked for anything. It is safe because [the releases of version 0.2.0 are now known](hold-released-before-the-upgrade-revives-a-run.md).
 
 **Test.** `HoldsOfVersion020Test.aDiskKeepsARunThatItKnowsAsHeld` and `soDoesAReadingOfTheDisksBeforeTheyHaveMet` fail without the fix. They replace a test that only forged such a disk's request.
+The first of them then failed once more, since a disk's log showed the tombstone before its index did. `DiskReader` now lets that yield too (`soDoesADiskWhoseLogHasTheTombstoneBeforeItsIndex`).
 
 **Cost.** An index passes over its runs for each new tombstone. No format or protocol changes.

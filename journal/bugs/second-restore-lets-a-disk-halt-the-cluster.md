@@ -7,9 +7,11 @@
 **Cause.** A disk counted as given up only if the ledger had the disk's own latest recovery. So any recovery after the backup hid the one after the restore.
 
 **Fix.** What counts is whether the disk's history has the ledger's latest recovery. It has not if its own is at no higher a version. Otherwise the draws tell: every disk, voter or not, now keeps those of all the leaders up to its mark,
-and shows them when it joins or is surveyed. A disk that has lost that file, or has yet to join under this format, still halts the group in that case, which is the safe side.
+and shows them when it joins or is surveyed. Without that file, the watermark tells too, if the disk's own recovery came under a leader whom the ledger's history left earlier, and before its latest recovery.
+Otherwise the disk still halts the group, which is the safe side. By reasoning, its watermark then names only unknown leaders, just as it would if the group had been restored from after its own latest recovery, and had lost the disk's runs unnoticed.
+A watermark that listed every recovery would end that, but only by being a third and fourth copy of what `leaders` says. It was not built.
 If both histories have been recovered since they parted, the one that has a leader goes on, and [commands refuse to answer](stale-answers-beside-a-disk-that-knows-better.md) for the runs of which the other knows more.
 
-**Test.** `ReturningDiskTest.aDiskWithARecoveryOfItsOwnHaltsTheGroupOnlyIfThatHasHadNoneSince`.
+**Test.** `ReturningDiskTest.aDiskWithARecoveryOfItsOwnHaltsTheGroupOnlyIfThatHasHadNoneSince` and `norDoesItHaltARecoveredGroupIfItHasLostItsRecordOfLeaders`. `evenIfItsOwnRecoveryCameUnderALaterLeader` is expected to fail.
 
 **Cost.** A new mirrored file, `leaders`, which each node writes once for each leader. It and a join's messages grow by about ten bytes for each leader.

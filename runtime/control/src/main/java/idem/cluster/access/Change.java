@@ -46,9 +46,10 @@ public record Change(
             case Request.Delete delete -> "delete run " + delete.identity();
             case Request.Hold hold when hold.reason().isEmpty() -> "release run " + hold.identity();
             case Request.Hold hold -> "hold run " + hold.identity() + " (" + hold.reason() + ")";
-            case Request.Retain(long keepMs, boolean awaitsArchive, _) ->
-                "set retention to " + (keepMs == 0 ? "off" : TimeUnit.MILLISECONDS.toSeconds(keepMs) + "s")
-                        + (awaitsArchive ? ", sparing what is not archived" : "");
+            case Request.Retain rule ->
+                "set retention to "
+                        + (rule.keepMs() == 0 ? "off" : TimeUnit.MILLISECONDS.toSeconds(rule.keepMs()) + "s")
+                        + (rule.awaitsArchive() ? ", sparing what is not archived" : "");
             case Request.Archived archived ->
                 "report runs as archived: "
                         + Collections.frequency(archived.isWhole().values(), true);

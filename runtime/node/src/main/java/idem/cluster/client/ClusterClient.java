@@ -1,6 +1,5 @@
 package idem.cluster.client;
 
-import idem.cluster.time.Timeouts;
 import idem.cluster.ledger.Checks;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.NodeRecord;
@@ -13,6 +12,7 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.store.BlobClient;
+import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.RunSerial;
@@ -55,7 +55,7 @@ public final class ClusterClient implements AutoCloseable {
     private static final Duration COUNTERS_WAIT = Duration.ofSeconds(1);
 
     /** A node that stays live, and says nothing of its disk for this long, is not waited for. */
-private static final Duration HOLDERS_WAIT = Duration.ofSeconds(20);
+    private static final Duration HOLDERS_WAIT = Duration.ofSeconds(20);
 
     private final Transport transport;
     private final Calls calls;
@@ -245,10 +245,13 @@ private static final Duration HOLDERS_WAIT = Duration.ofSeconds(20);
     /** Lists the names of a run's results of which no live node has a sound copy, as far as the leader knows. */
     public List<String> unreachable(long run) {
         var deadline = new AwakeDeadline(HOLDERS_WAIT);
-while (true) {
-Reply.Unreachable reply = line.ask(new Request.Unreachable(run), Reply.Unreachable.class);
-if (reply.sure() || deadline.hasPassed()) { return reply.names(); }
-LeaderClient.pause(Timeouts.RETRY); }
+        while (true) {
+            Reply.Unreachable reply = line.ask(new Request.Unreachable(run), Reply.Unreachable.class);
+            if (reply.sure() || deadline.hasPassed()) {
+                return reply.names();
+            }
+            LeaderClient.pause(Timeouts.RETRY);
+        }
     }
 
     /** Says whether any disk that a blob names was live when the cluster was last asked. */

@@ -92,7 +92,9 @@ final class LeaderClient {
     }
 
     /** Needs no witness, since the change may be to replace one that is gone. */
-CommandId newCommandId() { return ask(new Request.Status(), Reply.Status.class).status().newCommandId(); }
+    CommandId newCommandId() {
+        return ask(new Request.Status(), Reply.Status.class).status().newCommandId();
+    }
 
     /** Hears who votes now. If that is news, other nodes may have come and gone too. */
     void votersAre(List<Address> now) {

@@ -55,6 +55,7 @@ import org.slf4j.LoggerFactory;
  * changes    see {@link idem.cluster.access.ChangeLog}
  * revoked    see {@link idem.cluster.transport.Revocations}
  * control/   a folder for each replica, and the reserve
+ * spare/     is empty, and takes the place of control/ in a recovery
  * fenced-N/  the replicas of an earlier generation or identity, which never open again
  * blobs/
  * input-cache/   see {@link ChunkCache}
@@ -75,7 +76,8 @@ final class DataFolder implements AutoCloseable {
     private static final RecordCodec<Identity> IDENTITIES = RecordCodec.of(Identity.class);
     private static final RecordCodec<ClusterGeneration> GENERATIONS = RecordCodec.of(ClusterGeneration.class);
     private static final String SPARE_ERA = "era-spare";
-private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
+    private static final String SPARE_CONTROL = "spare";
+    private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
 
     private final Path root;
     private final FileChannel lock;
@@ -94,7 +96,7 @@ private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
             FolderFormat.upgrade(root, config.id().hashCode());
             this.identity = identify(config.id().hashCode());
             keepRoomForGeneration();
-// Without its watermark, a disk is admitted to any history.
+            // Without its watermark, a disk is admitted to any history.
             if (MirroredFile.read(mark()).isEmpty()) {
                 UnnamedBlobs.unsettle(indexIn(root));
             }
@@ -230,8 +232,10 @@ private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
         setReplicasAside();
         VoterFolders.clearMark(mark());
         joined(0);
-        if (!MirroredFile.exists(root.resolve("era"))) { MirroredFile.move(root.resolve(SPARE_ERA), root.resolve("era")); }
-MirroredFile.write(root.resolve("era"), GENERATIONS.encode(later));
+        if (!MirroredFile.exists(root.resolve("era"))) {
+            MirroredFile.move(root.resolve(SPARE_ERA), root.resolve("era"));
+        }
+        MirroredFile.write(root.resolve("era"), GENERATIONS.encode(later));
     }
 
     /** Parts from a copy of this folder. The replicas go first, since the copy has replicas of the same names. */
@@ -277,15 +281,26 @@ MirroredFile.write(root.resolve("era"), GENERATIONS.encode(later));
         starts.keep(starts.readWith(replicas), index);
         if (Files.exists(control())) {
             Files.move(control(), root.resolve("fenced-" + Secrets.draw()), StandardCopyOption.ATOMIC_MOVE);
+            if (Files.exists(root.resolve(SPARE_CONTROL))) {
+                Files.move(root.resolve(SPARE_CONTROL), control(), StandardCopyOption.ATOMIC_MOVE);
+            }
             SealedFile.sync(root);
         }
     }
 
-    /** The disk may be too full for a new file when the first recovery comes. */
-private void keepRoomForGeneration() {
-Path spare = root.resolve(SPARE_ERA);
-try { if (!MirroredFile.exists(root.resolve("era")) && MirroredFile.readAndMend(spare).isEmpty()) { MirroredFile.write(spare, GENERATIONS.encode(ClusterGeneration.FIRST)); } }
-catch (IOException e) { LOG.warn("{} has no room set aside to note a recovery: {}", root, e.toString()); } }
+    /** The disk may be too full for a new file or folder when a recovery comes. */
+    private void keepRoomForGeneration() {
+        Path spare = root.resolve(SPARE_ERA);
+        try {
+            Files.createDirectories(root.resolve(SPARE_CONTROL));
+            if (!MirroredFile.exists(root.resolve("era"))
+                    && MirroredFile.readAndMend(spare).isEmpty()) {
+                MirroredFile.write(spare, GENERATIONS.encode(ClusterGeneration.FIRST));
+            }
+        } catch (IOException e) {
+            LOG.warn("{} has no room set aside to note a recovery: {}", root, e.toString());
+        }
+    }
 
     private boolean tryLock() throws IOException {
         try {

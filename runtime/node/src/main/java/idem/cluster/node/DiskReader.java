@@ -3,6 +3,7 @@ package idem.cluster.node;
 import idem.cluster.access.ChangeLog;
 import idem.cluster.consensus.ratis.OfflineVoterReader;
 import idem.cluster.index.ResultIndex;
+import idem.cluster.ledger.KnownRun;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.DiskContents;
@@ -103,11 +104,24 @@ public record DiskReader(Path root) {
         // The index comes after the replicas, whose runs may be moving into it.
         List<RunListing> indexed = ResultIndex.read(DataFolder.indexIn(root), part, deleted::add, unreadable::add)
                 .toList();
+        List<RunListing> runs = RunListing.byRun(
+                Stream.concat(replicas.stream().flatMap(replica -> replica.runs().stream()), indexed.stream()));
+        // A log may have a tombstone that has yet to reach the index, and to meet a hold there.
+        Set<String> standing = indexed.stream()
+                .filter(run -> !deleted.getFirst().cover(run))
+                .map(RunListing::identity)
+                .collect(Collectors.toSet());
+        List<KnownRun> known = runs.stream()
+                .filter(run -> standing.contains(run.identity()))
+                .map(KnownRun::of)
+                .toList();
         return new DiskContents(
-                RunListing.byRun(
-                        Stream.concat(replicas.stream().flatMap(replica -> replica.runs().stream()), indexed.stream())),
+                runs,
                 new StartsFile(root).readWith(replicas),
-                replicas.stream().map(OfflineVoterReader::tombstones).reduce(deleted.getFirst(), Tombstones::plus),
+                replicas.stream()
+                        .map(OfflineVoterReader::tombstones)
+                        .reduce(deleted.getFirst(), Tombstones::plus)
+                        .yieldingToHoldsOn(known),
                 blobs.hashes(unreadable).stream().filter(part::has).collect(Collectors.toSet()),
                 replicas.stream()
                         .flatMap(replica -> replica.nodes().stream())

@@ -1,8 +1,8 @@
 package idem.cluster.node;
 
-import idem.cluster.store.DurableFiles;
 import idem.cluster.consensus.ratis.MirroredFile;
 import idem.cluster.consensus.ratis.SealedFile;
+import idem.cluster.store.DurableFiles;
 import idem.cluster.transport.BadSetupException;
 import idem.cluster.upgrade.Importer;
 import java.io.IOException;
@@ -106,14 +106,21 @@ public final class FolderFormat {
 
     /** A folder that no node has used is in the current format. */
     static int of(Path root) throws IOException {
-        return of(root, FolderFormat::isMoreThanARemnant); }
+        return of(root, FolderFormat::isMoreThanARemnant);
+    }
 
-/** A node whose folder vanishes under it may make a replica and an index again, but neither an identity without marks nor a blob. */
-private static boolean isMoreThanARemnant(Path root) {
-return MirroredFile.exists(root.resolve("identity")) || (DataFolder.hasBeenUsed(root) && mayHaveBlobs(root)); }
+    /** A node whose folder vanishes under it may make a replica and an index again, but neither an identity without marks nor a blob. */
+    private static boolean isMoreThanARemnant(Path root) {
+        return MirroredFile.exists(root.resolve("identity")) || (DataFolder.hasBeenUsed(root) && mayHaveBlobs(root));
+    }
 
-private static boolean mayHaveBlobs(Path root) {
-try { return !new DurableFiles(DataFolder.blobsIn(root)).hashes().isEmpty(); } catch (IOException unreadable) { return true; } }
+    private static boolean mayHaveBlobs(Path root) {
+        try {
+            return !new DurableFiles(DataFolder.blobsIn(root)).hashes().isEmpty();
+        } catch (IOException unreadable) {
+            return true;
+        }
+    }
 
     static int of(Path root, Predicate<Path> hasBeenUsed) throws IOException {
         if (!Files.isDirectory(root)) {

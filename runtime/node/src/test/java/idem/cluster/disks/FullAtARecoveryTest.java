@@ -2,7 +2,6 @@ package idem.cluster.disks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
 import idem.cluster.recovery.Recovery;
@@ -20,7 +19,7 @@ public class FullAtARecoveryTest {
 
     @Test
     @Timeout(240)
-        void aNodeWithAFullDiskFollowsItsFirstRecovery(@TempDir Path folder) throws Exception {
+    void aNodeWithAFullDiskFollowsItsFirstRecovery(@TempDir Path folder) throws Exception {
         Shim.run(folder, FullAtARecoveryTest.class);
     }
 

@@ -49,17 +49,18 @@ class FolderFormatTest {
     }
 
     /** Ratis and the index make their files again, if the folder vanishes under them. */
-@Test
-void aFolderThatVanishedAndWasMadeAgainInPartIsNotTakenForAnOldOne() throws IOException {
-    Files.createDirectories(DataFolder.controlIn(root).resolve("1-a"));
-    DataFolder.openIndexIn(root).keepLastRun(7);
+    @Test
+    void aFolderThatVanishedAndWasMadeAgainInPartIsNotTakenForAnOldOne() throws IOException {
+        Files.createDirectories(DataFolder.controlIn(root).resolve("1-a"));
+        DataFolder.openIndexIn(root).keepLastRun(7);
 
-    try (var data = new DataFolder(root, CONFIG)) {
-        assertThat(data.openIndex().lastRun()).isEqualTo(7);
+        try (var data = new DataFolder(root, CONFIG)) {
+            assertThat(data.openIndex().lastRun()).isEqualTo(7);
+        }
     }
-}
 
-@Test void anotherClustersFolderKeepsItsMarks() throws IOException {
+    @Test
+    void anotherClustersFolderKeepsItsMarks() throws IOException {
         folderMarked("4 4.mirror");
 
         assertThatThrownBy(() -> new DataFolder(root, ClusterConfig.onLoopback(CONFIG.founders())).close())

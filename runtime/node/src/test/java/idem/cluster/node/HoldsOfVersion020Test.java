@@ -13,6 +13,7 @@ import idem.cluster.protocol.DiskContents;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.recovery.DiskInventory;
 import idem.cluster.recovery.FoundRun;
+import idem.cluster.store.Folders;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Sha256;
 import java.io.IOException;
@@ -55,6 +56,21 @@ class HoldsOfVersion020Test {
         try (var cluster = new InProcessCluster(root, 3)) {
             deleteWhileTheLastDiskIsAway(cluster, HELD_AT_MS);
 
+            assertThat(runsOnDisks(cluster)).hasSize(1);
+        }
+    }
+
+    @Test
+    void soDoesADiskWhoseLogHasTheTombstoneBeforeItsIndex() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            deleteWhileTheLastDiskIsAway(cluster, HELD_AT_MS);
+            cluster.kill(cluster.addresses().subList(0, 2));
+            Path replicas =
+                    DataFolder.controlIn(cluster.data(cluster.addresses().getLast()));
+            Folders.delete(replicas);
+            Folders.copy(DataFolder.controlIn(cluster.data(cluster.addresses().getFirst())), replicas);
+
+            assertThat(lastDisk(cluster).tombstones().numbers().contains(1)).isTrue();
             assertThat(runsOnDisks(cluster)).hasSize(1);
         }
     }

@@ -1,25 +1,27 @@
 package idem.cluster.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.ledger.CommandId;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.Safeguards;
+import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterGeneration;
+import idem.engine.ports.BlobRef;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
-import idem.engine.ports.BlobRef;
-import idem.cluster.transport.ClusterGeneration;
-import idem.cluster.transport.Address;
-import idem.cluster.protocol.Request;
-import idem.cluster.protocol.Reply;
-import idem.cluster.protocol.ClusterStatus;
-import idem.cluster.ledger.Origin;
-import idem.cluster.ledger.NodeRecord;
-import idem.cluster.ledger.Safeguards;
-import idem.cluster.ledger.CommandId;
-import java.time.Duration;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.List;
 import java.nio.file.Path;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
 /** A change whose answer was lost is sent again, after another client has made a later one. */
 @Execution(ExecutionMode.CONCURRENT)
 class ResentChangesTest {
@@ -48,7 +50,11 @@ class ResentChangesTest {
             changes.forEach(change -> send(change, cluster));
 
             ClusterStatus after = cluster.client.status();
-            assertThat(List.<Object>of(after.runs().getFirst().hold(), after.keepMs(), after.safeguards().confirms(), after.nodes().getFirst().draining()))
+            assertThat(List.<Object>of(
+                            after.runs().getFirst().hold(),
+                            after.keepMs(),
+                            after.safeguards().confirms(),
+                            after.nodes().getFirst().draining()))
                     .containsExactly("", 0L, true, true);
         }
     }
@@ -57,7 +63,8 @@ class ResentChangesTest {
     void aRemovalSparesTheNextNodeAtItsAddress() throws Exception {
         try (var cluster = new InProcessCluster(root, 3)) {
             List<Address> last = cluster.addresses().subList(2, 3);
-            var removal = new Request.Remove(last.getFirst(), cluster.client.status().newCommandId());
+            var removal =
+                    new Request.Remove(last.getFirst(), cluster.client.status().newCommandId());
             send(removal, cluster);
             cluster.kill(last);
             cluster.wipe(last.getFirst());
@@ -85,11 +92,16 @@ class ResentChangesTest {
     @Test
     void aSubmissionThatNamesAnUnknownDiskIsStoredAgain() throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
-            BlobRef stored = LeavingDisksTest.squares(cluster).getFirst().chunks().getFirst();
+            BlobRef stored =
+                    LeavingDisksTest.squares(cluster).getFirst().chunks().getFirst();
             BlobRef jar = stored.alsoOn(List.of(2));
-            var submit = new Request.Submit("resent", new Origin("resent", jar, "", stored, "", "", 0), RunState.submitted(stored, List.of(), 0).apply(new RunCommand.Cancel()));
+            var submit = new Request.Submit(
+                    "resent",
+                    new Origin("resent", jar, "", stored, "", "", 0),
+                    RunState.submitted(stored, List.of(), 0).apply(new RunCommand.Cancel()));
 
-            assertThat(cluster.send(cluster.addresses().getFirst(), submit).join()).isEqualTo(new Reply.StoreAgain(List.of(jar)));
+            assertThat(cluster.send(cluster.addresses().getFirst(), submit).join())
+                    .isEqualTo(new Reply.StoreAgain(List.of(jar)));
         }
     }
 

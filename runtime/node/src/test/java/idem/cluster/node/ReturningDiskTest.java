@@ -102,7 +102,7 @@ class ReturningDiskTest {
     @ValueSource(booleans = {true, false})
     void aDiskWithARecoveryOfItsOwnHaltsTheGroupOnlyIfThatHasHadNoneSince(boolean since) throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
-            Address returning = restoreBehindARecoveredDisk(cluster);
+            Address returning = restoreBehindARecoveredDisk(cluster, false);
             if (since) {
                 recover(cluster);
             }
@@ -119,9 +119,19 @@ class ReturningDiskTest {
     }
 
     @Test
-        void norDoesItHaltARecoveredGroupIfItHasLostItsRecordOfLeaders() throws Exception {
+    void norDoesItHaltARecoveredGroupIfItHasLostItsRecordOfLeaders() throws Exception {
+        returnWithoutARecordOfLeaders(false);
+    }
+
+    @Test
+    @OpenBug(name = "returning-disk-still-halts-the-group", symptom = "the control group has halted", sometimes = true)
+    void evenIfItsOwnRecoveryCameUnderALaterLeader() throws Exception {
+        returnWithoutARecordOfLeaders(true);
+    }
+
+    private void returnWithoutARecordOfLeaders(boolean electsAfterBackup) throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
-            Address returning = restoreBehindARecoveredDisk(cluster);
+            Address returning = restoreBehindARecoveredDisk(cluster, electsAfterBackup);
             recover(cluster);
             MirroredFile.delete(cluster.data(returning).resolve("leaders"));
 
@@ -167,10 +177,15 @@ class ReturningDiskTest {
     }
 
     /** Restores the founder from before its second recovery, and returns the address of a stopped disk that knows of that. */
-    private static Address restoreBehindARecoveredDisk(InProcessCluster cluster) throws Exception {
+    private static Address restoreBehindARecoveredDisk(InProcessCluster cluster, boolean electsAfterBackup)
+            throws Exception {
         List<Address> founder = cluster.addresses();
         recover(cluster);
         Path backup = cluster.backUp(founder.getFirst());
+        if (electsAfterBackup) {
+            cluster.kill(founder);
+            cluster.start(founder);
+        }
         for (int run = 0; run < 20; run++) {
             cluster.record("abandoned " + run);
         }

@@ -1,7 +1,5 @@
 package idem.cluster.node;
 
-import idem.cluster.time.Timeouts;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.api.Program;
@@ -11,11 +9,13 @@ import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
+import idem.cluster.time.Timeouts;
 import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -80,22 +80,25 @@ class TrueListingsTest {
     }
 
     /** A folder among the uploads keeps the store from opening, while the node already leads. */
-@Test
-void aHolderThatHasYetToOpenItsStoreIsNotTakenToLackAResult() throws Exception {
-    try (var cluster = new InProcessCluster(root, 1)) {
-        LeavingDisksTest.squares(cluster);
-        cluster.kill(cluster.addresses());
-        Path obstacle = Files.createDirectories(DataFolder.blobsIn(cluster.data(cluster.addresses().getFirst())).resolve("uploads/folder/obstacle"));
-        cluster.start(cluster.addresses());
-        cluster.client.status();
+    @Test
+    void aHolderThatHasYetToOpenItsStoreIsNotTakenToLackAResult() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            LeavingDisksTest.squares(cluster);
+            cluster.kill(cluster.addresses());
+            Path obstacle = Files.createDirectories(
+                    DataFolder.blobsIn(cluster.data(cluster.addresses().getFirst()))
+                            .resolve("uploads/folder/obstacle"));
+            cluster.start(cluster.addresses());
+            cluster.client.status();
 
-        var unreachable = CompletableFuture.supplyAsync(() -> cluster.client.unreachable(1), Thread::startVirtualThread);
-        Thread.sleep(Timeouts.SLOW_ANSWER.plusSeconds(1));
-        Files.delete(obstacle);
+            var unreachable =
+                    CompletableFuture.supplyAsync(() -> cluster.client.unreachable(1), Thread::startVirtualThread);
+            Thread.sleep(Timeouts.SLOW_ANSWER.plusSeconds(1));
+            Files.delete(obstacle);
 
-        assertThat(unreachable.join()).isEmpty();
+            assertThat(unreachable.join()).isEmpty();
+        }
     }
-}
 
     private static List<Phase> indexedEndOf(long run, InProcessCluster cluster) {
         Path index = DataFolder.indexIn(cluster.data(cluster.addresses().getFirst()));
