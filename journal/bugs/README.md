@@ -307,6 +307,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [removed-disk-keeps-the-cluster-stale](removed-disk-keeps-the-cluster-stale.md): After `remove --lost`, commands still asked for a recovery.
 - [removed-node-keeps-its-seat](removed-node-keeps-its-seat.md): A dead voter that was removed kept its seat.
 - [renumbered-run-is-called-lost](renumbered-run-is-called-lost.md): Commands advised submitting again a run that a recovery had only renumbered.
+- [repair-never-ends-on-a-slow-link](repair-never-ends-on-a-slow-link.md): Repair never copied a large blob over a slow link.
 - [repair-runs-a-node-out-of-memory](repair-runs-a-node-out-of-memory.md): Repair filled a returning node's heap, and another run failed.
 - [repair-slows-with-the-results](repair-slows-with-the-results.md): Repair took a time that grew with the square of the number of results.
 - [repair-stops-on-a-large-disk](repair-stops-on-a-large-disk.md): Repair stopped looking at a disk with a few hundred thousand blobs.
@@ -321,6 +322,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [replays-ignore-credit](replays-ignore-credit.md): A replay arrived all at once, whatever the credit.
 - [report-differs-without-line-numbers](report-differs-without-line-numbers.md): The report differed between the executors for classes without line numbers.
 - [request-over-frame-limit-hangs](request-over-frame-limit-hangs.md): A request of over half its receiver's heap was sent for ever.
+- [resent-change-undoes-a-later-one](resent-change-undoes-a-later-one.md): A change that was sent again undid a later one.
 - [resent-release-lifts-a-later-hold](resent-release-lifts-a-later-hold.md): A release that is sent again lifts a later hold.
 - [restore-changes-decoded-text](restore-changes-decoded-text.md): A restored reader of Shift_JIS decoded the same bytes to other text.
 - [restore-copies-shared-value](restore-copies-shared-value.md): A restore copied a shared value for each holder.
@@ -372,6 +374,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [slow-submission-is-collected](slow-submission-is-collected.md): A slow submission was accepted after its first blobs had been collected.
 - [small-results-use-up-the-inodes](small-results-use-up-the-inodes.md): Small results used up the inodes, and after the next election the cluster never answered.
 - [small-shared-parts-are-copied](small-shared-parts-are-copied.md): Small parts of a shared value count as each holder's own.
+- [snapshot-takes-the-logs-room](snapshot-takes-the-logs-room.md): A snapshot that had no room took what was left for the log.
 - [spawn-rules-skipped](spawn-rules-skipped.md): The rules on a child's interface were skipped when reflection threw.
 - [spilling-node-waits-for-a-commit](spilling-node-waits-for-a-commit.md): A node that spills can still stop its objects for a commit.
 - [spot-check-disputes-a-kernel-that-reads-a-constant](spot-check-disputes-a-kernel-that-reads-a-constant.md): A spot check failed a sound run whose kernel read a constant table.
@@ -452,5 +455,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [warm-up-ends-before-it-begins](warm-up-ends-before-it-begins.md): On a busy machine a node's warm-up ended before its program had run.
 - [what-no-check-can-catch](what-no-check-can-catch.md): Four limits of checking, and why they stay.
 - [whole-audit-in-parts-passes-altered-record](whole-audit-in-parts-passes-altered-record.md): An audit in parts, and `replay`, passed altered records.
+- [wiring-process-ignores-the-temporary-folder](wiring-process-ignores-the-temporary-folder.md): A process that wired a run again ignored the chosen temporary folder.
 - [withdrawn-pins-stall-a-run](withdrawn-pins-stall-a-run.md): Forgetting a long chain of values made a run crawl.
 - [zeroed-sector-cuts-the-log](zeroed-sector-cuts-the-log.md): A sector of zeros in a voter's log took the confirmed entries after it.

@@ -46,6 +46,7 @@ import org.slf4j.LoggerFactory;
  * identity   which disk this is, and of which cluster; mirrored
  * probe      written now and then, to see that the disk answers
  * generation        which recovery it has followed, if any; mirrored
+ * era-spare  holds the room for that until then; mirrored
  * mark       how far it was told that the control group had committed; mirrored
  * leaders    the draws of the leaders up to there; mirrored
  * index      the runs, and their results' names and hashes
@@ -54,6 +55,7 @@ import org.slf4j.LoggerFactory;
  * changes    see {@link idem.cluster.access.ChangeLog}
  * revoked    see {@link idem.cluster.transport.Revocations}
  * control/   a folder for each replica, and the reserve
+ * spare/     is empty, and takes the place of control/ in a recovery
  * fenced-N/  the replicas of an earlier generation or identity, which never open again
  * blobs/
  * input-cache/   see {@link ChunkCache}
@@ -73,6 +75,8 @@ final class DataFolder implements AutoCloseable {
 
     private static final RecordCodec<Identity> IDENTITIES = RecordCodec.of(Identity.class);
     private static final RecordCodec<ClusterGeneration> GENERATIONS = RecordCodec.of(ClusterGeneration.class);
+    private static final String SPARE_ERA = "era-spare";
+    private static final String SPARE_CONTROL = "spare";
     private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
 
     private final Path root;
@@ -91,6 +95,7 @@ final class DataFolder implements AutoCloseable {
             }
             FolderFormat.upgrade(root, config.id().hashCode());
             this.identity = identify(config.id().hashCode());
+            keepRoomForGeneration();
             // Without its watermark, a disk is admitted to any history.
             if (MirroredFile.read(mark()).isEmpty()) {
                 UnnamedBlobs.unsettle(indexIn(root));
@@ -227,6 +232,9 @@ final class DataFolder implements AutoCloseable {
         setReplicasAside();
         VoterFolders.clearMark(mark());
         joined(0);
+        if (!MirroredFile.exists(root.resolve("era"))) {
+            MirroredFile.move(root.resolve(SPARE_ERA), root.resolve("era"));
+        }
         MirroredFile.write(root.resolve("era"), GENERATIONS.encode(later));
     }
 
@@ -273,7 +281,24 @@ final class DataFolder implements AutoCloseable {
         starts.keep(starts.readWith(replicas), index);
         if (Files.exists(control())) {
             Files.move(control(), root.resolve("fenced-" + Secrets.draw()), StandardCopyOption.ATOMIC_MOVE);
+            if (Files.exists(root.resolve(SPARE_CONTROL))) {
+                Files.move(root.resolve(SPARE_CONTROL), control(), StandardCopyOption.ATOMIC_MOVE);
+            }
             SealedFile.sync(root);
+        }
+    }
+
+    /** The disk may be too full for a new file or folder when a recovery comes. */
+    private void keepRoomForGeneration() {
+        Path spare = root.resolve(SPARE_ERA);
+        try {
+            Files.createDirectories(root.resolve(SPARE_CONTROL));
+            if (!MirroredFile.exists(root.resolve("era"))
+                    && MirroredFile.readAndMend(spare).isEmpty()) {
+                MirroredFile.write(spare, GENERATIONS.encode(ClusterGeneration.FIRST));
+            }
+        } catch (IOException e) {
+            LOG.warn("{} has no room set aside to note a recovery: {}", root, e.toString());
         }
     }
 
