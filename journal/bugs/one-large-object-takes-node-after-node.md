@@ -13,12 +13,15 @@ coordinator judges a report whether or not its shards have moved, and a host's s
 needs a third deal in quick succession, unless nodes are away that it did not fill. That still allowed three fillings on real nodes: the
 object had come to share a node with other empty shards than at first, so a deal seemed worth a try. Reports now leave those out.
 
-**Still open.** A node that restarts before its guard has given a verdict counts only on that node, at its second restart. A new leader counts deals from zero.
-The review's script passed at `9815d2ec` in a run of all the scripts. At `e9113150` it failed in its sixth trial, after four restarts. With three copies of it on each of those commits at once, two on each failed, and the others could not tell.
-A node's first such restart could count as a filling too, but the run on its cores may have been a bystander. That has not been tried.
-`CrashLoopGuardTest.aRunThatHasRestartedThreeNodesOnceEachIsFailed`, which is expected to fail, shows only that the nodes' notes don't add up.
+**A second fix.** A node that restarted before its guard had given a verdict counted only on that node, at its second restart. So the review's script still failed now and then: at `e9113150`, in its sixth trial, after four restarts.
+The node's next life now tells the coordinator of each such restart (`MemoryHistory`, `Report.NodeRestarted`), and repeats that until the run has made 16 commits, so a new leader hears of it too. The run is given up
+when one node has restarted twice, or three nodes once. A run with company then goes back to the queue, so a bystander does not fail.
+
+A node takes 15 s to restart, and is suspected sooner. So the object may have reached a few more nodes by the time that the third has reported. The review's script no longer exists, and was not run on this fix.
 
 **Test.** `OpenMemoryBugsTest.aRunThatFillsNodeAfterNodeFailsThoughEachReportIsLate`, the case after it, `OutOfMemoryTest.soDoesWhatHasEachFullNodeSuspectedBeforeItReports`
 and `PagedGraphTest.anImageCanBeAbandoned`. The guard's part has only the review's script, on real nodes.
 
-**Cost.** One new kind of packet.
+`RestartedNodesTest` and `CrashLoopGuardTest` show the second fix.
+
+**Cost.** Two new kinds of packet. Three restarts stop a run even if it would have fitted once absent nodes were back.

@@ -10,5 +10,5 @@
 | If the heap fills on a node that has shared tasks, place the run anew, and have that node's next host share none. | Taken. It costs the work since the last checkpoint, and that node's other cores for those tasks. A run that fits nowhere now fills a node twice before it fails. |
 | Never share tasks that allocate. | Only reasoned. Nobody knows beforehand which do. |
 
-A node that restarts for a full heap forgets that it had shared, and two such restarts in a row still fail the run. Tasks that each began with one large array did not fail the run even before, probably since it was
+[A restart](shared-tasks-fail-a-run-after-two-restarts.md) needed a fix of its own. Tasks that each began with one large array did not fail the run even before, probably since it was
 the borrower's allocation that failed, which only ends the loan. `SharedTasksTest` has the case of 104 MB.

@@ -231,6 +231,7 @@ public final class Coordinator {
             case Report.InitialStateAway away -> awaitInitialState(known, away);
             case Report.OutOfMemory full ->
                 memory.hear(known, node, full, () -> await(BlockedReason.Lack.ROOM, NodePool.disksOf(pool.away())));
+            case Report.NodeRestarted restarted -> memory.hear(known, node, restarted);
             case Report.Failed failed when failed.forMemory() -> memory.giveUp(failed.why());
             case Report.Failed failed -> proposer.decide(new RunCommand.Fail(failed.why()));
         }

@@ -1,11 +1,13 @@
 package idem.engine.coordinator;
 
 import idem.engine.run.ExecutionState;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /**
- * Counts how often a run has had to be dealt out again for filling a node. A full node is often suspected, and then each
+ * Counts how often a run has had to be dealt out again for filling a node, or has restarted one. A full node is often suspected, and then each
  * deal is among other nodes than the last, and seems to deserve a try.
  */
 final class HeapOverflows {
@@ -13,6 +15,12 @@ final class HeapOverflows {
 
     /** A run that has got this far since its last deal is not one that fits nowhere. */
     private static final int EPOCHS_TO_FORGIVE = 16;
+
+    /** After one the run may have been a bystander, and after two it may still fit where it is placed next. */
+    private static final int MOST_RESTARTED_NODES = 2;
+
+    /** The disks whose nodes tell of a restart, with the commit at which each last did. */
+    private final Map<Integer, Integer> restartedDisks = new HashMap<>();
 
     private final Set<Integer> disks = new HashSet<>();
 
@@ -24,6 +32,13 @@ final class HeapOverflows {
     /** Says whether a host that knew no later than {@code epoch} tells of a placement that has been given up since. */
     boolean isAnswered(int epoch) {
         return epoch < dealtIn;
+    }
+
+    /** Hears how often a disk's node has restarted, and says whether the run may go on. */
+    boolean allowsRestarts(ExecutionState execution, int disk, int times) {
+        restartedDisks.values().removeIf(toldAt -> execution.committed() > toldAt + EPOCHS_TO_FORGIVE);
+        restartedDisks.put(disk, execution.committed());
+        return times == 1 && restartedDisks.size() <= MOST_RESTARTED_NODES;
     }
 
     /**

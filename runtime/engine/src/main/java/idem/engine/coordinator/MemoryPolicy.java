@@ -42,6 +42,14 @@ final class MemoryPolicy {
         proposer.attempt(() -> outOfMemory.apply(why));
     }
 
+    void hear(EpochContext now, int node, Report.NodeRestarted restarted) {
+        for (Member member : pool.live()) {
+            if (member.node() == node && !overflows.allowsRestarts(now.execution(), member.disk(), restarted.times())) {
+                giveUp(restarted.why());
+            }
+        }
+    }
+
     /**
      * A run that fills a node fails only where it would have, had no shard ever moved, no task been shared and no node been away, or when deals
      * don't help. A report counts though its shards have moved since: a full node is often suspected before it can tell.

@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** Words the failures that are the machine's or the engine's, and that a program therefore never sees. */
-final class MachineErrors {
+public final class MachineErrors {
     private static final System.Logger LOG = System.getLogger(MachineErrors.class.getName());
 
     private static final String NOT_INITIALIZED = "Could not initialize class ";
@@ -25,7 +25,7 @@ final class MachineErrors {
      * Names the class, if a failure comes of one that all runs share, and whose initializer once met the end of the stack or
      * the heap. Java never runs that again, so only a new process can use the class.
      */
-    static Optional<String> disabledClass(Throwable thrown) {
+    public static Optional<String> disabledClass(Throwable thrown) {
         Throwable cause = thrown.getCause();
         String message = thrown instanceof NoClassDefFoundError ? String.valueOf(thrown.getMessage()) : "";
         if (!message.startsWith(NOT_INITIALIZED)) {
@@ -36,6 +36,16 @@ final class MachineErrors {
                 .filter(_ ->
                         cause == null || BY_ACCIDENT.matcher(cause.toString()).find())
                 .filter(name -> ClassLoader.getSystemResource(name.replace('.', '/') + ".class") != null);
+    }
+
+    /** Words the reason for the restart that a {@link #disabledClass} needs. */
+    public static String whyDisabled(String className) {
+        return "the stack or the heap once ran out while " + className + " was being initialized";
+    }
+
+    public static String fullHeap(long heapBytes) {
+        return "the program ran a node out of memory (its heap is " + (heapBytes >> 20)
+                + " MiB); give the nodes larger heaps, add nodes, or make the program keep less";
     }
 
     /** Initializes what reading a stack trace needs. The JVM would otherwise first do so where the stack has just ended. */

@@ -54,6 +54,7 @@ public final class RunHost implements AutoCloseable {
     private final BlobRef plan;
     private final Network network;
     private final int cores;
+    private final long heapBytes;
     private final Lender lender;
     private final Borrower borrower;
     private final TaskSharing sharing;
@@ -120,6 +121,7 @@ public final class RunHost implements AutoCloseable {
         var trace = new NodeTrace(node, runClock);
         var scheduler = new ShardScheduler(workers, settings.cores(), nanoClock);
         cores = settings.cores();
+        heapBytes = settings.heapBytes();
         lender = new Lender(node, network);
         borrower = new Borrower(network, scheduler);
         unreachablePeers = new UnreachablePeers(network, nanoClock);
@@ -180,6 +182,11 @@ public final class RunHost implements AutoCloseable {
     /** Tells it of the heap that it shares. Until then it takes that to be endless. */
     public void useRoom(SharedHeap room) {
         starter.useRoom(room);
+    }
+
+    /** Gives it what earlier hosts and lives of its node have learnt, to act on and to add to. */
+    public void useHistory(MemoryHistory history) {
+        sharing.use(history);
     }
 
     /** Has it share the limit on its backlog with the node's other runs, until it is closed. */
@@ -263,9 +270,9 @@ public final class RunHost implements AutoCloseable {
      */
     public synchronized void outOfMemory(String why) {
         if (!adopter.hasRecentShards()) {
-            // No placement is to blame. The node may have been restarted by this run.
+            // No placement is to blame.
             fail(why, true);
-        } else if (lifecycle.runOutOfMemory(why, sharing.hasShared())) {
+        } else if (lifecycle.runOutOfMemory(why, sharing.history().isSharingTasks())) {
             // The state changes first, since all that follows allocates, and may fail.
             dismissAll();
             report();
@@ -293,7 +300,8 @@ public final class RunHost implements AutoCloseable {
     public synchronized void succeed(RunHost spent) {
         Report.OutOfMemory report = spent.lackOfMemoryReport();
         lifecycle.succeed(spent.lifecycle, report);
-        sharing.succeed(spent.sharing);
+        sharing.use(spent.sharing.history());
+        sharing.history().heapFilled();
     }
 
     @Override
@@ -328,7 +336,7 @@ public final class RunHost implements AutoCloseable {
         Consumer<String> action = restart;
         Optional<String> disabled = MachineErrors.disabledClass(cause);
         if (action != null && disabled.isPresent()) {
-            action.accept("the stack or the heap once ran out while " + disabled.get() + " was being initialized");
+            action.accept(MachineErrors.whyDisabled(disabled.get()));
         } else if (action != null && cause instanceof LogLostException) {
             action.accept(why);
         } else {
@@ -472,6 +480,11 @@ public final class RunHost implements AutoCloseable {
         reportStandbys();
         if (declinedEpoch == ownership.standing().checkpointEpoch()) {
             network.toCoordinator(new Report.CheckpointDeclined(declinedEpoch).toPacket());
+        }
+        sharing.history().seeCommit(ownership.standing().committed());
+        int restarts = sharing.history().restarts();
+        if (restarts > 0) {
+            network.toCoordinator(new Report.NodeRestarted(restarts, MachineErrors.fullHeap(heapBytes)).toPacket());
         }
         stateFetcher.losses().forEach(loss -> network.toCoordinator(loss.toPacket()));
         lifecycle

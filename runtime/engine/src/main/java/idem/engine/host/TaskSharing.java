@@ -31,8 +31,7 @@ final class TaskSharing {
     private final int cores;
     private final AtomicLong freeBytes;
     private final AtomicLong tasksRun = new AtomicLong();
-    private volatile boolean hasShared;
-    private volatile boolean isOff;
+    private volatile MemoryHistory history = new MemoryHistory(0, false);
 
     TaskSharing(
             Threads workers,
@@ -52,13 +51,12 @@ final class TaskSharing {
         return tasksRun.get();
     }
 
-    boolean hasShared() {
-        return hasShared;
+    MemoryHistory history() {
+        return history;
     }
 
-    /** Takes over from that of a host which has run out of memory. */
-    void succeed(TaskSharing spent) {
-        isOff = spent.isOff || spent.hasShared;
+    void use(MemoryHistory nodesHistory) {
+        history = nodesHistory;
     }
 
     /** What one loan may allocate. The worker that has the loan calls it. */
@@ -103,7 +101,7 @@ final class TaskSharing {
 
         void beforeSlice(Shard shard) {
             TaskQueue tasks = shard.tasks();
-            isMeasuring = cores > 1 && !isOff && tasks.size() > 0;
+            isMeasuring = cores > 1 && !history.runsTasksInTurn() && tasks.size() > 0;
             if (isMeasuring) {
                 share(shard);
                 finishedTasks = tasks.finished();
@@ -131,7 +129,7 @@ final class TaskSharing {
                 return;
             }
             for (TaskLoan.Out loan : tasks.share(shard.index(), (int) Math.min(idle, freeBytes.get() / loanBytes))) {
-                hasShared = true;
+                history.tasksShared();
                 var room = new Reservation(loanBytes);
                 var _ = borrower.borrowLocally(loan, shard.environment(), sample.get(), room)
                         .whenComplete((_, _) -> room.release())

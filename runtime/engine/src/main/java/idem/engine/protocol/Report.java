@@ -129,6 +129,9 @@ public sealed interface Report {
      */
     record OutOfMemory(int epoch, List<Integer> shards, String why, boolean sharedTasks) implements Report {}
 
+    /** The node has lately restarted so many {@code times} for a full heap while the run was at work there, before it could report that. */
+    record NodeRestarted(int times, String why) implements Report {}
+
     /** The run can't go on here. It is {@code forMemory} if it ran out of that where it had no shards. */
     record Failed(String why, boolean forMemory) implements Report {}
 

@@ -1,6 +1,7 @@
 package idem.cluster.node;
 
 import idem.engine.blocks.BlockPool;
+import idem.engine.host.MachineErrors;
 import idem.engine.ports.SharedHeap;
 import java.time.Duration;
 import java.util.Collections;
@@ -265,8 +266,7 @@ final class MemoryGuard implements AutoCloseable {
     private void fail(RunWorkers run, Heap heap) {
         Ward ward = runs.get(run);
         if (ward != null) {
-            String why = "the program ran a node out of memory (its heap is " + (heap.maxBytes() >> 20)
-                    + " MiB); give the nodes larger heaps, add nodes, or make the program keep less";
+            String why = MachineErrors.fullHeap(heap.maxBytes());
             ward.fail().accept(why);
             forget(run);
             LOG.warn("stopping a run here: {}", why);

@@ -301,11 +301,9 @@ public final class Node implements AutoCloseable {
         }
         host.join(uncommittedBudget);
         host.useRoom(workers.roomOf(share));
+        host.useHistory(workers.suspects().add(run, share));
         workers.watch(
-                run,
-                share,
-                host::tick,
-                new MemoryGuard.Ward(host::passingBytes, host::shelteredBytes, host::outOfMemory));
+                share, host::tick, new MemoryGuard.Ward(host::passingBytes, host::shelteredBytes, host::outOfMemory));
         return new Machine.Hosted(host, () -> {
             files.close();
             spilled.close();
@@ -427,6 +425,7 @@ public final class Node implements AutoCloseable {
         @Override
         public void viewed(View view) {
             notes.votersAre(view.voters());
+            workers.suspects().follow(view.tags());
             logs.viewed(view, member.disk());
         }
 

@@ -36,13 +36,13 @@ final class Restart {
 
     private static final String NOTE_PROPERTY = "idem.lastLife";
     private static final String NOTE_OPTION = "-D" + NOTE_PROPERTY + "=";
-    private static final int NOTE_DIGITS = 19;
 
     /** Is for a node's first start alone. It would format a data folder that has vanished. */
     private static final String FOUND_OPTION = "--found";
 
-    /** An option for the next JVM, with room for a sign and the digits. It is made before the command that points to it. */
-    private final MemorySegment noteOption = Arena.global().allocateFrom(NOTE_OPTION + "+" + "0".repeat(NOTE_DIGITS));
+    /** An option for the next JVM, with room for the note. It is made before the command that points to it. */
+    private final MemorySegment noteOption =
+            Arena.global().allocateFrom(NOTE_OPTION + " ".repeat(CrashLoopGuard.MOST_NOTE_CHARS));
 
     private final LogBuffer log = LogBuffer.OF_PROCESS;
     private final @Nullable Exec exec = prepare();
@@ -55,9 +55,9 @@ final class Restart {
         }
     }
 
-    /** Returns the number that this process left for itself when it restarted, or else 0. */
-    static long lastNote() {
-        return Long.parseLong(System.getProperty(NOTE_PROPERTY, "0"));
+    /** Returns what this process left for itself when it restarted, if anything. */
+    static String lastNote() {
+        return System.getProperty(NOTE_PROPERTY, "");
     }
 
     static byte[] lastWords(String why) {
@@ -65,7 +65,7 @@ final class Restart {
     }
 
     /** Does not return. */
-    void now(byte[] lastWords, long note) {
+    void now(byte[] lastWords, CharSequence note) {
         leave(note);
         log.write(lastWords, 0, lastWords.length);
         LogBuffer.drain();
@@ -79,11 +79,9 @@ final class Restart {
         Runtime.getRuntime().halt(EXIT_CODE);
     }
 
-    private void leave(long note) {
-        noteOption.set(JAVA_BYTE, NOTE_OPTION.length(), (byte) (note < 0 ? '-' : '+'));
-        long rest = Math.abs(note);
-        for (int place = NOTE_DIGITS; place > 0; place--, rest /= 10) {
-            noteOption.set(JAVA_BYTE, (long) NOTE_OPTION.length() + place, (byte) ('0' + rest % 10));
+    private void leave(CharSequence note) {
+        for (int i = 0; i <= note.length(); i++) {
+            noteOption.set(JAVA_BYTE, (long) NOTE_OPTION.length() + i, i < note.length() ? (byte) note.charAt(i) : 0);
         }
     }
 
@@ -98,7 +96,7 @@ final class Restart {
                     arguments(Files.readAllBytes(Path.of("/proc/self/cmdline"))));
             // A call allocates the first time, so both are rehearsed: no descriptor is that high, and no file unnamed.
             exec.run(LAST_DESCRIPTOR, 0, Arena.global().allocateFrom(""));
-            leave(0);
+            leave(new StringBuilder(","));
             return exec;
         } catch (IOException | NoSuchElementException unsupported) {
             return null;

@@ -82,14 +82,14 @@ final class RunWorkers implements Threads {
         return allocated.sum() + inProgress;
     }
 
+    /** Unlike {@link #allocatedBytes}, it allocates nothing itself. */
+    long allocatedByEndedTasks() {
+        return allocated.sum();
+    }
+
     /** Says whether a task ended for lack of memory, and left its work half done. */
     boolean isStarved() {
         return starved;
-    }
-
-    /** For a run that ran out of memory in an earlier life of the node. */
-    void markStarved() {
-        starved = true;
     }
 
     /** Starts no more of the run's tasks until {@link #release}. */

@@ -87,10 +87,10 @@ final class Watchdog implements AutoCloseable {
                             .get()
                             .or(() -> Optional.of("its data folder has vanished, or a part of it")
                                     .filter(_ -> vanished))
-                            .ifPresent(why -> restart(Restart.lastWords(why), 0));
+                            .ifPresent(why -> restart(Restart.lastWords(why)));
                     watchDisk();
                 } else if (thrashing.hasLasted()) {
-                    restart(outOfHeap, suspects.noteForNextLife());
+                    restartForMemory(outOfHeap);
                 }
             } catch (OutOfMemoryError e) {
                 // Watching the heap needs no memory, and comes first in the next round.
@@ -100,9 +100,16 @@ final class Watchdog implements AutoCloseable {
         }
     }
 
-    private void restart(byte[] lastWords, long note) {
+    private void restartForMemory(byte[] lastWords) {
         if (restart != null) {
-            restart.now(lastWords, note);
+            suspects.suspectRuns();
+            restart(lastWords);
+        }
+    }
+
+    private void restart(byte[] lastWords) {
+        if (restart != null) {
+            restart.now(lastWords, suspects.noteForNextLife());
         }
     }
 

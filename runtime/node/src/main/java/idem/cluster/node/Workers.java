@@ -105,11 +105,7 @@ final class Workers implements AutoCloseable {
     }
 
     /** Ticks a run until it is forgotten, and stops it if it takes too much memory. */
-    synchronized void watch(long id, RunWorkers run, Runnable tick, MemoryGuard.Ward ward) {
-        if (suspects.hasFilledTheHeapTwice(id)) {
-            run.markStarved();
-        }
-        suspects.add(id, run);
+    synchronized void watch(RunWorkers run, Runnable tick, MemoryGuard.Ward ward) {
         guard.watch(run, ward);
         ticks.put(run, tick);
         if (timer == null) {
@@ -125,7 +121,6 @@ final class Workers implements AutoCloseable {
 
     synchronized void forget(long id, RunWorkers run) {
         stopping.put(id, run.new Stragglers());
-        suspects.remove(id);
         guard.forget(run);
         ticks.remove(run);
         if (ticks.isEmpty() && timer != null) {

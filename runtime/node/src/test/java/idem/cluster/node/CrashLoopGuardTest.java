@@ -2,43 +2,84 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import idem.engine.host.MemoryHistory;
+import java.util.Map;
+import java.util.concurrent.Phaser;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
+/** Runs 1, 7 and 8 are hosted in each of a node's lives. */
 class CrashLoopGuardTest {
+    private static final Map<Long, Long> TAGS = Map.of(1L, 101L, 7L, -107L, 8L, 108L);
+
+    @AutoClose
+    private final FairPool pool = new FairPool(Workers.threads(2), System::nanoTime);
+
     @Test
-    void onlyARunThatWasOnTheCoresInTwoLivesInARowIsBlamed() {
-        long once = noteLeftDuring(7, 0);
-        assertThat(new CrashLoopGuard(once).hasFilledTheHeapTwice(7)).isFalse();
+    void aRestartCountsOnlyAgainstARunThatWasOnTheCores() {
+        String once = noteLeftDuring("", 7);
+        assertThat(historyOf(7, once).restarts()).isOne();
 
-        CrashLoopGuard afterTheSame = new CrashLoopGuard(noteLeftDuring(7, once));
-        assertThat(afterTheSame.hasFilledTheHeapTwice(7)).isTrue();
-        assertThat(afterTheSame.hasFilledTheHeapTwice(1)).isFalse();
+        String afterTheSame = noteLeftDuring(once, 7);
+        assertThat(historyOf(7, afterTheSame).restarts()).isEqualTo(2);
+        assertThat(historyOf(1, afterTheSame).restarts()).isZero();
 
-        CrashLoopGuard afterAnother = new CrashLoopGuard(noteLeftDuring(8, once));
-        assertThat(afterAnother.hasFilledTheHeapTwice(7)).isFalse();
-        assertThat(afterAnother.hasFilledTheHeapTwice(8)).isFalse();
+        String afterAnother = noteLeftDuring(once, 8);
+        assertThat(historyOf(7, afterAnother).restarts()).isOne();
+        assertThat(historyOf(8, afterAnother).restarts()).isOne();
     }
 
-    /** Run 1 is hosted too, and is at rest. */
-    private static long noteLeftDuring(long run, long lastNote) {
-        try (var pool = new FairPool(Workers.threads(1), System::nanoTime)) {
-            CrashLoopGuard suspects = new CrashLoopGuard(lastNote);
-            RunWorkers busy = new RunWorkers(pool);
-            suspects.add(1, new RunWorkers(pool));
+    @Test
+    void twoRunsCannotHideBehindEachOther() {
+        String together = noteLeftDuring(noteLeftDuring("", 7, 8), 7, 8);
+        assertThat(historyOf(7, together).restarts()).isEqualTo(2);
+        assertThat(historyOf(8, together).restarts()).isEqualTo(2);
+
+        String inTurn = noteLeftDuring(noteLeftDuring(noteLeftDuring("", 7), 8), 7);
+        assertThat(historyOf(7, inTurn).restarts()).isEqualTo(2);
+    }
+
+    @Test
+    void tasksThatMustRunInTurnStillDoAfterAFurtherRestart() {
+        String note = noteLeftDuring("-107x0s,", 8);
+
+        assertThat(historyOf(7, note).runsTasksInTurn()).isTrue();
+        assertThat(historyOf(8, note).runsTasksInTurn()).isFalse();
+    }
+
+    @Test
+    void aRunThatHasBeenThroughTheQueueBeginsAfresh() {
+        var suspects = new CrashLoopGuard(noteLeftDuring("", 7));
+        suspects.follow(Map.of(7L, 207L));
+
+        assertThat(suspects.add(7, new RunWorkers(pool)).restarts()).isZero();
+    }
+
+    private MemoryHistory historyOf(long run, String note) {
+        return lifeAfter(note).add(run, new RunWorkers(pool));
+    }
+
+    private CrashLoopGuard lifeAfter(String note) {
+        var suspects = new CrashLoopGuard(note);
+        suspects.follow(TAGS);
+        TAGS.keySet().forEach(run -> suspects.add(run, new RunWorkers(pool)));
+        return suspects;
+    }
+
+    private String noteLeftDuring(String lastNote, long... busyRuns) {
+        CrashLoopGuard suspects = lifeAfter(lastNote);
+        var steps = new Phaser(1 + busyRuns.length);
+        for (long run : busyRuns) {
+            var busy = new RunWorkers(pool);
             suspects.add(run, busy);
-            return CompletableFuture.supplyAsync(suspects::noteForNextLife, busy)
-                    .join();
+            busy.execute(() -> {
+                steps.arriveAndAwaitAdvance();
+                steps.arriveAndAwaitAdvance();
+            });
         }
-    }
-
-    @Test
-    @OpenBug(name = "one-large-object-takes-node-after-node", symptom = "the nodes' next lives")
-    void aRunThatHasRestartedThreeNodesOnceEachIsFailed() {
-        List<CrashLoopGuard> nextLives = List.of(new CrashLoopGuard(7), new CrashLoopGuard(7), new CrashLoopGuard(7));
-
-        assertThat(nextLives).as("the nodes' next lives").anyMatch(node -> node.hasFilledTheHeapTwice(7));
+        steps.arriveAndAwaitAdvance();
+        suspects.suspectRuns();
+        steps.arriveAndAwaitAdvance();
+        return suspects.noteForNextLife().toString();
     }
 }

@@ -1,0 +1,41 @@
+package idem.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.engine.host.MemoryHistory;
+import idem.examples.ring.Ring;
+import java.util.Arrays;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes tell of the restarts for a full heap in their earlier lives. Each case lists how many each node has had. */
+class RestartedNodesTest {
+    private final Script script = new Script(Workload.sized(Ring.class, "stops=8", "tokens=1", "laps=3000"), 5, 5);
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1 1 1", "2"})
+    void aRunThatHasRestartedThreeNodesOrOneTwiceFails(String restarts) {
+        tellOf(restarts);
+
+        var _ = script.finish();
+
+        assertThat(script.state().error()).contains("ran a node out of memory");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1", "1 1"})
+    void afterFewerItGoesOn(String restarts) {
+        tellOf(restarts);
+
+        GatheringTest.assertFinishes(script);
+    }
+
+    private void tellOf(String restarts) {
+        script.runUntil(() -> script.state().execution().hasBegun());
+        int[] counts =
+                Arrays.stream(restarts.split(" ")).mapToInt(Integer::parseInt).toArray();
+        for (int node = 0; node < counts.length; node++) {
+            script.cluster.nodes.get(node).host.useHistory(new MemoryHistory(counts[node], false));
+        }
+    }
+}
