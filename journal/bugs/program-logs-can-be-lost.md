@@ -9,6 +9,7 @@
 **Fix.** Each line names the disk that it was written on, and `LogKeepers` ranks three of the nodes that stay for each such disk, on different machines where it can.
 `LogRepairer` sends whatever a node has to those keepers, until each process has said that it is synced. It does so when the keepers change, when the run stops, and
 once a minute while the log grows. A drain, a removal and a node that is told to stop wait until two nodes that stay have every line of the node's.
+A keeper that refuses lines, or does not answer, is replaced by the next in rank. If a call to the leaving node's own disk has hung for 10 s, nobody waits any longer; both came from a review of the first fix.
 A node takes copies only for a run that its index knows, so a disk that missed a deletion does not bring the log back.
 
 Sending all that a node has to its next two neighbours would have been simpler, but every line would in time have reached every node, and pushed others out.

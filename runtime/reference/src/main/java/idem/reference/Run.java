@@ -42,6 +42,7 @@ final class Run {
     private static final Cleaner CLEANER = Cleaner.create();
 
     final Motion motion;
+    final TaskTurns taskTurns;
     final Consumer<LogMessage> log;
     final RequestTypes requestTypes = new RequestTypes();
     final Set<Lane> fullLanes = ConcurrentHashMap.newKeySet();
@@ -78,6 +79,7 @@ final class Run {
             Consumer<LogMessage> log) {
         this.log = log;
         this.motion = new Motion(relief);
+        this.taskTurns = new TaskTurns(relief != null);
         this.program = program;
         this.results = results;
         this.perturbation = perturbation;

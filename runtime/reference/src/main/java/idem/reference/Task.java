@@ -1,5 +1,6 @@
 package idem.reference;
 
+import java.util.concurrent.atomic.AtomicLong;
 import idem.api.Future;
 import idem.api.RequestFailedException;
 import idem.api.spi.Activity;
@@ -23,10 +24,13 @@ record Task(Function<@Nullable Object, ?> function, Words argument, Promise<?> p
                 return;
             }
             try {
-                Activity.enter(activity(run, callerName));
-                promise.fill(reply(run, callerName));
+                var passedOn = new AtomicLong();
+                promise.fill(run.taskTurns.run(() -> {
+                    Activity.enter(activity(run, callerName, passedOn));
+                    return reply(run, callerName);
+                }));
                 motion.pause();
-            } catch (RuntimeException | Error e) {
+            } catch (InterruptedException | RuntimeException | Error e) {
                 if (motion.goesOnDespite(callerName, e)) {
                     motion.pause();
                 }
@@ -34,7 +38,8 @@ record Task(Function<@Nullable Object, ?> function, Words argument, Promise<?> p
         });
     }
 
-    private Activity activity(Run run, String callerName) {
+    /** Takes the count of the messages that have been {@code passedOn}, so that a repeat logs none twice. */
+    private Activity activity(Run run, String callerName, AtomicLong passedOn) {
         return new TaskActivity() {
             @Override
             public InputReader input() {
@@ -44,7 +49,10 @@ record Task(Function<@Nullable Object, ?> function, Words argument, Promise<?> p
             @Override
             public void log(String label, String text, @Nullable Throwable thrown) {
                 var author = LogMessage.Author.ofTask(promise.caller(), callerName, promise.number());
-                run.log.accept(LogMessage.of(author, ++logged, 0, label, text, thrown));
+                if (++logged > passedOn.get()) {
+run.log.accept(LogMessage.of(author, logged, 0, label, text, thrown));
+passedOn.set(logged);
+}
             }
         };
     }

@@ -1,5 +1,6 @@
 package idem.reference;
 
+import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,11 +26,19 @@ class SmallHeapTest {
             idem.samples.Churn$OfFewLargeChildren | ''                  | 201
             """)
     void runsIn64MiB(String program, String settings, int objects) throws IOException {
+        assertRuns(program, settings, objects, "-XX:+ExitOnOutOfMemoryError", 2);
+    }
+
+    @Test
+    void tasksThatFitOnlyInTurnFitOnManyCores() throws IOException {
+        assertRuns("idem.samples.BulkyTasks", "", 1, "-XX:-ExitOnOutOfMemoryError", 12);
+    }
+
+    private void assertRuns(String program, String settings, int objects, String option, int cores) throws IOException {
         Process jvm = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx64m",
-                        "-XX:+ExitOnOutOfMemoryError",
-                        "-XX:ActiveProcessorCount=2",
+option, "-XX:ActiveProcessorCount=" + cores,
                         "-cp",
                         System.getProperty("java.class.path"),
                         getClass().getName(),

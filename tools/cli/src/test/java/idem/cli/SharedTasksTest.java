@@ -1,5 +1,6 @@
 package idem.cli;
 
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -7,6 +8,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Timeout(600)
 class SharedTasksTest {
     @Test
     void tasksThatFitInTheHeapOnlyInTurnAreNotRunOnAllCoresAtOnce(@TempDir Path folder) throws IOException {

@@ -79,6 +79,25 @@ class QueueTest {
     }
 
     @Test
+    void heapsThatAreEmptyOnlyUntilARunHasBeenRecoveredLetNoOtherIn() {
+        begin(600);
+        world.heapPercentPerRun = 70;
+        submit("second", RunOptions.NONE);
+        scene.await("a checkpoint", 60, () -> run(1).state().committedEpoch() > 0);
+        assertThat(run(2).isQueued()).isTrue();
+
+        scene.cutPower();
+        world.heapPercentPerRun = 0;
+        world.servers.forEach(server -> server.delayNs = Scene.seconds(0.1));
+        world.servers.forEach(world::boot);
+        scene.await("the recovery", 60, () -> run(1).state().recoveries() > 0);
+        int recoveredIn = run(1).state().execution().epoch();
+        scene.await("the second run's start", 120, () -> run(2).isAdmitted());
+
+        assertThat(run(1).state().committedEpoch()).isGreaterThanOrEqualTo(recoveredIn);
+    }
+
+    @Test
     void aQueuedRunThatIsCancelledLeavesNoCheckpoints() {
         begin(300);
         submit("second", RunOptions.NONE);

@@ -1,5 +1,8 @@
 package idem.cluster.leader;
 
+import idem.engine.run.ExecutionState;
+import idem.cluster.ledger.NodeRecord;
+import java.util.Arrays;
 import idem.cluster.leader.AdmissionPolicy.Decision;
 import idem.cluster.leader.AdmissionPolicy.Overflow;
 import idem.cluster.ledger.Entry;
@@ -27,6 +30,10 @@ import org.slf4j.LoggerFactory;
 final class RunQueue {
     private static final long DECIDE_EVERY_MS = 50;
 
+
+    /** A run that can't be recovered, as when it waits for a disk, holds up the queue no longer than this. */
+    private static final long MOST_RECOVERY_MS = 30_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(RunQueue.class);
 
     /** What this leader has seen of a run. */
@@ -40,6 +47,20 @@ final class RunQueue {
 
         /** Why a node stopped its last attempt, or empty. */
         String lackOfMemory = "";
+
+        /** The epoch that its latest recovery opened, and since when it has been recovering without a commit. */
+        int recoveredIn;
+
+        long recoveringSinceMs;
+
+        boolean isRecovering() {
+            return run.isAdmitted() && run.state().committedEpoch() < recoveredIn;
+        }
+
+        void recovers(int epoch, long nowMs) {
+            recoveringSinceMs = isRecovering() ? recoveringSinceMs : nowMs;
+            recoveredIn = epoch;
+        }
 
         Seen(RunRecord run, long sinceMs) {
             this.run = run;
@@ -72,7 +93,7 @@ final class RunQueue {
         }
         if (!byRun.isEmpty() && !committing && clock.millis() >= dueMs) {
             dueMs = clock.millis() + DECIDE_EVERY_MS;
-            carryOut(AdmissionPolicy.decide(facts(), survey.load()));
+            carryOut(AdmissionPolicy.decide(facts(), places.isEmpty() || awaitsRecovery(ledger) ? null : survey.load()));
         }
     }
 
@@ -93,6 +114,19 @@ final class RunQueue {
     int placeOf(RunRecord run, Ledger ledger) {
         follow(ledger);
         return run.isQueued() ? places.getOrDefault(run.id(), 1) : 0;
+    }
+
+    /** Until lost shards are back at work, the nodes seem to have room that they don't. */
+    private boolean awaitsRecovery(Ledger ledger) {
+        Set<Integer> live = ledger.roster().disks().stream().filter(NodeRecord::isLive).map(NodeRecord::node).collect(Collectors.toSet());
+        for (Seen seen : byRun.values()) {
+            ExecutionState execution = seen.run.state().execution();
+            if (seen.run.isAdmitted() && execution.hasBegun() && !Arrays.stream(execution.nodes()).allMatch(live::contains)) {
+                seen.recovers(execution.epoch() + 1, clock.millis());
+            }
+        }
+        return byRun.values().stream()
+                .anyMatch(seen -> seen.isRecovering() && clock.millis() - seen.recoveringSinceMs < MOST_RECOVERY_MS);
     }
 
     private void follow(Ledger ledger) {
@@ -124,6 +158,9 @@ final class RunQueue {
         Seen seen = byRun.computeIfAbsent(run.id(), _ -> new Seen(run, clock.millis()));
         QueueTicket before = seen.run.ticket();
         QueueTicket now = run.ticket();
+        if (run.state().recoveries() > seen.run.state().recoveries()) {
+            seen.recovers(run.state().execution().epoch(), clock.millis());
+        }
         seen.run = run;
         if (now.queued()) {
             seen.sinceMs = now.equals(before) ? seen.sinceMs : clock.millis();

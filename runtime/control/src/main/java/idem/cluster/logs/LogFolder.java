@@ -1,5 +1,6 @@
 package idem.cluster.logs;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import idem.cluster.consensus.ratis.SealedFile;
@@ -34,15 +35,17 @@ final class LogFolder {
 
     private final Path folder;
     private final long mostBytes;
+    private final DiskCalls calls;
     private boolean isFailing;
 
-    LogFolder(Path folder, long mostBytes) {
+    LogFolder(Path folder, long mostBytes, DiskCalls calls) {
+this.calls = calls;
         this.folder = folder;
         this.mostBytes = mostBytes;
     }
 
     Optional<LogPage> read(String run) {
-        try (InputStream file = Files.newInputStream(fileOf(run));
+        try (var _ = calls.begin(); InputStream file = Files.newInputStream(fileOf(run));
                 InputStream in = new GZIPInputStream(file)) {
             return Optional.of(PAGES.decode(in.readAllBytes()));
         } catch (NoSuchFileException _) {
@@ -55,7 +58,7 @@ final class LogFolder {
 
     /** Says whether the page is now synced. */
     synchronized boolean write(String run, LogPage page) {
-        try {
+        try (var _ = calls.begin()) {
             Path next = Files.createDirectories(folder).resolve("next");
             try (OutputStream file = Files.newOutputStream(next);
                     OutputStream out = new GZIPOutputStream(file, 1 << 16)) {
@@ -77,7 +80,7 @@ final class LogFolder {
 
     /** Picks those of {@code runs} that have a file, unless they are among the {@code found}. */
     List<String> find(Set<String> runs, Set<String> found) {
-        Set<Path> unclaimed = Stream.ofNullable(folder.toFile().listFiles())
+        Set<Path> unclaimed = Stream.ofNullable(listFiles())
                 .flatMap(Stream::of)
                 .map(File::toPath)
                 .collect(Collectors.toCollection(HashSet::new));
@@ -89,10 +92,16 @@ final class LogFolder {
     }
 
     synchronized void delete(String run) {
-        try {
+        try (var _ = calls.begin()) {
             Files.deleteIfExists(fileOf(run));
         } catch (IOException e) {
             LOG.warn("can't delete this node's part of the log of run {}: {}", run, e.toString());
+        }
+    }
+
+    private File @Nullable [] listFiles() {
+        try (var _ = calls.begin()) {
+            return folder.toFile().listFiles();
         }
     }
 

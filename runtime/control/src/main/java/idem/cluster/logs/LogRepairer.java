@@ -31,7 +31,6 @@ final class LogRepairer {
     private static final int MOST_DOUBLINGS = 6;
     private static final long PIECE_BYTES = 2 << 20;
 
-    /** It is one short of the keepers, so that one full disk holds up no drain. */
     private static final int COPIES_TO_LEAVE = 2;
 
     private final NodeLogs logs;
@@ -39,6 +38,10 @@ final class LogRepairer {
     private final Calls calls;
     private final Loop loop;
     private final Map<String, Copies> byRun = new ConcurrentHashMap<>();
+
+    /** The processes that refused their last piece, or did not answer. */
+    private final Set<Integer> failing = ConcurrentHashMap.newKeySet();
+
     private CompletableFuture<?> latestRound = CompletableFuture.completedFuture(null);
     private LogKeepers surveyedFor = new LogKeepers(List.of());
 
@@ -61,14 +64,14 @@ final class LogRepairer {
             this.keepersChanged = keepersChanged;
         }
 
-        boolean areOn(Set<Integer> nodes) {
+        boolean areOn(Set<Integer> nodes, int needed) {
             Set<Integer> writers = disks;
             return writers != null
                     && writers.stream()
                             .allMatch(disk -> confirmed.stream()
                                             .filter(copy -> copy.disk() == disk && nodes.contains(copy.node()))
                                             .count()
-                                    >= Math.min(COPIES_TO_LEAVE, nodes.size()));
+                                    >= needed);
         }
     }
 
@@ -98,8 +101,10 @@ final class LogRepairer {
     /** Lists the runs with lines here that too few of these processes have. It reads the disk. */
     List<String> uncopied(Set<Integer> staying) {
         findStoredLogs();
+        long able = staying.stream().filter(node -> !failing.contains(node)).count();
+        int needed = Math.min(staying.size(), Math.clamp(able, 1, COPIES_TO_LEAVE));
         return byRun.entrySet().stream()
-                .filter(run -> !run.getValue().areOn(staying))
+                .filter(run -> !run.getValue().areOn(staying, needed))
                 .map(Map.Entry::getKey)
                 .toList();
     }
@@ -118,6 +123,7 @@ final class LogRepairer {
         if (!keepers.equals(surveyedFor)) {
             findStoredLogs();
             byRun.values().forEach(copies -> copies.keepersChanged = true);
+            failing.clear();
             surveyedFor = keepers;
         }
         Set<Integer> silent = ConcurrentHashMap.newKeySet();
@@ -168,6 +174,7 @@ final class LogRepairer {
                     })
                     .exceptionally(_ -> {
                         silent.add(keeper.node());
+failing.add(keeper.node());
                         return null;
                     });
         }
@@ -178,7 +185,7 @@ final class LogRepairer {
     private Map<NodeRecord, Set<Integer>> lacking(Set<Integer> disks, Copies copies, LogKeepers keepers) {
         Map<NodeRecord, Set<Integer>> lacking = new HashMap<>();
         for (int disk : disks) {
-            for (NodeRecord keeper : keepers.of(disk)) {
+            for (NodeRecord keeper : keepers.of(disk, failing)) {
                 if (!keeper.address().equals(self) && !copies.confirmed.contains(new Copy(disk, keeper.node()))) {
                     lacking.computeIfAbsent(keeper, _ -> new HashSet<>()).add(disk);
                 }
@@ -195,11 +202,20 @@ final class LogRepairer {
             kept = kept.thenComposeAsync(
                     soFar -> soFar
                             ? calls.send(keeper.address(), request, Timeouts.SLOW_ANSWER)
-                                    .thenApply(Reply.Done.class::isInstance)
+                                    .thenApply(reply -> isKept(keeper, reply))
                             : CompletableFuture.completedFuture(false),
                     this::offload);
         }
         return kept;
+    }
+
+    private boolean isKept(NodeRecord keeper, Reply reply) {
+        if (reply instanceof Reply.Refused) {
+            failing.add(keeper.node());
+        } else if (reply instanceof Reply.Done) {
+            failing.remove(keeper.node());
+        }
+        return reply instanceof Reply.Done;
     }
 
     private void offload(Runnable step) {

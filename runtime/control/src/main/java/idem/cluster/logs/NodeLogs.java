@@ -42,6 +42,7 @@ public final class NodeLogs {
     private static final long BYTES_PER_MS = 8 << 10;
     private static final Duration KEPT_IN_MEMORY = Duration.ofSeconds(30);
 
+    private final DiskCalls diskCalls;
     private final LogFolder folder;
     private final Address self;
     private final Supplier<Collection<NodeRecord>> nodes;
@@ -69,7 +70,8 @@ public final class NodeLogs {
             Calls calls,
             Loop loop,
             LongSupplier wallClockMs) {
-        this.folder = new LogFolder(folder, FOLDER_BYTES);
+        diskCalls = new DiskCalls(loop::nanoTime);
+        this.folder = new LogFolder(folder, FOLDER_BYTES, diskCalls);
         this.self = self;
         this.nodes = nodes;
         this.calls = calls;
@@ -116,7 +118,7 @@ public final class NodeLogs {
         boolean isOnDisk = book.changes() == before && !open.containsKey(identity);
         return isOnDisk || folder.write(identity, book.since(0, _ -> true))
                 ? new Reply.Done()
-                : new Reply.NotYet("its disk refuses the log");
+                : new Reply.Refused("its disk refuses the log");
     }
 
     /** It may read the disk. */
@@ -124,8 +126,11 @@ public final class NodeLogs {
         return bookOf(asked.identity()).since(asked.cursor(), asked::wants);
     }
 
-    /** It reads the disk. */
+    /** It reads the disk. If that hangs, nothing more can be handed over, and nobody should wait. */
     public Reply uncopied(Request.UncopiedLogs asked) {
+        if (diskCalls.isAnyHung()) {
+            return new Reply.UncopiedLogs(List.of());
+        }
         List<String> runs = new ArrayList<>();
         open.values().stream().filter(log -> log.storing.isBusy()).forEach(log -> runs.add(log.identity));
         runs.addAll(repairer.uncopied(asked.staying()));

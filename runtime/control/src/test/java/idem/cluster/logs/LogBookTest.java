@@ -49,10 +49,10 @@ class LogBookTest {
     @Test
     void aFolderKeepsTheLatestRunsAndPassesOverADamagedFile(@TempDir Path root) throws IOException {
         var page = new LogPage(List.of(message(1, 1)), 3, 0);
-        new LogFolder(root, 1000).write("../old", page);
+        new LogFolder(root, 1000, new DiskCalls(() -> 0)).write("../old", page);
         Path old = onlyFileIn(root);
         Files.setLastModifiedTime(old, FileTime.fromMillis(0));
-        var folder = new LogFolder(root, Files.size(old) + 1);
+        var folder = new LogFolder(root, Files.size(old) + 1, new DiskCalls(() -> 0));
         folder.write("new", page);
         assertThat(folder.read("../old")).isEmpty();
         assertThat(folder.read("new")).contains(page);

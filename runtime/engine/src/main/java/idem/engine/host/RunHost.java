@@ -81,6 +81,7 @@ public final class RunHost implements AutoCloseable {
     private @Nullable OutOfMemoryError cutShort;
 
     private volatile @Nullable Consumer<String> restart;
+    private volatile boolean hasRunOutOfStack;
     private boolean logsTurns;
 
     /** The latest epoch of which a shard here will store no checkpoint, or -1. */
@@ -197,6 +198,10 @@ public final class RunHost implements AutoCloseable {
     /** Lets logs outgrow the heap. If they can't be read back, {@linkplain #whenRestartIsNeeded a restart is needed}. */
     public void spillTo(SpillDisk disk) {
         backlog.spillTo(disk, () -> runners.replayBytes(ownership.nodeCount() - 1));
+    }
+
+    public boolean hasRunOutOfStack() {
+        return hasRunOutOfStack;
     }
 
     public BlobRef plan() {
@@ -569,6 +574,9 @@ public final class RunHost implements AutoCloseable {
 
         @Override
         public void fail(String why, Throwable cause) {
+            if (cause instanceof StackOverflowError) {
+hasRunOutOfStack = true;
+}
             var _ = world.thenAccept(loaded -> loaded.program().retireClasses());
             if (MachineErrors.isLackOfMemory(cause)) {
                 outOfMemory(why);

@@ -46,15 +46,6 @@ public record RunState(
         @Tag(11) List<BlobRef> input,
         @Tag(12) List<BlobRef> wiringInput,
         @Tag(13) Set<String> outOfOrder) {
-    static {
-        // A run may have filled the heap by its first save, and a class that fails to initialize stays unusable.
-        try {
-            var _ = MethodHandles.lookup().ensureInitialized(ResultList.class);
-        } catch (IllegalAccessException e) {
-            throw new LinkageError(e.getMessage(), e);
-        }
-    }
-
     /** Ends the error of a run that a replay disagrees with. Stored errors are known by it, so it never changes. */
     public static final String EITHER_IS_WRONG = ", so the program or a machine is not deterministic; what was saved"
             + " is kept, but may be the wrong one of the two, so check it with `idem verify` before you use it";

@@ -1,5 +1,8 @@
 package idem.cluster.node;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import idem.engine.scheduling.FairShares;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -14,6 +17,10 @@ final class FairPool implements AutoCloseable {
     /** Each has a stack, and perhaps a chunk of input on its way. */
     private static final int MOST_SPARE_THREADS = 64;
 
+    /** A slice takes milliseconds, unless it is in a method of the JDK, which can't be paused. */
+    private static final long LONGEST_TURN_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Set<Turn> running = ConcurrentHashMap.newKeySet();
     private final ThreadPoolExecutor pool;
     private final int threads;
     private final LongSupplier nanoClock;
@@ -65,6 +72,17 @@ final class FairPool implements AutoCloseable {
         }
     }
 
+    /** Has a spare thread take the place of each that a task has kept from another run for too long. Call it regularly. */
+    void replaceOverrunning() {
+        long nowNs = nanoClock.getAsLong();
+        for (Turn turn : running) {
+            if (nowNs - turn.startNs > LONGEST_TURN_NS
+                    && pool.getQueue().stream().anyMatch(task -> task instanceof Turn other && !other.account.equals(turn.account))) {
+                turn.replace();
+            }
+        }
+    }
+
     @Override
     public void close() {
         pool.shutdownNow();
@@ -84,6 +102,7 @@ final class FairPool implements AutoCloseable {
         private final FairShares.Rank rank;
         private final boolean light;
         private final Runnable task;
+        private volatile long startNs;
 
         Turn(FairShares.Account account, Runnable task) {
             this.account = account;
@@ -106,9 +125,33 @@ final class FairPool implements AutoCloseable {
                 waitingOfLightRuns.decrementAndGet();
             }
             shares.serve(rank);
-            long startNs = nanoClock.getAsLong();
-            task.run();
+            startNs = nanoClock.getAsLong();
+            boolean isListed = list();
+            try {
+                task.run();
+            } finally {
+                if (isListed && !running.remove(this)) {
+                    countBlocked(-1);
+                }
+            }
             account.charge(nanoClock.getAsLong() - startNs);
+        }
+
+        /** The task must run even on a full heap, since nobody else would hear that it was lost. */
+        private boolean list() {
+            try {
+                return running.add(this);
+            } catch (OutOfMemoryError _) {
+                return running.contains(this);
+            }
+        }
+
+        void replace() {
+            synchronized (FairPool.this) {
+                if (running.remove(this)) {
+                    countBlocked(1);
+                }
+            }
         }
 
         @Override

@@ -30,7 +30,7 @@ final class WarmUpNetwork implements AutoCloseable {
     private final Leader leader;
 
     WarmUpNetwork(ClusterConfig cluster) throws IOException {
-        List<Address> addresses = FreePorts.onLoopback(NODES);
+        List<Address> addresses = FreePorts.ephemeralOnLoopback(NODES);
         var config = new ClusterConfig(ClusterConfig.onLoopback(addresses).id(), addresses, cluster.credentials(), 1);
         leader = new Leader(1, addresses.getFirst());
         List<NodeRecord> records = new ArrayList<>();

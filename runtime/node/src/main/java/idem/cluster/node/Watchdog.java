@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import idem.engine.host.MachineErrors;
 import idem.cluster.health.Health;
 import idem.cluster.transport.Transport;
 import java.time.Duration;
@@ -13,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Turns the ways in which a node can half work into the two failures that the cluster knows. While its disk hangs, the
- * node is cut off. When it has lost a core, its heap, a lock or its data folder for good, it restarts.
+ * node is cut off. When it has lost a core, its heap, a class, a lock or its data folder for good, it restarts.
  */
 final class Watchdog implements AutoCloseable {
     private static final Duration TICK = Duration.ofMillis(250);
@@ -32,10 +33,12 @@ final class Watchdog implements AutoCloseable {
     private final Thread thread = Thread.ofPlatform().name("watchdog").daemon().unstarted(this::run);
     private final byte[] outOfHeap = Restart.lastWords("its heap stays full, and it does little but collect garbage");
     private final ThrashingDetector thrashing;
+    private final DisabledClasses disabledClasses = new DisabledClasses();
     /** Prepared before there is any run, since a heap can fill between two ticks. */
     private final @Nullable Restart restart;
 
     private volatile boolean vanished;
+    private @Nullable Throwable failedCheck;
     private boolean withdrawn;
     private boolean isolated;
 
@@ -72,6 +75,10 @@ final class Watchdog implements AutoCloseable {
         thread.start();
     }
 
+    void stackRanOut() {
+        disabledClasses.stackRanOut();
+    }
+
     @Override
     public void close() {
         thread.interrupt();
@@ -80,6 +87,7 @@ final class Watchdog implements AutoCloseable {
     private void run() {
         while (true) {
             try {
+                reviewFailedCheck();
                 Thread.sleep(TICK);
                 // On a full heap each allocation costs a whole collection, so the other checks wait.
                 if (!thrashing.tick()) {
@@ -89,15 +97,34 @@ final class Watchdog implements AutoCloseable {
                                     .filter(_ -> vanished))
                             .ifPresent(why -> restart(Restart.lastWords(why)));
                     watchDisk();
+                    if (restart != null) {
+ disabledClasses.tick().ifPresent(this::restartFor);
+}
                 } else if (thrashing.hasLasted()) {
                     restartForMemory(outOfHeap);
                 }
             } catch (OutOfMemoryError e) {
                 // Watching the heap needs no memory, and comes first in the next round.
+            } catch (LinkageError | RuntimeException e) {
+                // What the checks themselves need may be what is disabled.
+                failedCheck = e;
             } catch (InterruptedException e) {
                 return;
             }
         }
+    }
+
+    private void reviewFailedCheck() {
+        Throwable failure = failedCheck;
+        if (failure != null) {
+            failedCheck = null;
+            MachineErrors.disabledClass(failure).ifPresent(this::restartFor);
+            aside(() -> LOG.warn("one of the node's checks of itself failed", failure));
+        }
+    }
+
+    private void restartFor(String disabledClass) {
+        restartForMemory(Restart.lastWords(MachineErrors.whyDisabled(disabledClass)));
     }
 
     private void restartForMemory(byte[] lastWords) {

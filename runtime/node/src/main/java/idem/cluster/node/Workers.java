@@ -111,6 +111,7 @@ final class Workers implements AutoCloseable {
         if (timer == null) {
             Runnable tickAll = () -> {
                 nudge();
+                pool.replaceOverrunning();
                 double before = busyShare;
                 busyShare = KEPT_PER_TICK * before + (1 - KEPT_PER_TICK) * pool.runningTasks() / pool.threads();
                 ticks.values().forEach(Workers::survive);

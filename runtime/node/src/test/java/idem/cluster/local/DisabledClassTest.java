@@ -1,5 +1,11 @@
 package idem.cluster.local;
 
+import static org.assertj.core.api.Assumptions.assumeThat;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Timeout;
+import java.util.concurrent.FutureTask;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.api.Program;
@@ -19,9 +25,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
-/** The stack of a node's process has once ended inside an initializer of the JDK's, which a sound run then needs. */
+/** The stack or the heap of a node's process has once run out inside an initializer, which a sound run then needs. */
 @EnabledOnOs(OS.LINUX)
 class DisabledClassTest {
+    private static final String SERVING = "serving";
+    private static final String MISSED = "another thread made room";
+    private static final String READY = "the damage is done";
     private static final NodeOptions SMALL = new NodeOptions(128, 1, null, List.of());
 
     public interface Task {
@@ -50,6 +59,7 @@ class DisabledClassTest {
                     // That is the damage that was wanted.
                 }
             }
+            System.out.println(READY);
             NodeMain.main(new String[] {arguments[0], "0", "1", "false", Lifetime.TIED.name()});
         }
 
@@ -63,19 +73,74 @@ class DisabledClassTest {
         }
     }
 
-    @Test
-    void theNodeRestartsAndTheRunFinishes() throws Exception {
+    /** Fills the heap of a running node for a moment, in which it first uses a class that the voter needs to save a result. */
+    public static final class Starved {
+        private static final String VICTIM = "idem.engine.run.ResultList";
+
+        public static void main(String[] arguments) throws Exception {
+            // That links it, which would otherwise be what fails, and harmlessly.
+            var _ = Class.forName(VICTIM, false, Starved.class.getClassLoader()).getDeclaredFields();
+            if (System.getProperty("idem.lastLife") == null) {
+            Thread.ofPlatform().start(new FutureTask<>(() -> starveOnce(Path.of(arguments[0], SERVING))));
+            }
+            NodeMain.main(new String[] {arguments[0], "0", "1", "false", Lifetime.TIED.name()});
+        }
+
+        private static boolean starveOnce(Path sign) throws Exception {
+            while (!Files.exists(sign)) {
+                Thread.sleep(100);
+            }
+            if (initializeOnAFullHeap() == 0) {
+System.out.println(MISSED);
+}
+            System.out.println(READY);
+            return true;
+        }
+
+        /** Returns 0 if that worked. */
+        private static int initializeOnAFullHeap() throws ClassNotFoundException {
+            ClassLoader loader = Starved.class.getClassLoader();
+            String name = VICTIM;
+            Object[] ballast = new Object[1];
+            for (int size = 1 << 18; size > 0; ) {
+                try {
+                    Object[] more = new Object[size];
+                    more[0] = ballast;
+                    ballast = more;
+                } catch (OutOfMemoryError _) {
+                    size /= 8;
+                }
+            }
+            try {
+                var _ = Class.forName(name, true, loader);
+                return 0;
+            } catch (OutOfMemoryError _) {
+                // That is the damage that was wanted.
+            }
+            return ballast.length;
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(classes = {Afflicted.class, Starved.class})
+    @Timeout(80)
+    void theNodeRestartsAndTheRunFinishes(Class<?> main) throws Exception {
         try (LocalCluster cluster = LocalCluster.start(1, SMALL)) {
             cluster.node(0).kill();
             Path log = cluster.folder().resolve("afflicted.log");
             List<String> command = SMALL.javaCommand();
-            command.addAll(List.of("-cp", System.getProperty("java.class.path"), Afflicted.class.getName()));
+            command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
             command.add(cluster.folder().toString());
             Process node = new ProcessBuilder(command)
                     .redirectErrorStream(true)
                     .redirectOutput(log.toFile())
                     .start();
             try (ClusterClient client = ClusterClient.connect(cluster.config())) {
+awaitIn(log, "joined as");
+                var _ = client.status();
+                Files.createFile(cluster.folder().resolve(SERVING));
+awaitIn(log, READY);
+assumeThat(Files.readString(log)).doesNotContain(MISSED);
                 var program = Verifier.check(ProgramSource.ofClass(Normalizing.class), MemoryInput.EMPTY);
                 var end = client.await(client.submit("sound", program, new byte[1], Map.of()), _ -> {}, _ -> {});
 
@@ -83,7 +148,14 @@ class DisabledClassTest {
                 assertThat(log).content().contains("the node restarts", "was being initialized");
             } finally {
                 node.destroyForcibly().waitFor();
+                System.out.println(Files.readString(log));
             }
+        }
+    }
+
+    private static void awaitIn(Path log, String words) throws IOException, InterruptedException {
+        while (!Files.readString(log).contains(words)) {
+            Thread.sleep(100);
         }
     }
 }

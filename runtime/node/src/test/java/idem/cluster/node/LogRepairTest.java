@@ -1,5 +1,13 @@
 package idem.cluster.node;
 
+import java.nio.file.Files;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Execution;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import java.io.RandomAccessFile;
+import idem.cluster.transport.Sha256;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.logs.LogPage;
@@ -13,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A program's log outlives the nodes that first had it. */
+@Execution(ExecutionMode.CONCURRENT)
 class LogRepairTest {
     @TempDir
     Path root;
@@ -64,6 +73,46 @@ class LogRepairTest {
 
             assertThat(cluster.send(node, offer).join()).isInstanceOf(Reply.NotYet.class);
             assertThat(has(cluster, node, run)).isFalse();
+        }
+    }
+
+    @Test
+    void keepersWhoseDisksRefuseALogArePassedOver() throws IOException {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Address leaving = cluster.addresses().getFirst();
+            String run = greet(cluster);
+            List<Address> others = List.of(cluster.newAddress(), cluster.newAddress(), cluster.newAddress(), cluster.newAddress());
+            for (Address refusing : others.subList(0, 3)) {
+                Node.format(cluster.config, refusing, cluster.data(refusing));
+                Files.createFile(cluster.data(refusing).resolve("program-logs"));
+            }
+            cluster.start(others);
+            cluster.awaitSettled(5);
+
+            InProcessCluster.await(() -> cluster.ask(new Request.Remove(leaving)) instanceof Reply.Done);
+
+            assertThat(has(cluster, others.getLast(), run)).isTrue();
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aNodeThatCannotReadItsLogCanStillBeRemoved() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Address leaving = cluster.addresses().getFirst();
+            String run = greet(cluster);
+            Path file = cluster.data(leaving).resolve("program-logs", Sha256.of(run.getBytes(UTF_8)));
+            InProcessCluster.await(() -> Files.exists(file));
+            cluster.kill(List.of(leaving));
+            Files.delete(file);
+            assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor()).isZero();
+            // Reading a pipe hangs for as long as a writer has it open.
+            try (var _ = new RandomAccessFile(file.toFile(), "rw")) {
+                cluster.start(List.of(leaving, cluster.newAddress()));
+                cluster.awaitSettled(2);
+
+                InProcessCluster.await(() -> cluster.ask(new Request.Remove(leaving)) instanceof Reply.Done);
+            }
         }
     }
 

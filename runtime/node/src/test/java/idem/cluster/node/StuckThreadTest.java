@@ -69,7 +69,6 @@ class StuckThreadTest {
     }
 
     @Test
-    @OpenBug(name = "jdk-call-keeps-the-only-thread", symptom = "the neighbour's results", sometimes = true)
     void aNeighbourGetsATurnThoughNobodyCancelsTheRun() throws Exception {
         try (var cluster = LocalCluster.start(
                         1, NodeOptions.sharing(1).withCores(1).withHeapMiB(128));

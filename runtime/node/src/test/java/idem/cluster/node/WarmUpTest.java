@@ -1,5 +1,10 @@
 package idem.cluster.node;
 
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import java.util.stream.Stream;
+import java.util.List;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.client.ClusterClient;
@@ -34,6 +39,20 @@ class WarmUpTest {
 
             assertThat(client.status().lastRun()).isZero();
             assertThat(client.status().nodes()).hasSize(1);
+        }
+    }
+
+    /** Any outgoing connection may take one of those, so no node can rely on it. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void itListensOnlyOnEphemeralPorts() throws Exception {
+        List<Integer> ends = Stream.of(Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range")).getFirst().trim().split("\\s+", 2))
+                .map(Integer::valueOf)
+                .toList();
+        try (var network = new WarmUpNetwork(ClusterConfig.onLoopback(FreePorts.onLoopback(1)))) {
+            assertThat(network.members())
+                    .map(member -> network.transportOf(member).self().address().port())
+                    .allSatisfy(port -> assertThat(port).isBetween(ends.getFirst(), ends.getLast()));
         }
     }
 

@@ -56,6 +56,19 @@ public final class FreePorts {
         return free;
     }
 
+    /** Returns ports for brief use, which the system chooses as it does for outgoing connections. So no node relies on one. */
+    public static List<Address> ephemeralOnLoopback(int count) throws IOException {
+        if (count == 0) {
+            return List.of();
+        }
+        try (ServerSocket socket = new ServerSocket()) {
+            socket.bind(new InetSocketAddress(Address.loopback(LOWEST).host(), 0));
+            List<Address> free = new ArrayList<>(ephemeralOnLoopback(count - 1));
+            free.add(Address.loopback(socket.getLocalPort()));
+            return List.copyOf(free);
+        }
+    }
+
     /** Returns the first port of each block. */
     private static int[] blocks() throws IOException {
         IntPredicate ephemeral = ephemeral();
