@@ -80,6 +80,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [failed-run-leaves-frames-on-the-worker](failed-run-leaves-frames-on-the-worker.md): A run that failed while it was being suspended left its frames on the worker.
 - [failed-run-shown-as-finished](failed-run-shown-as-finished.md): A run that failed was listed as `finished`.
 - [failed-submit-runs-later](failed-submit-runs-later.md): A `submit` that exited with 1, and named no run, was run all the same.
+- [failure-report-shows-other-frames](failure-report-shows-other-frames.md): A report showed frames that were not the exception's.
 - [fallback-names-a-lost-chunk](fallback-names-a-lost-chunk.md): A run that had lost a chunk of an open result went back to its fallback for ever.
 - [false-stall-runs-a-sound-run-out-of-memory](false-stall-runs-a-sound-run-out-of-memory.md): A stall that was none ran a sound run out of memory.
 - [finished-run-is-not-computed-again](finished-run-is-not-computed-again.md): A restored run computed nothing again if a voter's log had it as finished.
@@ -250,8 +251,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [parts-miss-a-circle-of-waits](parts-miss-a-circle-of-waits.md): An audit in parts missed a circle of waits.
 - [parts-pass-a-merge-that-never-ran](parts-pass-a-merge-that-never-ran.md): Every part passed a merge that would have waited for a silent sender.
 - [parts-pass-an-invented-failure](parts-pass-an-invented-failure.md): Every part passed an invented failure of an object with a slash in its name.
+- [parts-pass-forged-children](parts-pass-forged-children.md): Every part passed a forged line of children.
 - [pause-ends-a-healthy-run](pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
 - [pauses-leave-long-timeouts](pauses-leave-long-timeouts.md): Voters that were paused again and again had no leader for a minute afterwards.
+- [plot-omits-a-lost-node](plot-omits-a-lost-node.md): The plot of results omitted a lost node.
 - [power-cut-while-founding](power-cut-while-founding.md): A power cut just after the first election left no leader for good.
 - [program-logs-can-be-lost](program-logs-can-be-lost.md): A program's log goes with the three nodes that have it.
 - [python-float-setting-read-a-thousandfold](python-float-setting-read-a-thousandfold.md): A Python setting of 1.125 was read as 1125.
