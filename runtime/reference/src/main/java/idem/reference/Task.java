@@ -1,6 +1,5 @@
 package idem.reference;
 
-import java.util.concurrent.atomic.AtomicLong;
 import idem.api.Future;
 import idem.api.RequestFailedException;
 import idem.api.spi.Activity;
@@ -12,6 +11,7 @@ import idem.verifier.outcome.ThrowSite;
 import idem.verifier.outcome.Thrown;
 import idem.verifier.outcome.Trace;
 import idem.verifier.runtime.Exceptions;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -50,9 +50,9 @@ record Task(Function<@Nullable Object, ?> function, Words argument, Promise<?> p
             public void log(String label, String text, @Nullable Throwable thrown) {
                 var author = LogMessage.Author.ofTask(promise.caller(), callerName, promise.number());
                 if (++logged > passedOn.get()) {
-run.log.accept(LogMessage.of(author, logged, 0, label, text, thrown));
-passedOn.set(logged);
-}
+                    run.log.accept(LogMessage.of(author, logged, 0, label, text, thrown));
+                    passedOn.set(logged);
+                }
             }
         };
     }

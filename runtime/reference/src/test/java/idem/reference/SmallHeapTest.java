@@ -1,12 +1,12 @@
 package idem.reference;
 
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.api.Program;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,7 +38,8 @@ class SmallHeapTest {
         Process jvm = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx64m",
-option, "-XX:ActiveProcessorCount=" + cores,
+                        option,
+                        "-XX:ActiveProcessorCount=" + cores,
                         "-cp",
                         System.getProperty("java.class.path"),
                         getClass().getName(),

@@ -3,7 +3,6 @@ package idem.samples;
 import idem.api.Future;
 import idem.api.Idem;
 import idem.api.Program;
-import idem.api.Publisher;
 import idem.api.Wiring;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,14 +3,14 @@ package idem.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.host.MemoryHistory;
-
 import java.util.Arrays;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes tell of the restarts for a full heap in their earlier lives. Each case lists how many each node has had. */
 class RestartedNodesTest {
-    private final Script script = new Script(Workload.sized(Ring.class, "stops=8", "tokens=1", "laps=1000", "table_words=10", "filled=0"), 5, 5);
+    private final Script script = new Script(
+            Workload.sized(Ring.class, "stops=8", "tokens=1", "laps=1000", "table_words=10", "filled=0"), 5, 5);
 
     @ParameterizedTest
     @ValueSource(strings = {"1 1 1", "2"})

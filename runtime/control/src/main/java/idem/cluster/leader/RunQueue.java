@@ -1,17 +1,17 @@
 package idem.cluster.leader;
 
-import idem.engine.run.ExecutionState;
-import idem.cluster.ledger.NodeRecord;
-import java.util.Arrays;
 import idem.cluster.leader.AdmissionPolicy.Decision;
 import idem.cluster.leader.AdmissionPolicy.Overflow;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.QueueTicket;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.ledger.Twins;
 import idem.cluster.protocol.Calls;
+import idem.engine.run.ExecutionState;
 import idem.engine.run.RunCommand;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,7 +29,6 @@ import org.slf4j.LoggerFactory;
  */
 final class RunQueue {
     private static final long DECIDE_EVERY_MS = 50;
-
 
     /** A run that can't be recovered, as when it waits for a disk, holds up the queue no longer than this. */
     private static final long MOST_RECOVERY_MS = 30_000;
@@ -93,7 +92,8 @@ final class RunQueue {
         }
         if (!byRun.isEmpty() && !committing && clock.millis() >= dueMs) {
             dueMs = clock.millis() + DECIDE_EVERY_MS;
-            carryOut(AdmissionPolicy.decide(facts(), places.isEmpty() || awaitsRecovery(ledger) ? null : survey.load()));
+            carryOut(
+                    AdmissionPolicy.decide(facts(), places.isEmpty() || awaitsRecovery(ledger) ? null : survey.load()));
         }
     }
 
@@ -118,10 +118,15 @@ final class RunQueue {
 
     /** Until lost shards are back at work, the nodes seem to have room that they don't. */
     private boolean awaitsRecovery(Ledger ledger) {
-        Set<Integer> live = ledger.roster().disks().stream().filter(NodeRecord::isLive).map(NodeRecord::node).collect(Collectors.toSet());
+        Set<Integer> live = ledger.roster().disks().stream()
+                .filter(NodeRecord::isLive)
+                .map(NodeRecord::node)
+                .collect(Collectors.toSet());
         for (Seen seen : byRun.values()) {
             ExecutionState execution = seen.run.state().execution();
-            if (seen.run.isAdmitted() && execution.hasBegun() && !Arrays.stream(execution.nodes()).allMatch(live::contains)) {
+            if (seen.run.isAdmitted()
+                    && execution.hasBegun()
+                    && !Arrays.stream(execution.nodes()).allMatch(live::contains)) {
                 seen.recovers(execution.epoch() + 1, clock.millis());
             }
         }

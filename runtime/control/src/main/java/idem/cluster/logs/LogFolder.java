@@ -1,6 +1,5 @@
 package idem.cluster.logs;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import idem.cluster.consensus.ratis.SealedFile;
@@ -24,6 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,13 +39,14 @@ final class LogFolder {
     private boolean isFailing;
 
     LogFolder(Path folder, long mostBytes, DiskCalls calls) {
-this.calls = calls;
+        this.calls = calls;
         this.folder = folder;
         this.mostBytes = mostBytes;
     }
 
     Optional<LogPage> read(String run) {
-        try (var _ = calls.begin(); InputStream file = Files.newInputStream(fileOf(run));
+        try (var _ = calls.begin();
+                InputStream file = Files.newInputStream(fileOf(run));
                 InputStream in = new GZIPInputStream(file)) {
             return Optional.of(PAGES.decode(in.readAllBytes()));
         } catch (NoSuchFileException _) {

@@ -22,8 +22,11 @@ record LogKeepers(List<NodeRecord> staying) {
 
     /** Adds the nodes that are next in line, in place of those keepers that are {@code failing}. */
     List<NodeRecord> of(int disk, Set<Integer> failing) {
-        var sound = new LogKeepers(staying.stream().filter(node -> !failing.contains(node.node())).toList());
-        return Stream.concat(sound.of(disk).stream(), of(disk).stream()).distinct().toList();
+        var sound = new LogKeepers(
+                staying.stream().filter(node -> !failing.contains(node.node())).toList());
+        return Stream.concat(sound.of(disk).stream(), of(disk).stream())
+                .distinct()
+                .toList();
     }
 
     /** The disk itself comes first, and a machine has two copies only if there is no other. */

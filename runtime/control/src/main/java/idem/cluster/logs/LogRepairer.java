@@ -174,7 +174,7 @@ final class LogRepairer {
                     })
                     .exceptionally(_ -> {
                         silent.add(keeper.node());
-failing.add(keeper.node());
+                        failing.add(keeper.node());
                         return null;
                     });
         }

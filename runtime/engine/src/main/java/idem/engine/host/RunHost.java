@@ -575,8 +575,8 @@ public final class RunHost implements AutoCloseable {
         @Override
         public void fail(String why, Throwable cause) {
             if (cause instanceof StackOverflowError) {
-hasRunOutOfStack = true;
-}
+                hasRunOutOfStack = true;
+            }
             var _ = world.thenAccept(loaded -> loaded.program().retireClasses());
             if (MachineErrors.isLackOfMemory(cause)) {
                 outOfMemory(why);

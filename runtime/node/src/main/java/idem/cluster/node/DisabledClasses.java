@@ -39,7 +39,10 @@ final class DisabledClasses {
         }
         boolean isDue = ticks < LAST_LOOK_TICKS && (++ticks == FIRST_LOOK_TICKS || ticks == LAST_LOOK_TICKS);
         return isDue
-                ? FAILED.matcher(listClasses()).results().flatMap(row -> ifByAccident(row.group(1)).stream()).findAny()
+                ? FAILED.matcher(listClasses())
+                        .results()
+                        .flatMap(row -> ifByAccident(row.group(1)).stream())
+                        .findAny()
                 : Optional.empty();
     }
 

@@ -1,11 +1,11 @@
 package idem.cluster.node;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import idem.engine.scheduling.FairShares;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 
@@ -77,7 +77,8 @@ final class FairPool implements AutoCloseable {
         long nowNs = nanoClock.getAsLong();
         for (Turn turn : running) {
             if (nowNs - turn.startNs > LONGEST_TURN_NS
-                    && pool.getQueue().stream().anyMatch(task -> task instanceof Turn other && !other.account.equals(turn.account))) {
+                    && pool.getQueue().stream()
+                            .anyMatch(task -> task instanceof Turn other && !other.account.equals(turn.account))) {
                 turn.replace();
             }
         }

@@ -308,9 +308,9 @@ public final class Node implements AutoCloseable {
             files.close();
             spilled.close();
             workers.forget(run, share);
-if (host.hasRunOutOfStack()) {
-watchdog.stackRanOut();
-}
+            if (host.hasRunOutOfStack()) {
+                watchdog.stackRanOut();
+            }
         });
     }
 

@@ -96,7 +96,7 @@ final class Restart {
                     arguments(Files.readAllBytes(Path.of("/proc/self/cmdline"))));
             // A call allocates the first time, so both are rehearsed: no descriptor is that high, and no file unnamed.
             exec.run(LAST_DESCRIPTOR, 0, Arena.global().allocateFrom(""));
-            leave(new StringBuilder(","));
+            leave(",");
             return exec;
         } catch (IOException | NoSuchElementException unsupported) {
             return null;

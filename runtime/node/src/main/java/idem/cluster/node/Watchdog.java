@@ -1,8 +1,8 @@
 package idem.cluster.node;
 
-import idem.engine.host.MachineErrors;
 import idem.cluster.health.Health;
 import idem.cluster.transport.Transport;
+import idem.engine.host.MachineErrors;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -98,8 +98,8 @@ final class Watchdog implements AutoCloseable {
                             .ifPresent(why -> restart(Restart.lastWords(why)));
                     watchDisk();
                     if (restart != null) {
- disabledClasses.tick().ifPresent(this::restartFor);
-}
+                        disabledClasses.tick().ifPresent(this::restartFor);
+                    }
                 } else if (thrashing.hasLasted()) {
                     restartForMemory(outOfHeap);
                 }

@@ -1,12 +1,7 @@
 package idem.cluster.local;
 
-import static org.assertj.core.api.Assumptions.assumeThat;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Timeout;
-import java.util.concurrent.FutureTask;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import idem.api.Program;
 import idem.api.Publisher;
@@ -17,13 +12,17 @@ import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.Normalizer;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The stack or the heap of a node's process has once run out inside an initializer, which a sound run then needs. */
 @EnabledOnOs(OS.LINUX)
@@ -81,7 +80,7 @@ class DisabledClassTest {
             // That links it, which would otherwise be what fails, and harmlessly.
             var _ = Class.forName(VICTIM, false, Starved.class.getClassLoader()).getDeclaredFields();
             if (System.getProperty("idem.lastLife") == null) {
-            Thread.ofPlatform().start(new FutureTask<>(() -> starveOnce(Path.of(arguments[0], SERVING))));
+                Thread.ofPlatform().start(new FutureTask<>(() -> starveOnce(Path.of(arguments[0], SERVING))));
             }
             NodeMain.main(new String[] {arguments[0], "0", "1", "false", Lifetime.TIED.name()});
         }
@@ -91,8 +90,8 @@ class DisabledClassTest {
                 Thread.sleep(100);
             }
             if (initializeOnAFullHeap() == 0) {
-System.out.println(MISSED);
-}
+                System.out.println(MISSED);
+            }
             System.out.println(READY);
             return true;
         }
@@ -136,11 +135,11 @@ System.out.println(MISSED);
                     .redirectOutput(log.toFile())
                     .start();
             try (ClusterClient client = ClusterClient.connect(cluster.config())) {
-awaitIn(log, "joined as");
+                awaitIn(log, "joined as");
                 var _ = client.status();
                 Files.createFile(cluster.folder().resolve(SERVING));
-awaitIn(log, READY);
-assumeThat(Files.readString(log)).doesNotContain(MISSED);
+                awaitIn(log, READY);
+                assumeThat(Files.readString(log)).doesNotContain(MISSED);
                 var program = Verifier.check(ProgramSource.ofClass(Normalizing.class), MemoryInput.EMPTY);
                 var end = client.await(client.submit("sound", program, new byte[1], Map.of()), _ -> {}, _ -> {});
 

@@ -1,24 +1,24 @@
 package idem.cluster.node;
 
-import java.nio.file.Files;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.Execution;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.junit.jupiter.api.condition.OS;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import java.io.RandomAccessFile;
-import idem.cluster.transport.Sha256;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.logs.LogPage;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.transport.Address;
+import idem.cluster.transport.Sha256;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** A program's log outlives the nodes that first had it. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -81,7 +81,8 @@ class LogRepairTest {
         try (var cluster = new InProcessCluster(root, 1)) {
             Address leaving = cluster.addresses().getFirst();
             String run = greet(cluster);
-            List<Address> others = List.of(cluster.newAddress(), cluster.newAddress(), cluster.newAddress(), cluster.newAddress());
+            List<Address> others =
+                    List.of(cluster.newAddress(), cluster.newAddress(), cluster.newAddress(), cluster.newAddress());
             for (Address refusing : others.subList(0, 3)) {
                 Node.format(cluster.config, refusing, cluster.data(refusing));
                 Files.createFile(cluster.data(refusing).resolve("program-logs"));
@@ -105,7 +106,8 @@ class LogRepairTest {
             InProcessCluster.await(() -> Files.exists(file));
             cluster.kill(List.of(leaving));
             Files.delete(file);
-            assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor()).isZero();
+            assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor())
+                    .isZero();
             // Reading a pipe hangs for as long as a writer has it open.
             try (var _ = new RandomAccessFile(file.toFile(), "rw")) {
                 cluster.start(List.of(leaving, cluster.newAddress()));

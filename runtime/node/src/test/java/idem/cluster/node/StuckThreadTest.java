@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.api.Program;
 import idem.api.Wiring;
-import idem.bugs.OpenBug;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.local.LocalCluster;
 import idem.cluster.local.NodeOptions;

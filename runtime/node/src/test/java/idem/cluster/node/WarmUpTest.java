@@ -1,10 +1,5 @@
 package idem.cluster.node;
 
-import org.junit.jupiter.api.condition.OS;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import java.util.stream.Stream;
-import java.util.List;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.client.ClusterClient;
@@ -15,14 +10,19 @@ import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
@@ -46,7 +46,10 @@ class WarmUpTest {
     @Test
     @EnabledOnOs(OS.LINUX)
     void itListensOnlyOnEphemeralPorts() throws Exception {
-        List<Integer> ends = Stream.of(Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range")).getFirst().trim().split("\\s+", 2))
+        List<Integer> ends = Stream.of(Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range"))
+                        .getFirst()
+                        .trim()
+                        .split("\\s+", 2))
                 .map(Integer::valueOf)
                 .toList();
         try (var network = new WarmUpNetwork(ClusterConfig.onLoopback(FreePorts.onLoopback(1)))) {
