@@ -13,6 +13,7 @@ import idem.engine.trace.RunClock;
 import idem.engine.trace.RunTrace;
 import java.lang.System.Logger.Level;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +28,9 @@ import java.util.stream.Collectors;
 final class ShardMover {
     private static final System.Logger LOG = System.getLogger(ShardMover.class.getName());
 
+    /** A host repeats that its workers are held with each of its reports. */
+    private static final long HELD_LAPSES_NS = 5_000_000_000L;
+
     private final Network network;
     private final Proposer proposer;
     private final NodePool pool;
@@ -34,6 +38,7 @@ final class ShardMover {
     private final RunClock runClock;
     private final Handovers handovers;
     private final Standbys standbys;
+    private final Map<Integer, Long> heldNsByNode = new HashMap<>();
     private Direction.Borrowers borrowers = Direction.Borrowers.NONE;
 
     ShardMover(Network network, Proposer proposer, NodePool pool, LongSupplier nanoClock, long nowNs) {
@@ -76,6 +81,24 @@ final class ShardMover {
         handovers.hear(node, prefetched, nanoClock.getAsLong());
     }
 
+    /** Moves the shards that can't start on a node, if another has a worker for them. They have done nothing there to lose. */
+    void hear(EpochContext now, int node, Report.WorkersHeld held) {
+        long nowNs = nanoClock.getAsLong();
+        heldNsByNode.put(node, nowNs);
+        if (held.unstarted().isEmpty() || held.epoch() != now.epoch().number()) {
+            return;
+        }
+        heldNsByNode.values().removeIf(heldNs -> nowNs - heldNs > HELD_LAPSES_NS);
+        List<Member> free = pool.admitted().stream()
+                .filter(member -> !member.draining() && !heldNsByNode.containsKey(member.node()))
+                .toList();
+        if (!free.isEmpty()) {
+            Map<Integer, Integer> homes = now.rebalancer().house(now.nodes(), free, Map.of());
+            homes.keySet().retainAll(held.unstarted());
+            move(now.execution(), movesOf(homes, RunCommand.Cause.PLACEMENT));
+        }
+    }
+
     /** As {@link Coordinator#accused}. */
     void accused(EpochContext now, Set<Integer> nodes) {
         if (nodes.size() > Math.ceilDiv(pool.live().size(), 4)
@@ -106,14 +129,19 @@ final class ShardMover {
                         RunCommand.Cause.PLACEMENT));
     }
 
-    /** Gives up the moves that are being prepared, and replaces the owners that are lost. The survivors keep the checkpoints that are under way. */
-    void recover(EpochContext now) {
+    /**
+     * Gives up the moves that are being prepared, and replaces the owners that are lost.
+     *
+     * @param mayCarry whether the survivors should keep the checkpoints that are under way
+     */
+    void recover(EpochContext now, boolean mayCarry) {
         abandonMoves();
         List<RunCommand.Move> moves = evacuation(now);
         propose(new RunCommand.Reassign(
                 now.execution().epoch(),
                 moves,
-                now.epoch().hasBegunCheckpoints()
+                mayCarry
+                        && now.epoch().hasBegunCheckpoints()
                         && now.epoch().hasSurvivorsOf(moves)
                         && !now.epoch().hasFrailLayer(NodePool.disksOf(pool.live())),
                 false,

@@ -209,9 +209,12 @@ public final class FutureTable {
         observedValues.compare(settled(sighting.name()));
     }
 
-    /** Hears of a commit. What others have seen is kept for as long as a replay may yet give that future a value. */
-    public void commitSightings(Predicate<FutureName> isYetToBeMade) {
-        observedValues.commit(name -> {
+    /**
+     * Hears of a commit at which all replays had caught up. Before that, a child that is yet to be born looks like one that has
+     * gone. What others have seen is kept for as long as that future may yet get a value.
+     */
+    public void expireSightings(Predicate<FutureName> isYetToBeMade) {
+        observedValues.expire(name -> {
             Cell cell = cells.get(name);
             return cell == null ? isYetToBeMade.test(name) : cell.end().words == null;
         });
@@ -322,6 +325,7 @@ public final class FutureTable {
             cell.escaped = !isHomeOf(cell);
             if (cell.large && isWanted(cell.name())) {
                 cell.dormant = true;
+                cell.unpinned = true;
                 listener.noLongerWanted(cell.name());
             } else if (cell.mayBeNamed() && !isHomeOf(cell)) {
                 // Its home has kept it only if the flags below say so.
@@ -424,6 +428,15 @@ public final class FutureTable {
     @SuppressWarnings("ReferenceEquality") // Two cells may have one name.
     boolean isKeptAtHome(Cell link) {
         return cells.get(link.name()) == link && (!isHomeOf(link) || (link.escaped && link.foundAfterReplay));
+    }
+
+    /** Says whether a pin may be withdrawn, and notes that it is. It may not if the future has proved to be a link, and so may have been named. */
+    boolean unpin(FutureName name) {
+        Cell cell = cells.get(name);
+        if (cell != null && !cell.isLink()) {
+            cell.unpinned = true;
+        }
+        return cell == null || cell.unpinned;
     }
 
     /** Keeps a link that a message has named past the next commit, after which pins take over. */
@@ -556,7 +569,7 @@ public final class FutureTable {
         }
         recent.offer(cell);
         if (cells.get(cell.name()) == cell) {
-            if (cell.isLink()) {
+            if (cell.isLink() && !cell.unpinned) {
                 listener.kept(cell);
             } else if (!cell.large) {
                 cells.remove(cell.name());

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import idem.bugs.OpenBug;
 import idem.engine.calls.SharedParts;
 import idem.engine.calls.Values;
 import idem.engine.calls.WordList;
@@ -103,25 +102,21 @@ class FutureTableTest {
         FutureTable faulty = table(true);
         reader.sightings().tell(BitSet.valueOf(new long[] {1}), _ -> 0, (_, sighting) -> faulty.hear(sighting));
         for (int commit = 0; commit < 40; commit++) {
-            faulty.commitSightings(NAME::equals);
+            faulty.expireSightings(NAME::equals);
         }
 
         assertThatThrownBy(() -> filled(faulty, 2)).isInstanceOf(ValueDivergence.class);
     }
 
-    /** A shard can't tell that a future is yet to be made if its caller has not been born. */
     @Test
-    @OpenBug(name = "unborn-child-escapes-the-replay-check", symptom = "Expecting code to raise a throwable")
-    void soIsThatOfAChildWhichTheReplayIsSlowToSpawn() {
-        FutureTable reader = table(false);
-        var _ = take(reader, filled(table(true), 1));
-        FutureTable faulty = table(true);
-        reader.sightings().tell(BitSet.valueOf(new long[] {1}), _ -> 0, (_, sighting) -> faulty.hear(sighting));
+    void thatOfAChildWhichHasGoneIsDroppedInTheEnd() {
+        FutureTable home = table(true);
+        home.hear(new ObservedValues.Sighting(NAME, 1));
         for (int commit = 0; commit < 40; commit++) {
-            faulty.commitSightings(_ -> false);
+            home.expireSightings(_ -> false);
         }
 
-        assertThatThrownBy(() -> filled(faulty, 2)).isInstanceOf(ValueDivergence.class);
+        assertThat(home.sightings().areAnyAwaited()).isFalse();
     }
 
     @Test
@@ -240,6 +235,32 @@ class FutureTableTest {
     private static Set<FutureName> pinsOf(FutureTable table) {
         var statics = StaticObjects.of(new TreeMap<>(), FutureTableTest.class.getClassLoader());
         return table.save(new ImageWriter(statics), CellWriter.forCheckpointOf(table), new DeferredValues());
+    }
+
+    @Test
+    void aLinkIsNamedToOthersOnlyIfItsPinStands() {
+        Cell link = history(table(true));
+        FutureTable pinning = table(false);
+        FutureTable withdrawing = table(false);
+        var _ = mention(link, pinning, false);
+        var _ = mention(link, withdrawing, false);
+
+        assertThat(withdrawing.unpin(link.name())).isTrue();
+
+        assertThat(mention(link, withdrawing, true).mayBeNamed()).isFalse();
+        assertThat(mention(link, pinning, true).mayBeNamed()).isTrue();
+        assertThat(pinning.unpin(link.name())).isFalse();
+    }
+
+    private static Cell mention(Cell link, FutureTable reader, boolean copied) {
+        CellWriter writer = CellWriter.forMessage();
+        writer.add(link);
+        if (copied) {
+            writer.addWanted(link);
+        }
+        var words = new WordBuffer();
+        var _ = writer.writeTo(words);
+        return reader.absorb(new WordCursor(Arrays.copyOf(words.array(), words.size())))[0];
     }
 
     private static Cell history(FutureTable home) {

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -93,6 +92,38 @@ class ImageTest {
         ImageWriter onTop = new ImageWriter(STATICS, neverStored);
         onTop.repeat(section);
         assertThat(onTop.finish().newBytes()).isLessThan(200);
+    }
+
+    @Test
+    void aSharedValueIsFoundAgainInEverySection() {
+        long[] table = {7};
+        Externals sharing = new Externals() {
+            @Override
+            public boolean isExternal(Class<?> type) {
+                return false;
+            }
+
+            @Override
+            public boolean isShared(Object object) {
+                return object == table;
+            }
+
+            @Override
+            public void write(Object external, ImageWriter out) {}
+
+            @Override
+            public Object read(ImageReader in) {
+                return table;
+            }
+        };
+        List<Object[]> graphs = List.of(new Object[] {table}, new Object[] {table}, new Object[] {1L, table});
+        ImageWriter out = new ImageWriter(STATICS);
+        graphs.forEach(graph -> out.writeSection(() -> out.writeGraph(graph, sharing)));
+
+        ImageReader in = new ImageReader(STATICS, List.of(out.finish().blob()));
+
+        graphs.forEach(
+                graph -> in.readSection(() -> assertThat(in.readGraph(sharing)).isEqualTo(graph)));
     }
 
     @Test
@@ -324,7 +355,7 @@ class ImageTest {
 
     private Image store(Image image) {
         stored = Image.select(stored, image.kept());
-        Stream.of(image.survivors(), image.blob()).filter(Objects::nonNull).forEach(blob -> {
+        Stream.concat(image.apart().stream(), Stream.of(image.blob())).forEach(blob -> {
             stored.add(blob);
             writtenBytes += blob.length;
         });
