@@ -72,6 +72,8 @@ final class RunQueue {
     private final LoadSurvey survey;
     private final Map<Long, Seen> byRun = new HashMap<>();
     private final Map<Long, Integer> places = new HashMap<>();
+    private long placesVersion = -1;
+    private boolean isAnyQueued;
     private Set<Long> admittedTags = Set.of();
     private long seenVersion = -1;
     private long dueMs;
@@ -85,7 +87,7 @@ final class RunQueue {
 
     void tick(Ledger ledger) {
         follow(ledger);
-        if (places.isEmpty()) {
+        if (!isAnyQueued) {
             survey.forget();
         } else if (!admittedTags.isEmpty()) {
             survey.askIfDue(ledger.roster(), () -> AdmissionPolicy.heapPercentOfInterest(facts()), clock.millis());
@@ -93,7 +95,7 @@ final class RunQueue {
         if (!byRun.isEmpty() && !committing && clock.millis() >= dueMs) {
             dueMs = clock.millis() + DECIDE_EVERY_MS;
             carryOut(
-                    AdmissionPolicy.decide(facts(), places.isEmpty() || awaitsRecovery(ledger) ? null : survey.load()));
+                    AdmissionPolicy.decide(facts(), !isAnyQueued || awaitsRecovery(ledger) ? null : survey.load()));
         }
     }
 
@@ -110,9 +112,17 @@ final class RunQueue {
         }
     }
 
-    /** Returns a run's place in the queue, from 1, or 0 if it is not there. */
+    /** Returns a run's place in the queue of a ledger, which need not be the latest: from 1, or 0 if it is not there. */
     int placeOf(RunRecord run, Ledger ledger) {
-        follow(ledger);
+        if (run.isQueued() && ledger.version() != placesVersion) {
+            placesVersion = ledger.version();
+            places.clear();
+            ledger.running().stream()
+                    .filter(other -> other.isQueued() && !other.isTwin())
+                    .map(other -> factsOf(new Seen(other, 0)))
+                    .sorted(AdmissionPolicy.QUEUE_ORDER)
+                    .forEachOrdered(other -> places.put(other.id(), places.size() + 1));
+        }
         return run.isQueued() ? places.getOrDefault(run.id(), 1) : 0;
     }
 
@@ -152,11 +162,7 @@ final class RunQueue {
         }
         byRun.keySet().retainAll(runs.stream().map(RunRecord::id).collect(Collectors.toSet()));
         runs.forEach(this::see);
-        places.clear();
-        facts().stream()
-                .filter(run -> run.ticket().queued())
-                .sorted(AdmissionPolicy.QUEUE_ORDER)
-                .forEachOrdered(run -> places.put(run.id(), places.size() + 1));
+        isAnyQueued = runs.stream().anyMatch(RunRecord::isQueued);
     }
 
     private void see(RunRecord run) {
@@ -187,15 +193,11 @@ final class RunQueue {
     }
 
     private List<AdmissionPolicy.Run> facts() {
-        return byRun.values().stream()
-                .map(seen -> new AdmissionPolicy.Run(
-                        seen.run.id(),
-                        seen.run.origin().booking().priority(),
-                        seen.run.origin().codeSha256(),
-                        seen.run.ticket(),
-                        clock.millis() - seen.sinceMs,
-                        overflowOf(seen)))
-                .toList();
+        return byRun.values().stream().map(this::factsOf).toList();
+    }
+
+    private AdmissionPolicy.Run factsOf(Seen seen) {
+        return new AdmissionPolicy.Run(seen.run.id(), seen.run.origin().booking().priority(), seen.run.origin().codeSha256(), seen.run.ticket(), clock.millis() - seen.sinceMs, overflowOf(seen));
     }
 
     private Overflow overflowOf(Seen seen) {

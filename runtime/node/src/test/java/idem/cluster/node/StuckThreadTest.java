@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import static org.assertj.core.api.Assertions.contentOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.api.Program;
@@ -59,6 +60,7 @@ class StuckThreadTest {
             long neighbour = submit(client, RunsTest.Steps.class);
 
             client.cancel(stuck);
+            InProcessCluster.await(() -> contentOf(cluster.node(0).log().toFile()).contains("restarts"));
 
             InProcessCluster.await(
                     () -> client.watch(neighbour, 0, Duration.ZERO).status().outcome() != null);
