@@ -1,5 +1,6 @@
 package idem.cluster.client;
 
+import idem.cluster.ledger.CommandId;
 import idem.cluster.membership.Directory;
 import idem.cluster.membership.LeaderSearch;
 import idem.cluster.protocol.Calls;
@@ -88,6 +89,11 @@ final class LeaderClient {
         search.votersAre(status.voters());
         onStatus.accept(status);
         return status;
+    }
+
+    /** Needs no witness, since the change may be to replace one that is gone. */
+    CommandId newCommandId() {
+        return ask(new Request.Status(), Reply.Status.class).status().newCommandId();
     }
 
     /** Hears who votes now. If that is news, other nodes may have come and gone too. */
