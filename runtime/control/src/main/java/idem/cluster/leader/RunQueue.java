@@ -94,8 +94,7 @@ final class RunQueue {
         }
         if (!byRun.isEmpty() && !committing && clock.millis() >= dueMs) {
             dueMs = clock.millis() + DECIDE_EVERY_MS;
-            carryOut(
-                    AdmissionPolicy.decide(facts(), !isAnyQueued || awaitsRecovery(ledger) ? null : survey.load()));
+            carryOut(AdmissionPolicy.decide(facts(), !isAnyQueued || awaitsRecovery(ledger) ? null : survey.load()));
         }
     }
 
@@ -197,7 +196,13 @@ final class RunQueue {
     }
 
     private AdmissionPolicy.Run factsOf(Seen seen) {
-        return new AdmissionPolicy.Run(seen.run.id(), seen.run.origin().booking().priority(), seen.run.origin().codeSha256(), seen.run.ticket(), clock.millis() - seen.sinceMs, overflowOf(seen));
+        return new AdmissionPolicy.Run(
+                seen.run.id(),
+                seen.run.origin().booking().priority(),
+                seen.run.origin().codeSha256(),
+                seen.run.ticket(),
+                clock.millis() - seen.sinceMs,
+                overflowOf(seen));
     }
 
     private Overflow overflowOf(Seen seen) {

@@ -1,7 +1,7 @@
 package idem.cluster.node;
 
-import static org.assertj.core.api.Assertions.contentOf;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import idem.api.Program;
 import idem.api.Wiring;
@@ -60,7 +60,8 @@ class StuckThreadTest {
             long neighbour = submit(client, RunsTest.Steps.class);
 
             client.cancel(stuck);
-            InProcessCluster.await(() -> contentOf(cluster.node(0).log().toFile()).contains("restarts"));
+            InProcessCluster.await(
+                    () -> contentOf(cluster.node(0).log().toFile()).contains("restarts"));
 
             InProcessCluster.await(
                     () -> client.watch(neighbour, 0, Duration.ZERO).status().outcome() != null);
