@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
+@Timeout(600)
 class SharedTasksTest {
     @Test
     void tasksThatFitInTheHeapOnlyInTurnAreNotRunOnAllCoresAtOnce(@TempDir Path folder) throws IOException {

@@ -105,16 +105,13 @@ final class Workers implements AutoCloseable {
     }
 
     /** Ticks a run until it is forgotten, and stops it if it takes too much memory. */
-    synchronized void watch(long id, RunWorkers run, Runnable tick, MemoryGuard.Ward ward) {
-        if (suspects.hasFilledTheHeapTwice(id)) {
-            run.markStarved();
-        }
-        suspects.add(id, run);
+    synchronized void watch(RunWorkers run, Runnable tick, MemoryGuard.Ward ward) {
         guard.watch(run, ward);
         ticks.put(run, tick);
         if (timer == null) {
             Runnable tickAll = () -> {
                 nudge();
+                pool.replaceOverrunning();
                 double before = busyShare;
                 busyShare = KEPT_PER_TICK * before + (1 - KEPT_PER_TICK) * pool.runningTasks() / pool.threads();
                 ticks.values().forEach(Workers::survive);
@@ -125,7 +122,6 @@ final class Workers implements AutoCloseable {
 
     synchronized void forget(long id, RunWorkers run) {
         stopping.put(id, run.new Stragglers());
-        suspects.remove(id);
         guard.forget(run);
         ticks.remove(run);
         if (ticks.isEmpty() && timer != null) {
