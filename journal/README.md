@@ -158,6 +158,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [ten-thousand-schedules](ten-thousand-schedules.md): a long search on whole nodes, with wider faults than the usual ones.
 - [restored-tests](restored-tests.md): the tests that were loosened up to 0.2.0, and how each was restored.
 - [weak-tests](weak-tests.md): the fault tests that were loosened or may fail by chance, and the state of each.
+- [unexplained-events](unexplained-events.md): thirteen events with no known cause, and what a second look found.
 - [contradictions-in-the-manual](contradictions-in-the-manual.md): eleven places where two pages disagreed, and which promise was kept.
 - [leads-on-answers-and-hangs](leads-on-answers-and-hangs.md): what became of the things that a review had only suspected.
 - [what-earns-its-place](what-earns-its-place.md): which doubtful mechanisms could show their worth when they were switched off.

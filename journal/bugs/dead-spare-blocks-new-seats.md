@@ -8,4 +8,4 @@
 
 **Fix.** `VoterReconfigurer` gives up an unanswered offer as soon as its node is suspected. Nothing has been logged by then. A spare that dies after it has answered still costs up to 12 s.
 
-**Test.** `RentedMachinesTest.aSpareThatVanishesBeforeItHasTakenItsSeatHoldsUpNoOther`.
+**Test.** `RentedMachinesTest.aSpareThatVanishesBeforeItHasTakenItsReplicaHoldsUpNoOther`.

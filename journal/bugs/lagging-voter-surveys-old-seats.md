@@ -8,6 +8,6 @@
 
 **Fix.** A survey asks nodes about all of their seats, and also asks whichever nodes have lately asked this one.
 
-**Test.** `QuorumTest.aVoterThatMissedAChangeOfSeatsHelpsAfterAPowerCut`.
+**Test.** `QuorumTest.aVoterThatMissedAChangeOfReplicasHelpsAfterAPowerCut`.
 
 **Cost.** A new request and reply.

@@ -8,6 +8,6 @@
 
 **Fix.** A seat has left if no node is at its address, and either it is not a founder's or its folder has turned up elsewhere. Such a seat is replaced or dropped. Left: one of two voters can't move, since the pair can commit nothing without it.
 
-**Test.** `QuorumTest.aLeaderThatMovesLeavesNoSeatAtItsOldAddress`.
+**Test.** `QuorumTest.aLeaderThatMovesLeavesNoReplicaAtItsOldAddress`.
 
 **Cost.** None.

@@ -14,7 +14,7 @@ A node that starts with a file that names a later era enters that era before it 
 and no message of it has come. So they are in the very state of a cluster that has only restarted, whose majority must serve. Only waiting for every machine on which a recovery might have been made would tell the two apart, and any machine may be that.
 
 **Test.** `SecondHistoryTest.theOldVotersAreToldOfARecoveryAtNewAddresses` and `aClientThatKnowsOfARecoveryIsNotServedByANodeThatDoesNot`.
-`ReturningDiskTest.aDiskThatIsRestoredFromBeforeARecoveryStaysInTheLaterEra` has the node's file. `SecondHistoryTest.anOldVoterThatNoRecoveredNodeReachesServesNobody` is expected to fail.
+`ReturningDiskTest.aDiskThatIsRestoredFromBeforeARecoveryStaysInTheLaterGeneration` has the node's file. `SecondHistoryTest.anOldVoterThatNoRecoveredNodeReachesServesNobody` is expected to fail.
 
 **Cost.** A new entry, and a list in the ledger. The leader of a recovered cluster dials four of those addresses a second, for good. Founding a cluster afresh with the same file means deleting its line `era=`.
 

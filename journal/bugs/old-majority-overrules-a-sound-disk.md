@@ -8,6 +8,6 @@
 
 **Fix.** A node answers a survey with all of its seats and its mark, as in [the revived group](old-disk-revives-an-old-group.md). The group stays closed, and the logs say which disk knows more.
 
-**Test.** `OldDisksTest.twoOldDisksOfThreeDoNotOverruleASoundOneThatHasChangedItsSeat`.
+**Test.** `OldDisksTest.twoOldDisksOfThreeDoNotOverruleASoundOneThatHasChangedItsReplica`.
 
 **Cost.** That of the mark. The way out of this state is `idem cluster recover`.

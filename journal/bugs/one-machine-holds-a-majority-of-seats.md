@@ -8,6 +8,6 @@
 
 **Fix.** A cluster is founded with one seat on each host, unless all share one. The leader drops a seat whose machine has another, as long as two other machines have seats, which covers `--machine`. A group that is all on one machine now gets new seats there.
 
-**Test.** `FoundingSeatsTest`. The dropping has no test of its own, since each simulated node has its own machine.
+**Test.** `FoundingReplicasTest`. The dropping has no test of its own, since each simulated node has its own machine.
 
 **Cost.** Nodes on two hosts are founded with two voters, and stop when either of those does.

@@ -8,6 +8,6 @@
 
 **Fix.** A node that is down is now removed only once its seat has gone. Random schedules showed why: one came back just as it was removed, by when the group needed it. `SeatKeeper` also reads from the roster that a seat has no node.
 
-**Test.** `QuorumTest.aDeadVoterThatWasRemovedLosesItsSeatUnderTheNextLeader`.
+**Test.** `QuorumTest.aDeadVoterThatWasRemovedLosesItsReplicaUnderTheNextLeader`.
 
 **Cost.** None.

@@ -12,7 +12,6 @@ A look also no longer advances the merge of an object that is waiting for its sh
 As a net, an inbox that is empty must have served all that came, which is checked when it empties and at each checkpoint.
 An object that is left with requests of the wiring's, or with sorted ones, would be reported as waiting.
 
-**Test.** `AuditedEndTest.lookingAtQueuesNeedsNoMemoryAndLosesNoRequest`, `requestsThatVanishFromAQueueFailTheRun` for the net, and
-`WordQueueTest.requestsAreCountedWhereTheyLie`.
+**Test.** `AuditedEndTest.lookingAtQueuesNeedsNoMemoryAndLosesNoRequest`, and `requestsThatVanishFromAQueueFailTheRun` for the net.
 
 **Cost.** A look still allocates a little for each object. On a heap that is quite full, that now counts as the run's lack of memory, as any other allocation would.

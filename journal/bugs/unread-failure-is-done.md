@@ -11,6 +11,6 @@ prints a warning with its method, line and message, and `--json` has `threw` and
 failures on purpose. A task has no line, since it may have run on another node. One that threw is never checkpointed as not begun, so it is counted once.
 Every simulated schedule compares this with the reference.
 
-**Test.** `SameReportTest.requestsAndTasksThatThrewAreCountedThoughNobodyReadsTheirFutures`, and `StoredOutcomeTest`.
+**Test.** `SameReportTest.requestsAndTasksThatThrewAreCountedThoughNobodyReadsTheirFutures`, and `OutcomeCollectorTest.whatThrewIsKeptInAStoredOutcome`.
 
 **Cost.** A stored outcome has one more field. `StoredOutcome` reads those of earlier builds, which can't read the new ones. Each request that throws has its stack trace looked at; not measured.

@@ -9,6 +9,6 @@
 **Fix.** Opening fails if the folder is gone. A seat that has lost what it had synced counts as lost, even alone. No node deletes a seat for a history that lacks its mark.
 A node whose data folder has vanished restarts itself as a new disk, and a restart no longer repeats `--found`.
 
-**Test.** `SecondHistoryTest.aLoneSeatWhoseFilesVanishStaysClosed`. The restart has no test of its own.
+**Test.** `SecondHistoryTest.aLoneReplicaWhoseFilesVanishStaysClosed`. The restart has no test of its own.
 
 **Cost.** None.

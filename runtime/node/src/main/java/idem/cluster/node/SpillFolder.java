@@ -7,6 +7,7 @@ import idem.cluster.store.Folders;
 import idem.cluster.transport.DistinctLog;
 import idem.engine.ports.SharedBytes;
 import idem.engine.ports.SpillDisk;
+import java.io.EOFException;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -207,6 +208,8 @@ final class SpillFolder {
             try (var file = new RandomAccessFile(path.toFile(), "r")) {
                 file.seek(offsets[piece]);
                 file.readFully(bytes);
+            } catch (EOFException e) {
+                throw new IOException(path + " is cut short", e);
             }
             if (checksum(bytes, 0, bytes.length) != checksums[piece]) {
                 throw new IOException(path + " is damaged");

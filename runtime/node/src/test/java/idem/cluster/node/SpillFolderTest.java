@@ -59,6 +59,14 @@ class SpillFolderTest {
     }
 
     @Test
+    void aFileThatWasCutShortIsNamed() throws IOException {
+        SpillDisk.File file = writeAll();
+        Files.write(path.resolve("1"), new byte[1]);
+
+        assertThatIOException().isThrownBy(() -> file.read(0)).withMessageEndingWith("1 is cut short");
+    }
+
+    @Test
     void aRunThatEndsLeavesNoFileEvenIfItWritesLate() {
         var _ = writeAll();
         var _ = disk.write(List.of(piece(0, 8)));
