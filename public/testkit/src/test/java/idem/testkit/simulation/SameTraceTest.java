@@ -106,6 +106,11 @@ class SameTraceTest {
     }
 
     @Test
+    void aProgramsOwnFillInStackTraceReturnsWhatItSays() {
+        assertThat(reportOfBoth(Refilling.class)).contains("it gave null and 8");
+    }
+
+    @Test
     void takingATraceRunsNoneOfTheProgramsCode() {
         Subject subject = Workload.sized(Nosy.class).subject();
         assertThat(Simulation.runWithRoundTrips(subject).violations()).isEmpty();
@@ -347,6 +352,32 @@ class SameTraceTest {
             } catch (NumberFormatException e) {
                 kept.add(new Gap(table.loss(year).get(), e));
             }
+        }
+    }
+
+    public static final class Refilling implements Program {
+        static final class Cheap extends RuntimeException {
+            @Override
+            @SuppressWarnings("NullAway") // Programs do this, to spare the stack.
+            public synchronized Throwable fillInStackTrace() {
+                return null;
+            }
+
+            long fillInStackTrace(int depth) {
+                return 2L * depth;
+            }
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            Loss table = wiring.create("table", Loss.class, Future::of);
+            wiring.create("portfolio", Runner.class, () -> {
+                        int depth = table.loss(4).get();
+                        var cheap = new Cheap();
+                        throw new IllegalStateException(
+                                "it gave " + cheap.fillInStackTrace() + " and " + cheap.fillInStackTrace(depth));
+                    })
+                    .run();
         }
     }
 

@@ -126,7 +126,7 @@ final class Calls {
     }
 
     private boolean takesAStack(MethodInsnNode call) {
-        return (call.name.equals("<init>") || call.name.equals("fillInStackTrace"))
+        return (call.name.equals("<init>") || (call.name.equals("fillInStackTrace") && call.desc.startsWith("()L")))
                 && call.getOpcode() != Opcodes.INVOKESTATIC
                 && hierarchy.isSubtype(call.owner, "java/lang/Throwable");
     }
@@ -140,6 +140,9 @@ final class Calls {
             before(call, new VarInsnNode(arguments[i].getOpcode(Opcodes.ILOAD), slots[i]));
         }
         method.instructions.insert(call, Substitutes.runtime("Exceptions", "made", "(Ljava/lang/Throwable;)V"));
+        if (!call.desc.endsWith(")V")) {
+            method.instructions.insert(call, new InsnNode(Opcodes.SWAP));
+        }
     }
 
     private static boolean needsText(Type part) {
