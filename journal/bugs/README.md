@@ -296,6 +296,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [reference-needs-more-heap-on-more-cores](reference-needs-more-heap-on-more-cores.md): The reference needed more heap on more cores.
 - [reference-rewalks-forwarded-futures](reference-rewalks-forwarded-futures.md): The reference walked a chain of forwarded futures at every reading.
 - [reference-runs-deleted-default](reference-runs-deleted-default.md): The check deleted a default method that a reference runs.
+- [refilled-exception-crashes-the-nodes](refilled-exception-crashes-the-nodes.md): A call of `fillInStackTrace` crashed node after node.
 - [refused-submission-blocks-a-run](refused-submission-blocks-a-run.md): A refused submission's garbage kept a sound run waiting for ever.
 - [released-runs-fail-verify-after-the-upgrade](released-runs-fail-verify-after-the-upgrade.md): Sound runs of version 0.2.0 no longer verified.
 - [remove-after-a-restore-retires-an-unseen-disk](remove-after-a-restore-retires-an-unseen-disk.md): After a restore, `remove` retired a stopped disk with the only copies of a run.
