@@ -34,7 +34,6 @@ A tester's later lead: [a stall was undone only in a quiet run](bugs/stall-waits
 
 ## Neither proved nor dismissed
 - Two runs that are both on a node's cores when it restarts for a full heap are not blamed (`Suspects`), so it may restart without end. Two tries did not show it.
-- A submission that is sent again across a recovery may name a holder that the new roster lacks. If every copy then goes, a fetch would wait instead of failing.
 - After a restart of 160 nodes, nobody found the new leader for 22 s, once. After resets on a grid, a node stayed suspected for 15 s, once.
 - A run once saved nothing for 80 s through six recoveries. Over 30 nodes to set aside may take many minutes.
 - Pins alone may fill a backlog of a few kilobytes. The check of protobuf gave no verdict in a minute.

@@ -18,3 +18,5 @@ Treating a hole before the synced length as damage would make the replica lost i
 **Test.** `DamagedLogTest`, whose three cases for a lone voter fail without the fix.
 
 **Cost.** None while logs are sound. A cut keeps up to 4 MiB more until its replica is replaced.
+
+**On a full disk, by reasoning.** The log is cut only after the dropped entries are synced beside it, so a failure there loses nothing. The replica counts as lost until it can be opened, which is tried every 5 s, each time with room from the reserve. This was not run.
