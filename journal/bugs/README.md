@@ -22,6 +22,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [checkpoint-age-shows-zero](checkpoint-age-shows-zero.md): A checkpoint's age showed as 0 while no node with shards answered.
 - [checkpoint-copies-shared-records](checkpoint-copies-shared-records.md): A checkpoint copied a shared list for each holder.
 - [checkpoint-lost-under-churn](checkpoint-lost-under-churn.md): A checkpoint that loses all of its holders costs only time.
+- [checkpoint-of-idle-holders-of-a-shared-value-is-unreadable](checkpoint-of-idle-holders-of-a-shared-value-is-unreadable.md): A checkpoint of many idle objects that kept a shared value could not be read.
+- [checkpoint-over-2-gib](checkpoint-over-2-gib.md): A shard with over 2 GiB of new state failed its run.
 - [child-waits-only-on-cluster](child-waits-only-on-cluster.md): A child was left waiting only on a cluster.
 - [chunks-with-one-hash](chunks-with-one-hash.md): Two arrays with one XXH3 hash became one array.
 - [churn-outruns-checkpoints](churn-outruns-checkpoints.md): Machines that went one at a time took a run's committed checkpoint.
@@ -83,6 +85,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [failure-report-shows-other-frames](failure-report-shows-other-frames.md): A report showed frames that were not the exception's.
 - [fallback-names-a-lost-chunk](fallback-names-a-lost-chunk.md): A run that had lost a chunk of an open result went back to its fallback for ever.
 - [false-stall-runs-a-sound-run-out-of-memory](false-stall-runs-a-sound-run-out-of-memory.md): A stall that was none ran a sound run out of memory.
+- [faults-put-off-the-end](faults-put-off-the-end.md): Steady faults kept a run from ending after its last result.
 - [finished-run-is-not-computed-again](finished-run-is-not-computed-again.md): A restored run computed nothing again if a voter's log had it as finished.
 - [first-try-of-a-deleted-run-returns](first-try-of-a-deleted-run-returns.md): An uncommitted submission escapes its run's tombstone.
 - [forgotten-run-is-called-deleted](forgotten-run-is-called-deleted.md): A forgotten run is called deleted, if another with its number was.
@@ -101,6 +104,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [full-heap-taken-for-a-lost-checkpoint](full-heap-taken-for-a-lost-checkpoint.md): A fetch that ran out of memory was taken for a lost checkpoint.
 - [full-out-folder-destroys-saved-results](full-out-folder-destroys-saved-results.md): With `--out` full, `idem run` deleted the only copies of the other results.
 - [gathered-ring-is-spread-again](gathered-ring-is-spread-again.md): A ring that has been gathered is spread again.
+- [gossip-dials-out-of-turn](gossip-dials-out-of-turn.md): Gossip opened a second connection after a reset.
 - [grown-cluster-unreachable-without-founder](grown-cluster-unreachable-without-founder.md): No command reached a grown cluster whose founder was down (open in part).
 - [growth-is-noted-too-late](growth-is-noted-too-late.md): A group that had only just grown could be revived by two old disks.
 - [growth-mark-has-a-window](growth-mark-has-a-window.md): Two disks from just before a fourth voter was proposed revived the three.
@@ -186,6 +190,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [lost-initial-state-hangs-silently](lost-initial-state-hangs-silently.md): A run whose initial state was lost hung, and said nothing.
 - [lost-leaders-log-renumbers-runs](lost-leaders-log-renumbers-runs.md): A dead leader's uncommitted entries renumbered saved runs.
 - [lost-seat-counts-until-replaced](lost-seat-counts-until-replaced.md): A lost seat counts as missing until it has been replaced.
+- [lost-shard-goes-to-a-node-in-a-long-call](lost-shard-goes-to-a-node-in-a-long-call.md): A shard that could get no worker stopped all of a run's saves.
 - [lull-in-an-overload-evicts-a-healthy-node](lull-in-an-overload-evicts-a-healthy-node.md): A lull in an overload evicted a healthy node.
 - [manifest-forges-the-verdict](manifest-forges-the-verdict.md): A manifest could make `verify` display "identical".
 - [manifest-hashes-other-input](manifest-hashes-other-input.md): A manifest could name an input that the results did not come from.
@@ -312,6 +317,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [replay-loses-childs-credit](replay-loses-childs-credit.md): A replayed parent had no credit for its child.
 - [replay-misleads-other-shards](replay-misleads-other-shards.md): A replay that differed had results saved before its run failed.
 - [replay-saves-a-renamed-result](replay-saves-a-renamed-result.md): A result that a replay gave another name was saved.
+- [replay-that-never-catches-up](replay-that-never-catches-up.md): A replay that never catches up does not fail an endless run.
+- [replays-ignore-credit](replays-ignore-credit.md): A replay arrived all at once, whatever the credit.
 - [report-differs-without-line-numbers](report-differs-without-line-numbers.md): The report differed between the executors for classes without line numbers.
 - [request-over-frame-limit-hangs](request-over-frame-limit-hangs.md): A request of over half its receiver's heap was sent for ever.
 - [resent-release-lifts-a-later-hold](resent-release-lifts-a-later-hold.md): A release that is sent again lifts a later hold.
@@ -329,15 +336,18 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [results-out-waits-a-minute-for-each-result](results-out-waits-a-minute-for-each-result.md): With its holders down, `results --out` waited a minute for every four results.
 - [results-share-three-disks](results-share-three-disks.md): A run's results went with three of twelve disks, and were still listed as saved.
 - [retention-deletes-an-unarchived-run](retention-deletes-an-unarchived-run.md): The retention rule deletes runs that the archive lacks.
+- [retention-deletes-the-only-receipt](retention-deletes-the-only-receipt.md): The retention rule deleted a run whose archived record lacked its receipt.
 - [retry-passes-off-doubted-results](retry-passes-off-doubted-results.md): A retry, `--input-from` and `archive` took part of a run for all of it.
 - [returning-disk-halts-a-recovered-cluster](returning-disk-halts-a-recovered-cluster.md): After a restore and its recovery, a disk that returned halted the working cluster.
 - [revived-seat-without-a-mark](revived-seat-without-a-mark.md): A replica kept another history's entries, and stayed a voter.
+- [rewired-run-with-a-spaced-set-fails-verify](rewired-run-with-a-spaced-set-fails-verify.md): `verify` rejected a run of 0.2.0 that had ended after the upgrade.
 - [rewrites-break-generic-signatures](rewrites-break-generic-signatures.md): The check broke the generic signatures that it then read.
 - [rewrites-differ-from-java-unlisted](rewrites-differ-from-java-unlisted.md): In corners of the JDK, accepted code gave another answer than plain Java.
 - [rollback-within-one-round](rollback-within-one-round.md): A voter that is rolled back while its leader is paused undoes no commit.
 - [run-keep-reuses-a-forgotten-number](run-keep-reuses-a-forgotten-number.md): After a restore, `run --keep` gave a forgotten run's number again, and an earlier run passed for the latest.
 - [run-keep-then-recover-in-a-copy-founds-again](run-keep-then-recover-in-a-copy-founds-again.md): `run --keep` and then `recover` in a copy founded an empty cluster.
 - [run-waits-for-a-twin-that-never-comes](run-waits-for-a-twin-that-never-comes.md): A confirmed run never ends if its client dies before the twin is submitted.
+- [runs-wait-for-holders-or-space](runs-wait-for-holders-or-space.md): A run waited minutes for a checkpoint that took seconds to compute.
 - [s3-loser-leaves-results-in-the-winners-prefix](s3-loser-leaves-results-in-the-winners-prefix.md): A run that lost a shared prefix left its other results there.
 - [s3-lost-reply-fails-a-finished-upload](s3-lost-reply-fails-a-finished-upload.md): One lost reply from S3 failed an upload that had succeeded.
 - [s3-out-overwrites-another-runs-results](s3-out-overwrites-another-runs-results.md): `--out s3://` overwrote another run's results.
@@ -364,6 +374,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [small-shared-parts-are-copied](small-shared-parts-are-copied.md): Small parts of a shared value count as each holder's own.
 - [spawn-rules-skipped](spawn-rules-skipped.md): The rules on a child's interface were skipped when reflection threw.
 - [spilling-node-waits-for-a-commit](spilling-node-waits-for-a-commit.md): A node that spills can still stop its objects for a commit.
+- [spot-check-disputes-a-kernel-that-reads-a-constant](spot-check-disputes-a-kernel-that-reads-a-constant.md): A spot check failed a sound run whose kernel read a constant table.
 - [stack-overflow-pins-the-worker](stack-overflow-pins-the-worker.md): A stack overflow left the worker pinned.
 - [stale-answers-beside-a-disk-that-knows-better](stale-answers-beside-a-disk-that-knows-better.md): Commands gave stale answers, with a warning, though a live disk knew better.
 - [stall-unbounds-every-queue](stall-unbounds-every-queue.md): One deep queue loosened every other for good.
@@ -387,6 +398,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [task-results-fill-the-heap](task-results-fill-the-heap.md): Tasks filled the heap while their reader waited for a commit.
 - [tasks-have-no-flow-control](tasks-have-no-flow-control.md): Waiting tasks were not bounded.
 - [tasks-pile-up-behind-an-endless-one](tasks-pile-up-behind-an-endless-one.md): Tasks that piled up behind an endless one stopped their shard.
+- [tied-roll-call-delays-a-verdict](tied-roll-call-delays-a-verdict.md): A tied roll call delayed a verdict.
 - [too-many-stale-disks](too-many-stale-disks.md): Voters whose disks all go back serve the older state.
 - [trap-in-an-initializer-is-silent](trap-in-an-initializer-is-silent.md): A forbidden call in a library's initializer silently changed the answer.
 - [twin-names-the-wrong-object](twin-names-the-wrong-object.md): A disagreement with a twin named an object that was only sent the difference.
