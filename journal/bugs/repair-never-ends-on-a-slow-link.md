@@ -11,5 +11,6 @@
 **What stays, by reasoning.** Each piece of 1 MiB must still come in that time, which takes up to 170 KB/s.
 
 **Test.** `RepairerTest.aCopyOverASlowLinkGoesOnWhilePiecesCome` fails without the fix.
+`OldBugsTest.repairsThatAllShareANarrowWindow` puts an earlier bug back, which this fix hides. It now puts the fixed time back too, in both of its patched runs.
 
 **Cost.** None.

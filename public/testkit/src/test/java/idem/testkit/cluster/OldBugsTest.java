@@ -67,9 +67,11 @@ class OldBugsTest {
                 new InsnNode(Opcodes.ICONST_0),
                 new VarInsnNode(Opcodes.ISTORE, 1));
         Patch noHeapNeeded = Patch.number(CLUSTER + "store/DiskService", "fetchInTurn", 16 << 20, 0);
-        assertShown("repairFromSlowHolders", "the first copies did not come", noRoomNeeded, noHeapNeeded);
-        // The bound on the heap hides this bug, so the window must be seen to do without it.
-        assertThat(PatchedIdem.<Optional<String>>run(List.of(noHeapNeeded), OldBugs.class, "repairFromSlowHolders"))
+        Patch fixedTime = Patch.result(CLUSTER + "store/FetchProgress", "bytes", new InsnNode(Opcodes.LCONST_0));
+        assertShown("repairFromSlowHolders", "the first copies did not come", noRoomNeeded, noHeapNeeded, fixedTime);
+        // The bound on the heap and the time that progress buys hide this bug, so the window must do without them.
+        assertThat(PatchedIdem.<Optional<String>>run(
+                        List.of(noHeapNeeded, fixedTime), OldBugs.class, "repairFromSlowHolders"))
                 .isEmpty();
     }
 

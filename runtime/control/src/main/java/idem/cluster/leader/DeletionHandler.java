@@ -13,6 +13,8 @@ import idem.cluster.protocol.Request;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +41,25 @@ final class DeletionHandler {
         this.ports = ports;
     }
 
-    CompletableFuture<Reply> delete(String identity) {
+    CompletableFuture<Reply> delete(String identity, RecoveryHandler recovery) {
+        return term.read()
+                .thenCompose(ledger -> ledger.runWithIdentity(identity)
+                        .filter(run -> !run.isRunning())
+                        .flatMap(run -> recovery.objectionToDeleting(run, ledger))
+                        .map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> delete(identity)));
+    }
+
+    private static Set<String> spared(Ledger ledger, RecoveryHandler recovery) {
+        Set<String> spared =
+                new TreeSet<>(recovery.forgottenOn(ledger, _ -> true).keySet());
+        ledger.runs().stream()
+                .filter(run -> recovery.unheardOn(run, ledger).isPresent())
+                .forEach(run -> spared.add(run.identity()));
+        return spared;
+    }
+
+    private CompletableFuture<Reply> delete(String identity) {
         return commit(new Entry.Delete(identity), "on request").thenCompose(ledger -> {
             if (ledger.deletions().recent().contains(identity)
                     && ledger.runWithIdentity(identity).isEmpty()) {
@@ -124,10 +144,7 @@ final class DeletionHandler {
         } else if (elapsedMs
                 >= Math.clamp(rule.keepMs() / STEPS_PER_PERIOD, SHORTEST_STEP.toMillis(), LONGEST_STEP.toMillis())) {
             countedUntilMs = nowMs;
-            var age = new Entry.Age(
-                    rule.clockMs(),
-                    rule.clockMs() + elapsedMs,
-                    recovery.forgottenOn(ledger, _ -> true).keySet());
+            var age = new Entry.Age(rule.clockMs(), rule.clockMs() + elapsedMs, spared(ledger, recovery));
             var _ = (knowsArchive ? CompletableFuture.completedFuture(false) : ports.folderNamesArchive())
                     .thenComposeAsync(
                             isNew -> commit(isNew ? new Entry.AwaitArchive(false) : age, "by the retention rule"),

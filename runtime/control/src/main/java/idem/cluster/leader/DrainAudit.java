@@ -97,7 +97,7 @@ final class DrainAudit {
     }
 
     /** A recovered ledger may have gone back, or begun empty, so any disk may have results of which it knows nothing. */
-    private static boolean isInDoubt(NodeRecord node, Ledger ledger) {
+    static boolean isInDoubt(NodeRecord node, Ledger ledger) {
         boolean recovered = !ledger.generation().equals(ClusterGeneration.FIRST)
                 || !ledger.roster().lineage().recovered().equals(LeaderHistory.Point.START);
         return node.account() == DiskReconciliation.AHEAD || (node.account() == DiskReconciliation.OPEN && recovered);

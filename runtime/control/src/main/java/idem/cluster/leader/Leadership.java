@@ -204,7 +204,7 @@ public final class Leadership implements BlobCatalogue {
             case Request.Watch watch -> runs.watch(watch);
             case Request.Trace trace -> runs.trace(trace.run());
             case Request.Cancel cancel -> runs.cancel(cancel.run());
-            case Request.Delete delete -> deletions.delete(delete.identity());
+            case Request.Delete delete -> deletions.delete(delete.identity(), recovery);
             case Request.Hold hold -> deletions.hold(hold);
             case Request.Retain retain -> deletions.retain(retain);
             case Request.Archived archived -> deletions.noteArchived(archived);
@@ -267,8 +267,7 @@ public final class Leadership implements BlobCatalogue {
                         _ -> {
                             // Both are taken at one moment, so that no blob slips between being spared and being named.
                             Ledger ledger = term.ledger();
-                            Disposal disposal = replicationCheck.disposal(
-                                    recovery.surelyForgotten(ledger).isPresent());
+                            Disposal disposal = replicationCheck.disposal(recovery.mayHaveForgotten(ledger));
                             return term.loop()
                                     .offload(() -> new Wanted(
                                             blobs.of(ledger),

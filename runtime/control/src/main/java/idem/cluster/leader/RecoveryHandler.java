@@ -18,6 +18,7 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
+import idem.engine.run.Phase;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -151,6 +152,37 @@ final class RecoveryHandler {
                 .findFirst();
     }
 
+    /**
+     * Names a disk that may know more of a run, by what the roster says, and that has not told this leader what it knows. Nothing can be
+     * added to a run that has finished.
+     */
+    Optional<NodeRecord> unheardOn(RunRecord run, Ledger ledger) {
+        return run.state().phase() == Phase.FINISHED && run.unconfirmed().isEmpty()
+                ? Optional.empty()
+                : unheard(ledger).findFirst();
+    }
+
+    /** Whoever asks has not seen the results that only a disk knows. */
+    Optional<Reply> objectionToDeleting(RunRecord run, Ledger ledger) {
+        if (runsOn(ledger, node -> !node.standing().isRetired(), IndexProgress::surelyExceeds)
+                .containsKey(run.identity())) {
+            return Optional.of(new Reply.Refused("a disk knows more of run " + run.id()
+                    + " than the cluster does, so first run `idem cluster recover`"));
+        }
+        return unheardOn(run, ledger).map(disk -> {
+            String doubt =
+                    "the disk at " + disk.address() + " may know more of run " + run.id() + " than the cluster does";
+            return disk.isLive()
+                    ? new Reply.NotYet(doubt)
+                    : new Reply.Refused(doubt + "; start that node, or give it up with `idem cluster remove --lost`");
+        });
+    }
+
+    /** Says whether a live disk may have results that nothing there names, so that no copy may be dropped. */
+    boolean mayHaveForgotten(Ledger ledger) {
+        return surelyForgotten(ledger).isPresent() || awaitedReport(ledger).isPresent();
+    }
+
     /** Holds back a submission whose key is new to the ledger, if that may be the key of a run which only a disk knows. */
     Optional<Reply> objectionTo(Request.Submit submit, Ledger ledger) {
         String key = submit.origin().booking().key();
@@ -205,7 +237,9 @@ final class RecoveryHandler {
                         .findFirst()
                         .map(run -> "its disk knows more of run " + run + " than the cluster does, so first run"
                                 + " `idem cluster recover`; if that leaves a result out, stop the node, remove it with"
-                                + " --lost, and keep its folder"));
+                                + " --lost, and keep its folder"))
+                .or(() -> awaitedReport(ledger)
+                        .map(node -> node.address() + " has not yet said which runs its disk knows"));
     }
 
     CompletableFuture<Reply> list(Request.Listing request) {
@@ -252,6 +286,20 @@ final class RecoveryHandler {
                 .filter(known -> ledger.runWithIdentity(known.getKey())
                         .map(run -> exceeds.test(known.getValue(), run))
                         .orElse(true));
+    }
+
+    private Stream<NodeRecord> unheard(Ledger ledger) {
+        return ledger.roster().disks().stream()
+                .filter(node -> node.isServer()
+                        && !node.standing().isRetired()
+                        && DrainAudit.isInDoubt(node, ledger)
+                        && !reportsByNode.containsKey(node.node()));
+    }
+
+    private Optional<NodeRecord> awaitedReport(Ledger ledger) {
+        return unheard(ledger)
+                .filter(node -> node.isLive() && node.account() == DiskReconciliation.AHEAD)
+                .findFirst();
     }
 
     private @Nullable IndexSummary reportOf(NodeRecord node) {

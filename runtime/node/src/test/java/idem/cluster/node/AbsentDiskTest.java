@@ -1,0 +1,56 @@
+package idem.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import idem.cluster.protocol.RunStatus;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.RunSerial;
+import idem.engine.ports.BlobRef;
+import idem.engine.run.SavedResult;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A new leader has not heard what a disk that is down knows, but only that it was more than the ledger. */
+class AbsentDiskTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void theRuleSparesWhatItMayKnowMoreOfUntilItIsRemoved() throws Exception {
+        try (var cluster = new InProcessCluster(root, 5)) {
+            LeavingDisksTest.squares(cluster);
+            cluster.record("stump");
+
+            List<Address> last = cluster.addresses().subList(4, 5);
+            cluster.kill(last);
+            var result = new SavedResult("saved", new BlobRef("a".repeat(64), 1, List.of()));
+            DataFolder.openIndexIn(cluster.data(last.getFirst())).confirm(2, "stump", RunSerial.NONE, List.of(result));
+            cluster.start(last);
+            cluster.awaitStatus(status -> status.behind().contains("stump")
+                    && status.groupIsWhole()
+                    && status.voters().size() == 5);
+            assertThatThrownBy(() -> cluster.client.delete("stump")).hasMessageContaining("knows more");
+            cluster.kill(last);
+            List<Address> leader =
+                    List.of(cluster.awaitStatus(status -> status.live().size() == 4)
+                            .leader()
+                            .address());
+            cluster.kill(leader);
+            cluster.start(leader);
+
+            cluster.client.retain(Duration.ofMillis(1), false);
+
+            assertThat(cluster.awaitStatus(status -> status.deleted().contains(1))
+                            .runs())
+                    .extracting(RunStatus::identity)
+                    .containsExactly("stump");
+            assertThatThrownBy(() -> cluster.client.delete("stump")).hasMessageContaining("may know more");
+            cluster.client.remove(last.getFirst());
+            cluster.awaitStatus(status -> status.runs().isEmpty());
+        }
+    }
+}
