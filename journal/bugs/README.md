@@ -345,6 +345,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [results-share-three-disks](results-share-three-disks.md): A run's results went with three of twelve disks, and were still listed as saved.
 - [retention-deletes-an-unarchived-run](retention-deletes-an-unarchived-run.md): The retention rule deletes runs that the archive lacks.
 - [retention-deletes-the-only-receipt](retention-deletes-the-only-receipt.md): The retention rule deleted a run whose archived record lacked its receipt.
+- [retention-forgets-a-disk-that-knows-more](retention-forgets-a-disk-that-knows-more.md): After an election, the rule deleted a run of which a disk knew more.
 - [retry-passes-off-doubted-results](retry-passes-off-doubted-results.md): A retry, `--input-from` and `archive` took part of a run for all of it.
 - [returning-disk-halts-a-recovered-cluster](returning-disk-halts-a-recovered-cluster.md): After a restore and its recovery, a disk that returned halted the working cluster.
 - [revived-seat-without-a-mark](revived-seat-without-a-mark.md): A replica kept another history's entries, and stayed a voter.
