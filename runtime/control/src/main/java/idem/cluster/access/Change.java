@@ -72,6 +72,7 @@ public record Change(
                     Request.Listing _,
                     Request.GiveUp _,
                     Request.Status _,
+                    Request.ListRevoked _,
                     Request.Watch _,
                     Request.Trace _,
                     Request.Locate _,

@@ -40,6 +40,7 @@ public final class Permissions {
             case Request.WhoLeads asked -> asked.voting() == null ? Role.READER : Role.NODE;
             case Request.WhyNoLeader _,
                     Request.Status _,
+                    Request.ListRevoked _,
                     Request.Watch _,
                     Request.Trace _,
                     Request.Locate _,

@@ -2,6 +2,7 @@ package idem.cluster.leader;
 
 import idem.cluster.access.Change;
 import idem.cluster.access.Permissions;
+import idem.cluster.access.RevocationLease;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.transport.Principal;
@@ -59,9 +60,14 @@ final class AccessHandler {
             return now(new Reply.Refused("a serial is 16 hex digits; `idem cluster certificates` lists them"));
         }
         return voters.syncOnMajority(new Request.SyncRevocation(serial))
-                .thenApply(synced -> synced
-                        ? new Reply.Done()
-                        : new Reply.NotYet("too few of the voters' disks have noted the revocation"));
+                .thenCompose(synced -> synced
+                        ? term.loop().pause(RevocationLease.LENGTH).thenApply(_ -> new Reply.Done())
+                        : now(new Reply.NotYet("too few of the voters' disks have noted the revocation")));
+    }
+
+    /** Each voter sends its revocations ahead of its answers, so the leader has those of the majority that confirms it. */
+    CompletableFuture<Reply> listRevoked() {
+        return term.read().thenApply(_ -> new Reply.Revoked(voters.calls().revoked()));
     }
 
     private CompletableFuture<Reply> logAndMake(Asked asked, Request.ForLeader request) {

@@ -202,6 +202,7 @@ public final class Leadership implements BlobCatalogue {
             case Request.AwaitArchive doubt -> recovery.commit(new Entry.AwaitArchive(doubt.disputes()));
             case Request.AddTombstones found -> recovery.add(found.tombstones());
             case Request.Revoke revoke -> access.revoke(revoke.serial());
+            case Request.ListRevoked _ -> access.listRevoked();
             case Request.NoteIssued _ -> CompletableFuture.completedFuture(new Reply.Done());
             case Request.Drain drain -> nodes.drain(drain.node(), drain.draining());
             case Request.Drained drained -> nodes.drained(drained.node());

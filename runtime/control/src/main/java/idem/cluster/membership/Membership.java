@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -147,6 +148,17 @@ public final class Membership {
     /** Returns the leader unless there is cause to doubt it, so that nodes don't keep a dead one's name alive. */
     public @Nullable Leader currentLeader() {
         return leaderDoubted || joiner.isSeeking() ? null : lastLeader();
+    }
+
+    /** Asks the leader which certificates are revoked, through another node if it can't be reached. */
+    public CompletableFuture<Reply> listRevoked() {
+        var request = new Request.ListRevoked();
+        return askLeader(request)
+                .exceptionallyCompose(failure -> Optional.ofNullable(lastLeader())
+                        .flatMap(leader -> search.goBetween(who.address(), leader.address())
+                                .map(other ->
+                                        calls.send(other, new Request.PassOn(leader.address(), request), TIMEOUT)))
+                        .orElseGet(() -> CompletableFuture.failedFuture(failure)));
     }
 
     /** Has the node try a leader, if it is looking for one. */

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -96,6 +97,11 @@ public final class Calls {
     /** See {@link idem.cluster.transport.Links#rejection}. */
     public Optional<String> rejection() {
         return transport.rejection();
+    }
+
+    /** Returns the serials that this process knows to be revoked. */
+    public Set<String> revoked() {
+        return transport.revocations().serials();
     }
 
     public ClusterGeneration generation() {

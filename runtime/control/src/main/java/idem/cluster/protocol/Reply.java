@@ -60,6 +60,8 @@ public sealed interface Reply {
 
     record Changes(List<Change> records, ChangeIds held) implements Reply {}
 
+    record Revoked(Set<String> serials) implements Reply {}
+
     record Allowance(long millis) implements Reply {}
 
     record Identified(NodeIdentity who) implements Reply {}

@@ -273,6 +273,9 @@ public sealed interface Request {
 
     record Revoke(String serial) implements ForLeader {}
 
+    /** Is answered with {@link Reply.Revoked}, once a majority has confirmed the leader. */
+    record ListRevoked() implements ForLeader {}
+
     /** Only has the leader log that a certificate has been issued. */
     record NoteIssued(String serial, String name, Role role) implements ForLeader {}
 

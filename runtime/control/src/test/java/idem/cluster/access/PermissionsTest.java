@@ -62,7 +62,7 @@ class PermissionsTest {
     void everyKindOfRequestHasChosenItsRole() {
         assertThat(rolesOfKinds(Request.class, SUBMIT, Permissions::neededFor))
                 .containsExactlyInAnyOrderEntriesOf(table("""
-                READER WhoLeads WhyNoLeader Status Watch Trace Locate Unreachable Counters Inspect ReadLog
+                READER WhoLeads WhyNoLeader Status ListRevoked Watch Trace Locate Unreachable Counters Inspect ReadLog
                 SUBMITTER Submit BeginCheck GiveUp SkipRuns Cancel Delete Archived AwaitArchive
                 OPERATOR Hold Retain Safeguard Drain Drained Remove Revoke ReadChanges
                 NODE PassOn JoinThrough SurveyNode

@@ -4,12 +4,10 @@ import idem.cluster.ledger.NodeRecord;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.HomeNotes;
 import idem.cluster.transport.Secrets;
-import idem.cluster.transport.Sha256;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
@@ -51,16 +49,9 @@ public final class KnownNodes {
                 .toList();
     }
 
-    /** Falls back on a file in the user's home, if there is one. Its name does not give the cluster's id away. */
+    /** Falls back on a file in the user's home, if there is one. */
     public static KnownNodes forCommand(Path folder, ClusterConfig config) {
-        String name = "known-nodes-" + Sha256.of(("known-nodes " + config.id()).getBytes(StandardCharsets.UTF_8));
-        try {
-            Path home = Path.of(System.getProperty("user.home", ""));
-            boolean usable = home.isAbsolute() && Files.isDirectory(home);
-            return new KnownNodes(folder, config, usable ? home.resolve(".cache", "idem", name) : null);
-        } catch (InvalidPathException notInThisLocale) {
-            return new KnownNodes(folder, config);
-        }
+        return new KnownNodes(folder, config, HomeNotes.pathOf("known-nodes", config));
     }
 
     /** Lists every address at which the cluster may answer. */

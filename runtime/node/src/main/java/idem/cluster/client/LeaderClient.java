@@ -46,6 +46,7 @@ final class LeaderClient {
 
     private final Directory directory = new Directory(this::askLater);
     private final LeaderSearch search;
+    private final RevocationRepeater revocations;
     private volatile @Nullable Leader leader;
     private volatile @Nullable Witness witness;
     private volatile Consumer<String> onOverdue = why -> {
@@ -63,6 +64,7 @@ final class LeaderClient {
         this.timeout = Duration.ofMillis(
                 Math.clamp(patience.toMillis(), Timeouts.ANSWER.toMillis(), Timeouts.SLOW_ANSWER.toMillis()));
         this.search = new LeaderSearch(config, calls, directory, loop);
+        this.revocations = new RevocationRepeater(config, calls);
     }
 
     Directory directory() {
@@ -86,6 +88,7 @@ final class LeaderClient {
         learn(status);
         voters = status.voters();
         search.votersAre(status.voters());
+        revocations.inform(status.leader().address(), status.stamp().leadersDraw());
         onStatus.accept(status);
         return status;
     }

@@ -2,6 +2,7 @@ package idem.cluster.node;
 
 import idem.cluster.access.ChangeLog;
 import idem.cluster.access.ChangeReplicator;
+import idem.cluster.access.RevocationLease;
 import idem.cluster.access.RoleAuthorizer;
 import idem.cluster.consensus.LocalVoters;
 import idem.cluster.index.IndexFollower;
@@ -100,7 +101,8 @@ public final class ClusterMember implements AutoCloseable {
 
     /** Returns at once. The node joins in the background, whenever it finds a leader. */
     public void start() {
-        transport.authorizeWith(new RoleAuthorizer());
+        transport.authorizeWith(new RevocationLease(
+                new RoleAuthorizer(), transport.revocations(), membership::listRevoked, transport.loop()));
         calls.serveCallers(this::answer);
         transport.onTimedMessage(Service.HOST, (_, label, packet, transit) -> toHost(label, packet, transit));
 

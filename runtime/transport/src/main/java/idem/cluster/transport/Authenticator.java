@@ -39,7 +39,7 @@ final class Authenticator {
         this.credentials = config.credentials();
         this.isNode = isNode;
         if (credentials != null && config.folder() != null) {
-            revocations.useClusterFolder(config.folder());
+            revocations.useClusterFolder(config.folder(), HomeNotes.pathOf("revoked", config));
         }
         tls = credentials == null ? null : prepare(credentials.read());
     }

@@ -26,6 +26,7 @@ public final class Revocations {
     private final Set<String> serials = new ConcurrentSkipListSet<>();
     private volatile Runnable onGrowth = () -> {};
     private @Nullable Path clusterFolder;
+    private @Nullable Path spareFolder;
     private @Nullable Path dataFolder;
 
     /** Reads what the processes that use a folder have noted there. */
@@ -54,10 +55,14 @@ public final class Revocations {
         onGrowth = listener;
     }
 
-    /** Reads a cluster's folder, and from now on writes there too, if it may. It must come before any connection. */
-    synchronized void useClusterFolder(Path folder) throws IOException {
+    /** Reads a cluster's folder, and from now on writes there too, or else to the {@code spare} one. It must come before any connection. */
+    synchronized void useClusterFolder(Path folder, @Nullable Path spare) throws IOException {
         clusterFolder = folder;
+        spareFolder = spare;
         serials.addAll(notedIn(folder));
+        if (spare != null && Files.isDirectory(spare)) {
+            serials.addAll(notedIn(spare));
+        }
     }
 
     /** Reads a node's data folder, and from now on writes there too. */
@@ -83,10 +88,21 @@ public final class Revocations {
                 note(serials, clusterFolder);
             }
         } catch (IOException _) {
-            // A cluster's folder may be read-only.
+            saveToSpareFolder();
         }
         if (dataFolder != null) {
             note(serials, dataFolder);
+        }
+    }
+
+    private void saveToSpareFolder() {
+        try {
+            if (spareFolder != null) {
+                Secrets.createPrivateFolder(spareFolder);
+                note(serials, spareFolder);
+            }
+        } catch (IOException _) {
+            // The home may be read-only too.
         }
     }
 
@@ -96,7 +112,7 @@ public final class Revocations {
         dataFolder = null;
     }
 
-    boolean cover(Principal holder) {
+    public boolean cover(Principal holder) {
         return !holder.equals(Principal.OWNER) && serials.contains(holder.serial());
     }
 

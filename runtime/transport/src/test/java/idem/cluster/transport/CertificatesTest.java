@@ -163,9 +163,9 @@ class CertificatesTest {
     }
 
     @Test
-    @OpenBug(name = "revocation-binds-only-who-heard", symptom = "whom the returning node admits")
-    void aNodeThatWasDownAdmitsNoRevokedCertificateBeforeItHasCaughtUp() throws Exception {
-        ClusterConfig ann = issue("ann", Role.READER);
+    @OpenBug(name = "revoked-node-deceives-who-has-not-heard", symptom = "whom the returning node admits")
+    void aNodeThatWasDownAdmitsNoRevokedNodeBeforeItHasCaughtUp() throws Exception {
+        ClusterConfig ann = issue("ann", Role.NODE);
         ClusterConfig late = issue("c", Role.NODE);
         node(issue("a", Role.NODE), 0)
                 .transport()
@@ -192,6 +192,27 @@ class CertificatesTest {
         assertThat(seenAs(ends.client(ann), rogue)).contains("of b has been revoked");
         assertThat(seenAs(sound.transport(), rogue)).contains("of b has been revoked");
         assertThat(seenAs(rogue.transport(), sound)).doesNotContain("name=b");
+    }
+
+    @Test
+    void norDoesOneThatCannotWriteToItsFolder() throws Exception {
+        ClusterConfig stolen = issue("b", Role.NODE);
+        ClusterConfig ann = issue("ann", Role.READER);
+        // Permissions would not stop root.
+        Files.createSymbolicLink(ann.folder().resolve("revoked"), root.resolve("nowhere/revoked"));
+        End sound = node(issue("a", Role.NODE), 0);
+        End rogue = node(stolen, 1);
+        sound.transport().revocations().add(List.of(stolen.principal().serial()));
+
+        String home = System.setProperty("user.home", root.toString());
+        try {
+            try (Transport earlier = Transport.client(ann)) {
+                assertThat(seenAs(earlier, sound)).contains("name=ann");
+            }
+            assertThat(seenAs(ends.client(ann), rogue)).contains("of b has been revoked");
+        } finally {
+            System.setProperty("user.home", home);
+        }
     }
 
     @Test
