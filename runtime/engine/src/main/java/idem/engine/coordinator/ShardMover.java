@@ -9,11 +9,15 @@ import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.run.ExecutionState;
 import idem.engine.run.RunCommand;
+import idem.engine.trace.RunClock;
+import idem.engine.trace.RunTrace;
 import java.lang.System.Logger.Level;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
@@ -24,12 +28,17 @@ import java.util.stream.Collectors;
 final class ShardMover {
     private static final System.Logger LOG = System.getLogger(ShardMover.class.getName());
 
+    /** A host repeats that its workers are held with each of its reports. */
+    private static final long HELD_LAPSES_NS = 5_000_000_000L;
+
     private final Network network;
     private final Proposer proposer;
     private final NodePool pool;
     private final LongSupplier nanoClock;
+    private final RunClock runClock;
     private final Handovers handovers;
     private final Standbys standbys;
+    private final Map<Integer, Long> heldNsByNode = new HashMap<>();
     private Direction.Borrowers borrowers = Direction.Borrowers.NONE;
 
     ShardMover(Network network, Proposer proposer, NodePool pool, LongSupplier nanoClock, long nowNs) {
@@ -37,6 +46,7 @@ final class ShardMover {
         this.proposer = proposer;
         this.pool = pool;
         this.nanoClock = nanoClock;
+        runClock = new RunClock(nanoClock);
         handovers = new Handovers(network);
         standbys = new Standbys(network, nowNs);
     }
@@ -63,11 +73,30 @@ final class ShardMover {
     }
 
     void hear(EpochContext now, Report.Published published) {
+        published.traces().forEach(trace -> runClock.arrival(trace.offeredUs()));
         published.traces().forEach(trace -> now.rebalancer().hear(trace, nanoClock.getAsLong()));
     }
 
     void hear(int node, Report.Prefetched prefetched) {
         handovers.hear(node, prefetched, nanoClock.getAsLong());
+    }
+
+    /** Moves the shards that can't start on a node, if another has a worker for them. They have done nothing there to lose. */
+    void hear(EpochContext now, int node, Report.WorkersHeld held) {
+        long nowNs = nanoClock.getAsLong();
+        heldNsByNode.put(node, nowNs);
+        if (held.unstarted().isEmpty() || held.epoch() != now.epoch().number()) {
+            return;
+        }
+        heldNsByNode.values().removeIf(heldNs -> nowNs - heldNs > HELD_LAPSES_NS);
+        List<Member> free = pool.admitted().stream()
+                .filter(member -> !member.draining() && !heldNsByNode.containsKey(member.node()))
+                .toList();
+        if (!free.isEmpty()) {
+            Map<Integer, Integer> homes = now.rebalancer().house(now.nodes(), free, Map.of());
+            homes.keySet().retainAll(held.unstarted());
+            move(now.execution(), movesOf(homes, RunCommand.Cause.PLACEMENT));
+        }
     }
 
     /** As {@link Coordinator#accused}. */
@@ -100,17 +129,35 @@ final class ShardMover {
                         RunCommand.Cause.PLACEMENT));
     }
 
-    /** Gives up the moves that are being prepared, and replaces the owners that are lost. The survivors keep the checkpoints that are under way. */
-    void recover(EpochContext now) {
+    /**
+     * Gives up the moves that are being prepared, and replaces the owners that are lost.
+     *
+     * @param mayCarry whether the survivors should keep the checkpoints that are under way
+     */
+    void recover(EpochContext now, boolean mayCarry) {
         abandonMoves();
         List<RunCommand.Move> moves = evacuation(now);
         propose(new RunCommand.Reassign(
                 now.execution().epoch(),
                 moves,
-                now.epoch().hasBegunCheckpoints()
+                mayCarry
+                        && now.epoch().hasBegunCheckpoints()
                         && now.epoch().hasSurvivorsOf(moves)
                         && !now.epoch().hasFrailLayer(NodePool.disksOf(pool.live())),
-                false));
+                false,
+                lossesBehind(moves, now)));
+    }
+
+    /** A new leader knows only that the run is no younger than its results and its commits. */
+    private List<RunTrace.Loss> lossesBehind(List<RunCommand.Move> moves, EpochContext now) {
+        now.state().trace().results().forEach(result -> runClock.arrival(result.offeredUs()));
+        runClock.arrival(TimeUnit.MILLISECONDS.toMicros(now.execution().ranMs()));
+        long nowUs = runClock.nowUs();
+        return moves.stream()
+                .filter(move -> move.cause() == RunCommand.Cause.LOST_NODE)
+                .map(move -> new RunTrace.Loss(now.nodes()[move.shard()], nowUs))
+                .distinct()
+                .toList();
     }
 
     void abandonMoves() {
