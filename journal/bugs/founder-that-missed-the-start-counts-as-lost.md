@@ -1,6 +1,4 @@
-# A founder that missed the first election counts as lost
-
-**This bug is open.** Nothing is lost by it.
+# A founder that missed the first election counted as lost
 
 **Found by** [random schedules with wider faults](../ten-thousand-schedules.md), in about one of 400.
 
@@ -8,7 +6,11 @@
 
 **Cause.** A founder that has neither logged nor voted may have been formatted again, so it is no witness. Only two are left, and a survey needs three.
 
-**Why it is left.** By reasoning: in another past, a saved run was on three founders, and all three were wiped. Two were formatted again, and the two sound seats had lagged. The five disks hold the same bytes, so going on would forget that run without a word.
-To tell the two apart, the log would have to name each founder's disk from its first entry. That is a new format, and was not tried.
+**Why it could not simply count.** In another past, a saved run was on three founders, and all three were wiped. Two were formatted again, and the two sound replicas had lagged. The five disks held the same bytes.
 
-**Test.** `OpenGroupBugsTest.aNewClusterBearsALostDiskThoughTwoFoundersMissedItsFirstElection`, which is expected to fail.
+**Fix.** Founding has one more step, which makes the two pasts differ. A founder that finds all the founders' logs empty notes that on its disk (`UnusedReplicas`), and no replica opens until every founder shows the note, or has voted.
+A founder with the note is a witness. One that is formatted again finds a log that is not empty, and never writes it. The note is deleted before the replica's first promise, so it does not vouch for a replica that is lost later.
+
+**Test.** `OpenGroupBugsTest.aNewClusterBearsALostDiskThoughTwoFoundersMissedItsFirstElection`, which fails without the fix. `foundersThatAreFormattedAgainStillCountAsLost` is the other past.
+
+**Cost.** A new cluster of several founders starts later by two syncs and a round of surveys, which was not measured.

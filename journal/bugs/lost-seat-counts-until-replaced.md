@@ -1,6 +1,4 @@
-# A lost seat counts as missing until it has been replaced
-
-**This bug is open.** Nothing is lost by it.
+# A lost seat counted as missing until it had been replaced
 
 **Found by** `GroupSchedulesTest`, in about one of some hundreds of fresh schedules, such as seed 900198.
 
@@ -12,7 +10,9 @@
 - Counting any node that has a mark as a witness ends the wait, and is unsafe. A disk that has lost its seat and kept its mark looks the same. With two more wiped, the group then forgets a saved entry, where today it waits.
 - Counting it only if it noted the missing seat's name when it joined ends the wait too. That held in 4 million random steps, and it still waits in the case above.
 
-**Why it is left.** The second is safe as far as is known, and was not built. It needs one more note on every disk, and changes who may reopen a group, where a mistake loses data.
-That is much for a wait that takes three lost disks of five, and a stop of every voter just between one node's joining and its new seat.
+**Fix.** The second. The leader's answer to a join lists the group's replicas. After it has synced the mark, the node notes those at its address that it lacks (`UnusedReplicas`), and a survey counts them as witnesses.
+The mark of the join is past all that the lost replica helped to commit, and no group reopens behind a mark. If the replica is made again, the note is deleted before its first promise.
 
-**Test.** `OpenGroupBugsTest.aVoterThatHasJoinedSinceItLostItsSeatIsNoStaleDisk`, which is expected to fail.
+**Test.** `OpenGroupBugsTest.aVoterThatHasJoinedSinceItLostItsReplicaIsNoStaleDisk`, which fails without the fix. `soDoReplicasThatAreGoneFromDisksWhichKeptTheirMarks` holds the group to waiting in the unsafe case.
+
+**Cost.** One empty file and one sync for such a node. A join's answer and a survey's have one more field each.

@@ -1,6 +1,4 @@
-# A disk from before the last election loses its lease
-
-**This bug is open.** Nothing is lost by it.
+# A disk from before the last election lost its lease
 
 **Found by** a tester of the control group, with the checker's quick restarts.
 
@@ -11,6 +9,13 @@
 **Why the plain fix is unsafe.** This is by reasoning. The lease could list the earlier leaders too, and count for a disk that knows any of them. But such a disk may be from before two histories parted, and so belong to both.
 A seat that was only paused refuses the other history, since its mark names a leader which that lacks. This one would have only a term and a position, which say nothing between histories. It could elect a voter that had kept running in the other, and confirm its reads.
 
-**What a fix would need.** The lease would have to carry the whole mark and its leaders, and put them back on the disk before the seat opens. That changes what every survey and join is told, and was not tried.
+**Fix.** Under each new leader, a voter adds its synced mark and the whole list of leaders to its memo in the machine's memory. A process that has a lease, but whose disk does not know the lease's leader, puts that mark and those leaders back on the disk, and then takes the lease over.
+It does so only if the disk's own mark is in that history, by leader and by version. The disk is then like one whose replica has fallen behind while its node heard the news, and it refuses the other history as that one would.
 
-**Test.** `OpenGroupBugsTest.aVoterRestartsByItsLeaseOnADiskFromBeforeTheLastElection`, which is expected to fail.
+It is done only when a survey lacks answers, and shows a log that has reached the mark. So voters that were all restored on purpose keep the marks of their backups.
+
+**What is left.** A disk from before its replica was made has no replica to open, and waits for every voter as an empty disk does.
+
+**Test.** `OpenGroupBugsTest.aVoterRestartsByItsLeaseOnADiskFromBeforeTheLastElection`, which fails without the fix, and `itDoesNotIfThatDiskIsOfAnotherHistory`.
+
+**Cost.** The memo has two more fields, and is written once more for each leader. An older memo reads as one without them.

@@ -23,6 +23,7 @@ final class ModelDisk {
     long history;
     CommitWatermark mark = CommitWatermark.NONE;
     Set<Long> draws = Set.of();
+    Set<String> unused = Set.of();
 
     /** Whether it takes blobs, and then can't read them back. */
     boolean denying;
@@ -46,6 +47,7 @@ final class ModelDisk {
         copy.history = history;
         copy.mark = mark;
         copy.draws = draws;
+        copy.unused = unused;
         copy.remade.addAll(remade);
         copy.repairedLayers.addAll(repairedLayers);
         copy.spoilt.addAll(spoilt);

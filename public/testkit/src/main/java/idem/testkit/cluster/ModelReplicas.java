@@ -69,6 +69,16 @@ final class ModelReplicas implements VoterDisk {
     }
 
     @Override
+    public Set<String> unused() {
+        return disk.unused;
+    }
+
+    @Override
+    public void keepUnused(Set<String> ids) {
+        disk.unused = ids;
+    }
+
+    @Override
     public VoterReport read(VoterId replica, List<VoterId> first) throws IOException {
         ReplicaState state = disk.replicas.get(replica.id());
         if (state == null || disk.spoilt.contains(replica.id())) {

@@ -13,6 +13,7 @@ import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.VoterConfiguration;
+import idem.cluster.protocol.VoterId;
 import idem.cluster.transport.ClusterConfig;
 import idem.testkit.simulation.Conditions;
 import java.util.List;
@@ -336,9 +337,30 @@ class OpenGroupBugsTest {
     }
 
     @Test
-    @OpenBug(name = "old-disk-loses-its-lease", symptom = COMMITTED)
     void aVoterRestartsByItsLeaseOnADiskFromBeforeTheLastElection() {
         Scene scene = idle(3);
+
+        restartOnADiskFromBeforeAnElection(scene, _ -> {});
+
+        assertCommits(scene);
+    }
+
+    /** That disk has followed the first leader further than this history did. */
+    @Test
+    void itDoesNotIfThatDiskIsOfAnotherHistory() {
+        Scene scene = idle(3);
+
+        restartOnADiskFromBeforeAnElection(
+                scene,
+                disk -> disk.mark = new CommitWatermark(
+                        disk.mark.log(), disk.mark.draw(), disk.mark.version() + 1000, disk.mark.recovered()));
+
+        var committed = scene.simulation.client.ask(new Request.SkipRuns(0), Reply.Done.class);
+        scene.pass(30);
+        assertThat(committed).isNotDone();
+    }
+
+    private static void restartOnADiskFromBeforeAnElection(Scene scene, Consumer<ModelDisk> change) {
         World world = scene.world;
         Server restarted = scene.followers().getFirst();
         ModelDisk backup = restarted.disk.copy();
@@ -348,14 +370,12 @@ class OpenGroupBugsTest {
         scene.pass(5);
 
         world.kill(restarted, true);
+        change.accept(backup);
         restarted.disk = backup;
         world.boot(restarted);
-
-        assertCommits(scene);
     }
 
     @Test
-    @OpenBug(name = "founder-that-missed-the-start-counts-as-lost", symptom = COMMITTED)
     void aNewClusterBearsALostDiskThoughTwoFoundersMissedItsFirstElection() {
         var simulation =
                 new ClusterSimulation(Periods.on(2, 2), Conditions.standard(5), ClusterConfig.USUAL_DIRECT_UP_TO, 1);
@@ -377,6 +397,39 @@ class OpenGroupBugsTest {
         assertThat(simulation.holdsWithin(seconds(120), committed::isDone))
                 .as(COMMITTED)
                 .isTrue();
+    }
+
+    /** The three that were wiped may have been all that held a run. */
+    @Test
+    void foundersThatAreFormattedAgainStillCountAsLost() {
+        Scene scene = idle(5);
+        World world = scene.world;
+        List<VoterId> wiped = VoterId.founding(world.config).subList(0, 3);
+        scene.cutPower();
+        for (VoterId founder : wiped) {
+            Server server = world.serverAt(founder.address());
+            server.disk = world.newDisk();
+            server.disk.replicas.put(founder.id(), ReplicaState.BLANK);
+        }
+        long term = scene.term();
+
+        world.servers.forEach(world::boot);
+        scene.pass(30);
+
+        assertThat(scene.term()).isEqualTo(term);
+    }
+
+    @Test
+    void soDoReplicasThatAreGoneFromDisksWhichKeptTheirMarks() {
+        Scene scene = idle(5);
+        scene.cutPower();
+        scene.world.servers.subList(0, 3).forEach(server -> server.disk.replicas.clear());
+        long term = scene.term();
+
+        scene.world.servers.forEach(scene.world::boot);
+        scene.pass(30);
+
+        assertThat(scene.term()).isEqualTo(term);
     }
 
     @Test
@@ -507,7 +560,6 @@ class OpenGroupBugsTest {
     }
 
     @Test
-    @OpenBug(name = "lost-seat-counts-until-replaced", symptom = COMMITTED)
     void aVoterThatHasJoinedSinceItLostItsReplicaIsNoStaleDisk() {
         Scene scene = idle(5);
         World world = scene.world;

@@ -7,11 +7,13 @@ import idem.cluster.protocol.VoterId;
 import idem.cluster.protocol.VoterReport;
 import idem.cluster.transport.Address;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,7 @@ final class HandshakeReplies {
     /** A replica that answers from another address than its own may be a copy, and so is not that replica. */
     private final Map<VoterId, NodeReport.Held> reports = new LinkedHashMap<>();
 
+    private final Set<VoterId> unused = new HashSet<>();
     private final Map<Address, LogPosition> marks = new LinkedHashMap<>();
     private final Map<Address, LogPosition> claims = new LinkedHashMap<>();
 
@@ -45,11 +48,13 @@ final class HandshakeReplies {
     void add(Address node, NodeReport answer) {
         answers.put(node, answer);
         reports.clear();
+        unused.clear();
         answers.forEach((at, report) -> {
             boolean foreign = isSuperseded(at) || hasParted(at);
             marks.put(at, foreign ? LogPosition.EMPTY : report.committed());
             if (!foreign) {
                 report.replicas().forEach(held -> reports.put(new VoterId(held.id(), at), held));
+                report.unused().stream().filter(VoterId::isId).forEach(id -> unused.add(new VoterId(id, at)));
             }
         });
     }
@@ -137,6 +142,13 @@ final class HandshakeReplies {
                         .allMatch(replica -> reports.containsKey(replica) || !marks.containsKey(replica.address()));
     }
 
+    /** Says whether a new group has a founder that would count as lost if the others began without it. */
+    boolean awaitsFounders() {
+        return !showsHistory()
+                && electorate().size() > 1
+                && !electorate().stream().allMatch(this::isWitness);
+    }
+
     List<Address> answered() {
         return List.copyOf(marks.keySet());
     }
@@ -204,7 +216,7 @@ final class HandshakeReplies {
      * An incoming replica counts, since the leader may have ended the change and committed with it alone. One that is only being
      * filled does not.
      */
-    private LogPosition floorLog() {
+    LogPosition floorLog() {
         List<VoterId> voters = whereFound(electorate());
         return reports.entrySet().stream()
                 .filter(replica ->
@@ -222,7 +234,7 @@ final class HandshakeReplies {
                     && heard.stream().filter(held -> !held.remade()).count() == replicas.size();
         }
         long current = heard.stream().filter(held -> held.report().current()).count();
-        long witnesses = heard.stream().filter(HandshakeReplies::isWitness).count();
+        long witnesses = replicas.stream().filter(this::isWitness).count();
         int minority = (replicas.size() - 1) / 2;
         boolean nobodyLeftToAsk = replicas.stream().allMatch(replica -> marks.containsKey(replica.address()));
         // Half of an even group is in every majority. As many replicas of an odd one elect a leader without help.
@@ -231,9 +243,13 @@ final class HandshakeReplies {
 
     /**
      * A replica that a leader made is made only once, so its empty log is merely a short one. That of a founder may be a lost
-     * disk that was formatted again, until it has taken part in a term.
+     * disk that was formatted again, until it has taken part in a term, or is among the {@link UnusedReplicas}.
      */
-    private static boolean isWitness(NodeReport.Held held) {
+    private boolean isWitness(VoterId replica) {
+        NodeReport.Held held = reports.get(replica);
+        if (held == null || unused.contains(replica)) {
+            return unused.contains(replica);
+        }
         VoterReport report = held.report();
         return report.current()
                 || !report.log().equals(LogPosition.EMPTY)

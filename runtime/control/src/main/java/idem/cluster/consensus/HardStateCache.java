@@ -1,5 +1,7 @@
 package idem.cluster.consensus;
 
+import idem.cluster.protocol.CommitWatermark;
+import idem.cluster.protocol.LogPosition;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
@@ -13,6 +15,10 @@ final class HardStateCache {
     /** An earlier process's floors. Each gives way to this one's first, which covers the earlier promises too. */
     private final Map<String, Fence.Floor> inherited = new TreeMap<>();
 
+    /** The same, for as long as the disk is not known to be of their history. */
+    private final Map<String, Fence.Floor> unclaimed = new TreeMap<>();
+
+    private final long inheritedDraw;
     private final Map<String, Fence.Floor> own = new TreeMap<>();
     private @Nullable CachedHardState written;
 
@@ -20,14 +26,25 @@ final class HardStateCache {
         this.disk = disk;
         this.mark = mark;
         CachedHardState found = disk.lease();
-        // Terms and positions say nothing of a disk that has come back from another history.
-        boolean sameHistory = mark.synced().draw() == found.draw()
-                || (found.draw() != 0 && mark.drawsUpTo(mark.synced()).contains(found.draw()));
-        if (sameHistory && found.holdsAt(disk.uptimeNs())) {
-            inherited.putAll(found.floors());
-            inherited.keySet().retainAll(disk.found());
+        inheritedDraw = found.draw();
+        if (found.holdsAt(disk.uptimeNs())) {
+            unclaimed.putAll(found.floors());
+            unclaimed.keySet().retainAll(disk.found());
         }
+        claim();
         mark.afterSync(this::nameFirstLeader);
+    }
+
+    /**
+     * Lets a disk from before the lease's leader take the lease over, at a later call, once it has synced a mark of that leader again.
+     *
+     * @param reached the end of the most advanced log that a survey has found
+     */
+    synchronized void restoreMark(LogPosition reached) {
+        claim();
+        if (!unclaimed.isEmpty()) {
+            mark.restore(inheritedDraw, reached);
+        }
     }
 
     synchronized Optional<Fence.Floor> floorOf(String replica) {
@@ -43,8 +60,19 @@ final class HardStateCache {
     }
 
     synchronized void forget(String replica) {
+        unclaimed.remove(replica);
         inherited.remove(replica);
         own.remove(replica);
+    }
+
+    /** Terms and positions say nothing of a disk that has come back from another history. */
+    private synchronized void claim() {
+        CommitWatermark synced = mark.synced();
+        if (synced.draw() == inheritedDraw
+                || (inheritedDraw != 0 && mark.drawsUpTo(synced).contains(inheritedDraw))) {
+            inherited.putAll(unclaimed);
+            unclaimed.clear();
+        }
     }
 
     /** A lease from before the disk's first mark would not count for the disk as it now is. This does not renew it. */

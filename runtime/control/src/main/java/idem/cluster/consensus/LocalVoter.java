@@ -30,6 +30,7 @@ final class LocalVoter {
     private final VoterId replica;
     private final VoterDisk disk;
     private final HardStateCache lease;
+    private final UnusedReplicas unused;
     private final Consumer<Replica> beforePromise;
     private final ClusterConfig config;
     private final Loop loop;
@@ -56,6 +57,7 @@ final class LocalVoter {
             VoterId replica,
             VoterDisk disk,
             HardStateCache lease,
+            UnusedReplicas unused,
             Consumer<Replica> beforePromise,
             ClusterConfig config,
             Calls calls,
@@ -64,6 +66,7 @@ final class LocalVoter {
         this.replica = replica;
         this.disk = disk;
         this.lease = lease;
+        this.unused = unused;
         this.beforePromise = beforePromise;
         this.config = config;
         this.loop = loop;
@@ -241,6 +244,7 @@ final class LocalVoter {
     private Fence newFence(Fence.@Nullable Floor floor) {
         return new Fence(floor, loop::nanoTime, covering -> {
             voter().ifPresent(beforePromise);
+            unused.use(id());
             lease.promised(id(), covering);
         });
     }

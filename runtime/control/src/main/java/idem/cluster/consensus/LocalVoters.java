@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,6 +66,7 @@ public final class LocalVoters implements AutoCloseable {
     private final List<Address> firstVoters;
     private final HardStateCache lease;
     private final WatermarkStore mark;
+    private final UnusedReplicas unused;
     private final RecoveryHandshake handshake;
     private final NoLeaderReporter noLeaderReporter;
     private final ElectionUnblocker unblocker;
@@ -88,6 +90,7 @@ public final class LocalVoters implements AutoCloseable {
         firstVoters = VoterId.founding(config).stream().map(VoterId::address).toList();
         mark = new WatermarkStore(disk, loop);
         lease = new HardStateCache(disk, mark);
+        unused = new UnusedReplicas(disk);
         handshake = new RecoveryHandshake(address, calls, loop);
         noLeaderReporter = new NoLeaderReporter(address, PATIENCE, loop);
         unblocker = new ElectionUnblocker(calls, loop, disk.io());
@@ -152,6 +155,14 @@ public final class LocalVoters implements AutoCloseable {
                 .filter(LocalVoter::isLockedOut)
                 .map(replica -> "a server that failed has kept the lock of replica " + replica.id())
                 .findAny();
+    }
+
+    /** Takes what the leader told this node when it joined, and blocks until that is on the disk. */
+    public void joined(Reply.Joined answer) throws IOException {
+        mark.learn(answer.draws());
+        mark.raiseAndSync(answer.mark());
+        unused.are(
+                ownAmong(answer.replicas()).filter(id -> !held.containsKey(id)).collect(Collectors.toSet()));
     }
 
     /** Takes note that a leader is at work, and that it no longer needs some of this node's replicas. */
@@ -298,6 +309,7 @@ public final class LocalVoters implements AutoCloseable {
             // A replica that is being filled passes through the voters of the past.
             if (voters.contains(address) && voter.configuration().replicas().contains(voter.replica())) {
                 mark.noteVoters(firstVoters, voters, voter.applied());
+                mark.noteLeaders(voter.ledger().roster().lineage());
             }
         } catch (IOException e) {
             log.report(address
@@ -349,29 +361,39 @@ public final class LocalVoters implements AutoCloseable {
                 replica.report().ifPresent(replicas::add);
             }
         }
+        Set<String> unusedIds = unused.ids();
         CommitWatermark now = mark.get();
-        return new NodeReport(replicas, now, mark.position(), mark.drawsUpTo(now));
+        return new NodeReport(replicas, now, mark.position(), mark.drawsUpTo(now), unusedIds);
     }
 
     private CompletableFuture<Void> conclude(HandshakeReplies survey, Map<LocalVoter, Fence> fences) {
         foreignDisks.putAll(survey.foreignDisks());
         Optional<Fence.Floor> found = survey.floor();
+        if (found.isPresent() && survey.awaitsFounders()) {
+            unused.are(ownAmong(survey.electorate()).collect(Collectors.toSet()));
+            return CompletableFuture.completedFuture(null);
+        }
         found.ifPresent(floor -> fences.forEach((replica, fence) -> replica.lower(fence, floor, survey.electorate())));
         boolean overdue = isLeaderlessFor(PATIENCE);
         if (found.isEmpty() && overdue && survey.showsHistory() && !survey.isContradicted()) {
+            lease.restoreMark(survey.floorLog());
             fences.forEach((replica, fence) -> replica.recall(fence, survey.electorate()));
         }
         if (!held.isEmpty()) {
             noLeaderReporter.review(survey, overdue);
         }
         if (found.isPresent() && overdue && survey.showsHistory()) {
-            survey.electorate().stream()
-                    .filter(replica -> replica.address().equals(address))
-                    .forEach(replica -> remakeIfLost(replica.id(), found.get(), fences.keySet()));
+            ownAmong(survey.electorate()).forEach(id -> remakeIfLost(id, found.get(), fences.keySet()));
         }
         return CompletableFuture.allOf(voters().filter(_ -> overdue)
                 .map(voter -> unblocker.resolve(voter, survey))
                 .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private Stream<String> ownAmong(List<VoterId> replicas) {
+        return replicas.stream()
+                .filter(replica -> replica.address().equals(address))
+                .map(VoterId::id);
     }
 
     /** A replica that was made or retired during the survey is not one that the survey counted as lost. */
@@ -435,7 +457,8 @@ public final class LocalVoters implements AutoCloseable {
     }
 
     private LocalVoter heldReplica(String id) {
-        return new LocalVoter(new VoterId(id, address), disk, lease, this::expectGrowth, config, calls, loop, onChange);
+        return new LocalVoter(
+                new VoterId(id, address), disk, lease, unused, this::expectGrowth, config, calls, loop, onChange);
     }
 
     private CompletableFuture<Reply> later(Callable<Reply> work) {

@@ -31,6 +31,11 @@ public interface VoterDisk extends AutoCloseable {
     /** Sets aside whatever is left of a replica, and makes it again, empty. */
     void remake(String id) throws IOException;
 
+    /** See {@link UnusedReplicas}. */
+    Set<String> unused();
+
+    void keepUnused(Set<String> ids) throws IOException;
+
     /** Says what a replica holds, as {@link #open} would find it. No server is left running, and nobody is elected. */
     VoterReport read(VoterId replica, List<VoterId> first) throws IOException;
 

@@ -43,11 +43,13 @@ public final class WatermarkStore {
     private volatile Set<Long> syncedDraws;
     private volatile ReconfigurationMarker growth;
     private ReconfigurationMarker keptGrowth;
+    private volatile RestartMarker memo;
     private long retryAtNs;
     private long memoDueNs;
 
     WatermarkStore(VoterDisk disk, Loop loop) {
-        ReconfigurationMarker remembered = disk.memo().growth();
+        memo = disk.memo();
+        ReconfigurationMarker remembered = memo.growth();
         this.disk = disk;
         this.loop = loop;
         synced = disk.mark();
@@ -139,7 +141,7 @@ public final class WatermarkStore {
             growth = growth.with(first, voters, committed);
             if (!growth.equals(before) || loop.nanoTime() - memoDueNs >= 0) {
                 memoDueNs = loop.nanoTime() + MEMO_GAP.toNanos();
-                disk.keepMemo(new RestartMarker(growth));
+                keepMemo(memo.with(growth));
             }
             if (!growth.equals(keptGrowth) && loop.nanoTime() - retryAtNs >= 0) {
                 retryAtNs = loop.nanoTime() + SYNC_GAP.toNanos();
@@ -148,6 +150,34 @@ public final class WatermarkStore {
                 retryAtNs = loop.nanoTime();
             }
         }
+    }
+
+    /** Takes the leaders that a replica has applied. It writes the memo once for each new leader. */
+    void noteLeaders(LeaderHistory applied) throws IOException {
+        synchronized (noting) {
+            CommitWatermark now = synced;
+            CommitWatermark noted = memo.mark();
+            if (applied.latestDraw() == now.draw()
+                    && (noted == null || noted.draw() != now.draw())
+                    && !contradicts(applied)) {
+                keepMemo(new RestartMarker(growth, now, applied));
+            }
+        }
+    }
+
+    /**
+     * Gives a disk that has gone back the mark that the memo has of a later leader, and all the leaders between. It is then like one whose
+     * replica has only fallen behind. It does nothing unless the disk's mark is of that history, and some log has {@code reached} the memo's.
+     */
+    void restore(long draw, LogPosition reached) {
+        RestartMarker remembered = memo;
+        remembered
+                .markAfter(get())
+                .filter(later -> later.draw() == draw && !reached.isBefore(later.log()))
+                .ifPresent(later -> {
+                    learn(Objects.requireNonNull(remembered.lineage()).draws());
+                    raise(later);
+                });
     }
 
     /**
@@ -180,6 +210,11 @@ public final class WatermarkStore {
         return now;
     }
 
+    private void keepMemo(RestartMarker next) throws IOException {
+        memo = next;
+        disk.keepMemo(next);
+    }
+
     private void moveGrowthTo(LogPosition committed) {
         synchronized (noting) {
             if (!growth.at().isBefore(committed)) {
@@ -187,7 +222,7 @@ public final class WatermarkStore {
             }
             growth = new ReconfigurationMarker(growth.voters(), committed);
             try {
-                disk.keepMemo(new RestartMarker(growth));
+                keepMemo(memo.with(growth));
                 disk.keepGrowth(growth);
                 keptGrowth = growth;
             } catch (IOException e) {
@@ -205,7 +240,7 @@ public final class WatermarkStore {
         synchronized (noting) {
             if (committed.isBefore(growth.at())) {
                 growth = ReconfigurationMarker.NONE;
-                disk.keepMemo(new RestartMarker(growth));
+                keepMemo(memo.with(growth));
             }
         }
     }

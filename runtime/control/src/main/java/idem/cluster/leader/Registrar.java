@@ -173,7 +173,11 @@ final class Registrar {
             }
             tick(ledger);
             return new Reply.Joined(
-                    node, issued, term.mark(), term.ledger().roster().lineage().draws());
+                    node,
+                    issued,
+                    term.mark(),
+                    term.ledger().roster().lineage().draws(),
+                    term.voter().configuration().all());
         });
     }
 
@@ -203,7 +207,9 @@ final class Registrar {
         return answers(twin)
                 .thenCompose(answers -> answers
                         // The node may give up its replicas on this word, so it must be that of a leader in office.
-                        ? term.read().thenApply(_ -> new Reply.Copied(twin.address(), wanted))
+                        ? term.read()
+                                .thenApply(_ ->
+                                        new Reply.Copied(twin.address(), wanted, replicas.isNeededAt(twin.address())))
                         : CompletableFuture.completedFuture(
                                 new Reply.NotYet("its data folder was at " + twin.address() + " a moment ago")));
     }

@@ -20,7 +20,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -159,11 +158,12 @@ public final class Membership {
         loop.execute(() -> gossip.publish(whole));
     }
 
-    private void join(NodeRecord self, View whole, CommitWatermark mark, Set<Long> draws) throws IOException {
+    private void join(Reply.Joined answer) throws IOException {
+        NodeRecord self = answer.self();
+        View whole = answer.view();
         View held = view;
         View latest = held != null && held.stamp().isAfter(whole.stamp()) ? held : whole;
-        replicas.mark().learn(draws);
-        replicas.mark().raiseAndSync(mark);
+        replicas.joined(answer);
         if (latest.equals(whole)) {
             directory.dropErased(whole.changed());
             directory.update(whole.changed(), latest.voters(), latest.nextVoters());
@@ -284,10 +284,9 @@ public final class Membership {
                 listener.copied(verdict);
             } else if (reply instanceof Reply.Superseded) {
                 listener.superseded();
-            } else if (reply instanceof Reply.Joined(NodeRecord self, View whole, CommitWatermark mark, Set<Long> draws)
-                    && !refused) {
+            } else if (reply instanceof Reply.Joined answer && !refused) {
                 try {
-                    join(self, whole, mark, draws);
+                    join(answer);
                     return true;
                 } catch (IOException | RuntimeException e) {
                     LOG.warn("{}: could not act on having joined, and will ask again", who.address(), e);

@@ -10,10 +10,12 @@ import java.util.Set;
  * @param mark was read after them
  * @param committed the mark's position, or a later one that the node has kept apart from its data
  * @param draws of all the leaders up to the mark, or none if they are not known
+ * @param unused the replicas, held or not, that have promised nothing beyond the mark
  */
-public record NodeReport(List<Held> replicas, CommitWatermark mark, LogPosition committed, Set<Long> draws) {
+public record NodeReport(
+        List<Held> replicas, CommitWatermark mark, LogPosition committed, Set<Long> draws, Set<String> unused) {
     public NodeReport(List<Held> replicas, CommitWatermark mark, LogPosition committed) {
-        this(replicas, mark, committed, Set.of());
+        this(replicas, mark, committed, Set.of(), Set.of());
     }
 
     /**

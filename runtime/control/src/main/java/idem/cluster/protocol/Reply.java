@@ -62,8 +62,9 @@ public sealed interface Reply {
 
     record Identified(NodeIdentity who) implements Reply {}
 
-    /** The view is the leader's latest, and whole. It may be from just before the node joined. The draws are of all leaders. */
-    record Joined(NodeRecord self, View view, CommitWatermark mark, Set<Long> draws) implements Reply {}
+    /** The view is the leader's latest, and whole. It may be from just before the node joined. The draws are of all leaders, and the replicas are the group's. */
+    record Joined(NodeRecord self, View view, CommitWatermark mark, Set<Long> draws, List<VoterId> replicas)
+            implements Reply {}
 
     /** Names those of the node's replicas that have left the group for good. The mark is past their leaving. */
     record Retired(List<String> replicas, CommitWatermark mark) implements Reply {}
@@ -78,8 +79,9 @@ public sealed interface Reply {
      * The node's folder and that of a live node are copies of one, so it can join only as a new disk.
      *
      * @param wanted whether it knows what the ledger may lack
+     * @param twinIsNeeded whether the other is one of two voters, and so must not be stopped
      */
-    record Copied(Address twin, boolean wanted) implements Reply {}
+    record Copied(Address twin, boolean wanted, boolean twinIsNeeded) implements Reply {}
 
     record Submitted(long run, RunSerial serial) implements Admission {}
 

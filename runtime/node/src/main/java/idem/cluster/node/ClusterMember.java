@@ -352,7 +352,10 @@ public final class ClusterMember implements AutoCloseable {
                                 } else {
                                     refused(
                                             "its data folder and that of the live node at " + verdict.twin()
-                                                    + " are copies of one, and it has no result that the other lacks; stop that one first, or"
+                                                    + " are copies of one, and it has no result that the other lacks; "
+                                                    + (verdict.twinIsNeeded()
+                                                            ? "that is one of only two voters, so keep it running, and"
+                                                            : "stop that one first, or")
                                                     + " delete only `identity`, `identity.mirror` and `control` here, so that it joins as a new disk");
                                 }
                             },

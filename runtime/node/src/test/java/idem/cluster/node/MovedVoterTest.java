@@ -41,6 +41,35 @@ class MovedVoterTest {
         }
     }
 
+    /** If the copy were stopped first, the pair would have lost a replica for good. */
+    @Test
+    void anOriginalIsToldHowToTakeItsPlaceBackFromACopy() throws IOException {
+        try (var cluster = new InProcessCluster(root, 2)) {
+            cluster.record("saved");
+            Address original = cluster.addresses().getLast();
+            cluster.kill(List.of(original));
+            Address copy = cluster.newAddress();
+            Folders.copy(cluster.data(original), cluster.data(copy));
+            cluster.start(List.of(copy));
+            cluster.awaitStatus(status -> status.voters().contains(copy) && status.settled());
+
+            cluster.start(List.of(original));
+            assertThat(cluster.node(original).refusal())
+                    .succeedsWithin(Duration.ofSeconds(60))
+                    .asString()
+                    .contains("keep it running, and delete only `identity`, `identity.mirror` and `control`");
+            cluster.kill(List.of(original));
+            for (String name : List.of("identity", "identity.mirror", "control")) {
+                Folders.delete(cluster.data(original).resolve(name));
+            }
+            cluster.start(List.of(original));
+            assertThat(cluster.awaitSettled(3).voters()).contains(original);
+            cluster.kill(List.of(copy));
+
+            assertThat(cluster.recorded()).containsExactly("saved");
+        }
+    }
+
     @Test
     void theFoldersThatAPairHasLeftBehindServeNobody() throws IOException {
         try (var cluster = new InProcessCluster(root, 2)) {

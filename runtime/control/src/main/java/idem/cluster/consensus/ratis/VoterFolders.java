@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,11 +40,13 @@ import org.jspecify.annotations.Nullable;
  * REPLICA/         see {@link VoterStorage}
  * REPLICA/remade   is there if the replica was lost, and made again
  * aside-REPLICA/   what was left of it then, until the replica is deleted
+ * unused-REPLICA   is there while the replica, or its lack, is known to hide no promise
  * </pre>
  */
 public final class VoterFolders implements VoterDisk {
     private static final String REMADE = "remade";
     private static final String ASIDE = "aside-";
+    private static final String UNUSED = "unused-";
     /** No configuration names this replica, so a server that goes by it never stands for election. */
     private static final String READER = "0-f";
 
@@ -153,6 +156,29 @@ public final class VoterFolders implements VoterDisk {
             Files.move(folder, root.resolve(ASIDE + id), StandardCopyOption.ATOMIC_MOVE);
         }
         Files.move(draft, folder, StandardCopyOption.ATOMIC_MOVE);
+        SealedFile.sync(root);
+    }
+
+    @Override
+    public Set<String> unused() {
+        return Stream.ofNullable(root.toFile().list())
+                .flatMap(Arrays::stream)
+                .filter(name -> name.startsWith(UNUSED))
+                .map(name -> name.substring(UNUSED.length()))
+                .collect(Collectors.toSet());
+    }
+
+    @Override
+    public synchronized void keepUnused(Set<String> ids) throws IOException {
+        requireOpen();
+        for (String id : unused()) {
+            if (!ids.contains(id)) {
+                Files.delete(root.resolve(UNUSED + id));
+            }
+        }
+        for (String id : ids) {
+            Files.write(root.resolve(UNUSED + id), new byte[0]);
+        }
         SealedFile.sync(root);
     }
 
