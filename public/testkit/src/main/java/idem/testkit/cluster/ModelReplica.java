@@ -397,6 +397,7 @@ final class ModelReplica implements Replica {
                 .committedOf(sent)
                 .filter(entry -> applied.isBefore(entry.position))
                 .ifPresent(entry -> {
+                    ledger = entry.ledger;
                     applied = entry.position;
                     appliedConfiguration = entry.configuration;
                 });

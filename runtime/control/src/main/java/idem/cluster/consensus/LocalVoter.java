@@ -244,7 +244,10 @@ final class LocalVoter {
     private Fence newFence(Fence.@Nullable Floor floor) {
         return new Fence(floor, loop::nanoTime, covering -> {
             voter().ifPresent(beforePromise);
-            unused.use(id());
+            // Before the first term there are only pre-votes.
+            if (covering.term() > 0) {
+                unused.use(id());
+            }
             lease.promised(id(), covering);
         });
     }
