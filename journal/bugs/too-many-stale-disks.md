@@ -1,6 +1,6 @@
 # Voters whose disks all go back serve the older state
 
-**This bug is open.** No fix is possible for machines that go back whole. One is possible where only the data folders go back, and it is unfinished.
+**This is fixed where only the data folders go back.** It is open for machines that go back whole, where no fix is possible.
 
 **Found by** those who wrote the rules for stale disks, by reasoning.
 
@@ -14,12 +14,21 @@
 
 By 1 and 2, every byte in reach is what it would be had the power failed when the backups were made. By 3 the voters serve then, so they serve here.
 
-**The proof does not cover the usual restore,** which leaves the cluster's folder alone. Commit `1109a53c` lets each voter's mark of growth follow its watermark, in one line of `WatermarkStore`. In the simulator the restored voters then stay closed. It costs one more sync a second, and misses the last second before the stop.
+**Fix.** The proof does not cover the usual restore, which leaves the cluster's folder alone. Each voter now copies its watermark there whenever it syncs that (`ProgressNote`). A survey gives no floor while a note is beyond every log.
 
-It was taken out again, since the rest was not done:
+**A first try was taken out.** Commit `1109a53c` let the mark of growth follow the watermark. `idem cluster up` then failed after 90 s, and every recovery after a restore would have made a new group, which ends the runs of the backup.
+So the note is now a thing of its own, and a survey can tell when nothing else holds the group back:
 
-- `idem cluster up` on restored folders then fails after 90 s, where it should say at once that a recovery is needed. The one case of `RecoverCommandTest` that we ran failed so.
-- By reading, about a dozen tests stage a second history by restoring only data folders, in that class, `RunsInTroubleTest`, `ReturningDiskTest`, `StrandedResultsTest` and `RunsTest`. They would have to take back the `growth-` files and the memos too.
-- By reasoning, every recovery after a restore would make a new group. That ends the runs that were running in the backup, which now go on.
+- The nodes say so. `idem cluster up` returns after a few seconds with a warning and exit code 0, since starting the nodes is a documented step of a restore. Other commands fail with the same words.
+- `idem cluster recover` has the nodes pass over their notes, waits for the election, and keeps the group as it always did. The notes go on disk only with the next mark.
 
-**Test.** `OpenGroupBugsTest.votersThatAllGoBackWholeDoNotServeTheOlderState` and `norDoVotersOfWhichOnlyTheDataFoldersGoBack`, which are expected to fail. The second passes at that commit.
+**What is left,** besides the proof's case:
+
+- A note trails by up to about a second, so a backup from the last second before the stop may go unnoticed.
+- Nothing is noted if the cluster's folder is read-only and the node has no `--state`, or if only an earlier version has run since the backup.
+- Clients are served the older state in the seconds between a recovery's election and its end.
+
+**Test.** `RestoredClusterTest`, on node processes, and `OpenGroupBugsTest.norDoVotersOfWhichOnlyTheDataFoldersGoBack`, which fails without the fix. `votersThatAllGoBackWholeDoNotServeTheOlderState` is expected to fail.
+The tests of the other defences need a cluster that serves an older state, so their restores now delete the notes too (`InProcessCluster.restore`, `Backups.restoreUnnoticed`). Their assertions are as they were.
+
+**Cost.** Each voter syncs two more small files, at most once a second. A cluster that is restored and not recovered no longer answers. A recovery after a restore takes about 8 s longer. The protocol has one more request, and one more field.

@@ -46,6 +46,7 @@ final class ClusterUpCommand extends Subcommand {
         try (LocalCluster up = Setup.attempt(() -> LocalCluster.resume(folder, options, lifetime, failures::add))) {
             local.recordSizeIn(folder);
             failures.forEach(failure -> Errors.say(stderr(), failure));
+            up.awaitedRecovery().ifPresent(why -> Errors.warn(stderr(), why));
             json.print(
                     failures.isEmpty() ? whole(up, folder) : partial(up, folder),
                     new Json()

@@ -109,8 +109,7 @@ class RecoverCommandTest {
         succeed("submit", "hello", "--out", folder.resolve("forgotten"));
         succeed("cluster", "down");
         for (int node = 0; node < 3; node++) {
-            Folders.delete(data(node));
-            Folders.copy(folder.resolve("backup-" + node), data(node));
+            Backups.restoreUnnoticed(folder.resolve("backup-" + node), data(node));
         }
         succeed("cluster", "up");
 
@@ -248,8 +247,7 @@ class RecoverCommandTest {
 
     private void restoreTheBackup() throws IOException {
         succeed("cluster", "down");
-        Folders.delete(data(0));
-        Folders.copy(folder.resolve("backup"), data(0));
+        Backups.restoreUnnoticed(folder.resolve("backup"), data(0));
         succeed("cluster", "up");
     }
 

@@ -173,8 +173,7 @@ class RunsInTroubleTest {
             DashboardRoutes routes = new DashboardRoutes(client, lookout, cluster);
             assertThat(routes.apply("/runs/1").body()).asString().contains(first);
             succeed("cluster", "down");
-            Folders.delete(data);
-            Folders.copy(folder.resolve("backup"), data);
+            Backups.restoreUnnoticed(folder.resolve("backup"), data);
             Files.delete(cluster.resolve("submitted"));
             succeed("cluster", "up");
             String second = receiptOf(succeed("submit", "rally", "--set", "rounds=10"));
@@ -192,8 +191,7 @@ class RunsInTroubleTest {
         runInTheKeptFolder("first");
         Folders.copy(data, folder.resolve("backup"));
         runInTheKeptFolder("forgotten");
-        Folders.delete(data);
-        Folders.copy(folder.resolve("backup"), data);
+        Backups.restoreUnnoticed(folder.resolve("backup"), data);
 
         assertThat(runInTheKeptFolder("third").err()).contains("has forgotten 1 of its runs");
         assertThat(new SubmissionLog(cluster).all())
@@ -235,8 +233,7 @@ class RunsInTroubleTest {
                     client.await(1, _ -> {}, _ -> {});
                 }
                 succeed("cluster", "down");
-                Folders.delete(data);
-                Folders.copy(folder.resolve("backup"), data);
+                Backups.restoreUnnoticed(folder.resolve("backup"), data);
                 Files.delete(cluster.resolve("submitted"));
                 succeed("cluster", "up");
                 Files.writeString(input.resolve("rates.csv"), "41");

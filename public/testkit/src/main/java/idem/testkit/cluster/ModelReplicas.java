@@ -7,6 +7,7 @@ import idem.cluster.consensus.Replica;
 import idem.cluster.consensus.RestartMarker;
 import idem.cluster.consensus.VoterDisk;
 import idem.cluster.protocol.CommitWatermark;
+import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.VoterConfiguration;
 import idem.cluster.protocol.VoterId;
 import idem.cluster.protocol.VoterReport;
@@ -130,6 +131,16 @@ final class ModelReplicas implements VoterDisk {
     @Override
     public void keepGrowth(ReconfigurationMarker growth) {
         server.growth = growth;
+    }
+
+    @Override
+    public LogPosition progress() {
+        return server.progress;
+    }
+
+    @Override
+    public void keepProgress(LogPosition committed) {
+        server.progress = committed;
     }
 
     @Override

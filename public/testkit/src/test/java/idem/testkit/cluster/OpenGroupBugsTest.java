@@ -142,13 +142,17 @@ class OpenGroupBugsTest {
     @Test
     @OpenBug(name = "too-many-stale-disks", symptom = "was committed, and the leader of term")
     void votersThatAllGoBackWholeDoNotServeTheOlderState() {
-        restoreEveryVoter(server -> server.growth = ReconfigurationMarker.NONE);
+        restoreEveryVoter(OpenGroupBugsTest::takeBackTheClustersFolder);
     }
 
     @Test
-    @OpenBug(name = "too-many-stale-disks", symptom = "was committed, and the leader of term")
     void norDoVotersOfWhichOnlyTheDataFoldersGoBack() {
         restoreEveryVoter(_ -> {});
+    }
+
+    private static void takeBackTheClustersFolder(Server server) {
+        server.growth = ReconfigurationMarker.NONE;
+        server.progress = LogPosition.EMPTY;
     }
 
     /** The simulator fails any second history. */
@@ -206,7 +210,7 @@ class OpenGroupBugsTest {
         scene.cutPower();
         stale.getFirst().disk = backups.getFirst();
         stale.getLast().disk = backups.getLast();
-        stale.forEach(server -> server.growth = ReconfigurationMarker.NONE);
+        stale.forEach(OpenGroupBugsTest::takeBackTheClustersFolder);
         founders.forEach(world::boot);
         return later;
     }

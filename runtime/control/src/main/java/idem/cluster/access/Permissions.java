@@ -71,6 +71,7 @@ public final class Permissions {
                     Request.ReadBack _,
                     Request.EnterGeneration _,
                     Request.FoundGroup _,
+                    Request.AcceptRestore _,
                     Request.Unanswered _,
                     Request.AddTombstones _,
                     Request.Restore _,

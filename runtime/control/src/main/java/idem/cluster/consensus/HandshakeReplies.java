@@ -50,7 +50,7 @@ final class HandshakeReplies {
         reports.clear();
         unused.clear();
         answers.forEach((at, report) -> {
-            boolean foreign = isSuperseded(at) || hasParted(at);
+            boolean foreign = isForeign(at);
             marks.put(at, foreign ? LogPosition.EMPTY : report.committed());
             if (!foreign) {
                 report.replicas().forEach(held -> reports.put(new VoterId(held.id(), at), held));
@@ -71,8 +71,17 @@ final class HandshakeReplies {
 
     /** Returns a floor if the answers suffice. */
     Optional<Fence.Floor> floor() {
+        return floorOfTheDisks().filter(_ -> !hasGoneBack());
+    }
+
+    /** Says whether the data folders would make a group, which only the voters' {@link ProgressNote}s show to be an old one. */
+    boolean isOfRestoredGroup() {
+        return hasGoneBack() && floorOfTheDisks().isPresent();
+    }
+
+    private Optional<Fence.Floor> floorOfTheDisks() {
         VoterConfiguration configuration = mostAdvanced().configuration();
-        if (isContradicted()
+        if (isContradictedByADisk()
                 || !covers(whereFound(configuration.replicas()))
                 || (configuration.isChanging() && !covers(configuration.outgoing()))) {
             return Optional.empty();
@@ -86,6 +95,17 @@ final class HandshakeReplies {
 
     /** Says whether there is a sign that the group has gone on without the logs that have been shown. */
     boolean isContradicted() {
+        return isContradictedByADisk() || hasGoneBack();
+    }
+
+    private boolean hasGoneBack() {
+        LogPosition floor = floorLog();
+        return answers.entrySet().stream()
+                .anyMatch(answer -> !isForeign(answer.getKey())
+                        && floor.isBefore(answer.getValue().progress()));
+    }
+
+    private boolean isContradictedByADisk() {
         return awaitsPartner() || isSuperseded(self) || !ahead().isEmpty();
     }
 
@@ -179,11 +199,15 @@ final class HandshakeReplies {
     Map<Address, NodeReport> foreignDisks() {
         Map<Address, NodeReport> foreign = new LinkedHashMap<>();
         answers.forEach((node, report) -> {
-            if (!node.equals(self) && (isSuperseded(node) || hasParted(node))) {
+            if (!node.equals(self) && isForeign(node)) {
                 foreign.put(node, report);
             }
         });
         return foreign;
+    }
+
+    private boolean isForeign(Address node) {
+        return isSuperseded(node) || hasParted(node);
     }
 
     private boolean isSuperseded(Address node) {

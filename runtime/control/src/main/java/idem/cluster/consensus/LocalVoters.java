@@ -128,8 +128,13 @@ public final class LocalVoters implements AutoCloseable {
     }
 
     /** Says why the group has no leader, if this node's surveys have shown that. */
-    public Optional<String> stalemate() {
+    public Reply stalemate() {
         return noLeaderReporter.explanation();
+    }
+
+    /** Lets the group open on data folders that have gone back. */
+    public void acceptRestore() {
+        mark.progress().waive();
     }
 
     /** Returns the most that the timeouts of this node's replicas allow for a delay, or for a starved machine. */
@@ -363,7 +368,13 @@ public final class LocalVoters implements AutoCloseable {
         }
         Set<String> unusedIds = unused.ids();
         CommitWatermark now = mark.get();
-        return new NodeReport(replicas, now, mark.position(), mark.drawsUpTo(now), unusedIds);
+        return new NodeReport(
+                replicas,
+                now,
+                mark.position(),
+                mark.drawsUpTo(now),
+                unusedIds,
+                mark.progress().inherited());
     }
 
     private CompletableFuture<Void> conclude(HandshakeReplies survey, Map<LocalVoter, Fence> fences) {

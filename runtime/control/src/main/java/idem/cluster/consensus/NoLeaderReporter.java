@@ -1,16 +1,19 @@
 package idem.cluster.consensus;
 
+import idem.cluster.protocol.Reply;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Tells the operator what a leaderless group is waiting for, and what to do about it. It is thread-safe. */
 final class NoLeaderReporter {
+    private static final String RESTORED =
+            "the voters' data folders lack some of what the cluster has saved, as after a restore from a backup,"
+                    + " so it serves nobody; give them their latest folders, or run `idem cluster recover` to go on from these";
     private static final Logger LOG = LoggerFactory.getLogger(NoLeaderReporter.class);
 
     private final Address self;
@@ -28,8 +31,12 @@ final class NoLeaderReporter {
         seemedNewNs = loop.nanoTime();
     }
 
-    synchronized Optional<String> explanation() {
-        return Optional.ofNullable(explanation);
+    /** Answers a {@link idem.cluster.protocol.Request.WhyNoLeader}. */
+    synchronized Reply explanation() {
+        if (explanation == null) {
+            return new Reply.Done();
+        }
+        return explanation.equals(RESTORED) ? new Reply.Refused(explanation) : new Reply.NotYet(explanation);
     }
 
     synchronized void end() {
@@ -45,7 +52,11 @@ final class NoLeaderReporter {
         if (!overdue || (silent.isEmpty() && survey.floor().isPresent())) {
             return;
         }
-        if (survey.isOfNewGroup() && !silent.isEmpty()) {
+        if (survey.isOfRestoredGroup()) {
+            if (isNews(RESTORED)) {
+                LOG.warn("{}: {}", self, RESTORED);
+            }
+        } else if (survey.isOfNewGroup() && !silent.isEmpty()) {
             if (isNews("a new cluster begins once all of its first voters are up; waiting for " + silent)) {
                 LOG.info("{}: {}", self, explanation);
             }

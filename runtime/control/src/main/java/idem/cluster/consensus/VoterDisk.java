@@ -1,6 +1,7 @@
 package idem.cluster.consensus;
 
 import idem.cluster.protocol.CommitWatermark;
+import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.VoterId;
 import idem.cluster.protocol.VoterReport;
 import idem.cluster.transport.Address;
@@ -72,6 +73,11 @@ public interface VoterDisk extends AutoCloseable {
     ReconfigurationMarker growth();
 
     void keepGrowth(ReconfigurationMarker growth) throws IOException;
+
+    /** See {@link ProgressNote}. */
+    LogPosition progress();
+
+    void keepProgress(LogPosition committed) throws IOException;
 
     /** Returns what an earlier process left, if the machine has stayed up since. */
     RestartMarker memo();

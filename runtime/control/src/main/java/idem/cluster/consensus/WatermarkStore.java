@@ -30,6 +30,7 @@ public final class WatermarkStore {
 
     private final VoterDisk disk;
     private final Loop loop;
+    private final ProgressNote progress;
     private final DistinctLog log = new DistinctLog();
     private final AtomicReference<CommitWatermark> latest;
     private final AtomicBoolean syncing = new AtomicBoolean();
@@ -52,6 +53,7 @@ public final class WatermarkStore {
         ReconfigurationMarker remembered = memo.growth();
         this.disk = disk;
         this.loop = loop;
+        progress = new ProgressNote(disk);
         synced = disk.mark();
         syncedDraws = disk.draws();
         draws = new AtomicReference<>(syncedDraws);
@@ -68,6 +70,10 @@ public final class WatermarkStore {
 
     CommitWatermark synced() {
         return synced;
+    }
+
+    ProgressNote progress() {
+        return progress;
     }
 
     void afterSync(Runnable task) {
@@ -120,13 +126,14 @@ public final class WatermarkStore {
         syncSoon();
     }
 
-    /** Does as {@link #raise} does, and blocks until the mark is on the disk. */
+    /** Does as {@link #raise} does, for a node that has just joined, and blocks until the mark is on the disk. */
     public void raiseAndSync(CommitWatermark told) throws IOException {
         if (get().equals(CommitWatermark.NONE)) {
             forgetGrowthBeyond(told.log());
         }
         latest.accumulateAndGet(told, CommitWatermark::max);
         sync();
+        progress.waive();
     }
 
     /** Returns the latest position that this node knows to be committed, though its data folder may have forgotten it. */
@@ -137,6 +144,7 @@ public final class WatermarkStore {
     /** Takes note of who votes. It blocks if that has changed, or could not be written before. */
     void noteVoters(List<Address> first, List<Address> voters, LogPosition committed) throws IOException {
         synchronized (noting) {
+            progress.begin();
             ReconfigurationMarker before = growth;
             growth = growth.with(first, voters, committed);
             if (!growth.equals(before) || loop.nanoTime() - memoDueNs >= 0) {
@@ -205,6 +213,7 @@ public final class WatermarkStore {
             disk.keepMark(now);
             synced = now;
             afterSync.run();
+            progress.follow(now.log());
         }
         keepDraws();
         return now;

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Sends and serves {@link Request}s over a transport. */
 public final class Calls {
@@ -142,6 +143,17 @@ public final class Calls {
         return found;
     }
 
+    /** Asks some nodes whether their group awaits a {@link Request.AcceptRestore}, and returns the words of one that says so. It blocks. */
+    public Optional<String> findRestore(Collection<Address> nodes) {
+        List<CompletableFuture<Reply>> replies = nodes.stream()
+                .map(node ->
+                        send(node, new Request.WhyNoLeader(), Timeouts.ANSWER).exceptionally(_ -> new Reply.Done()))
+                .toList();
+        return replies.stream()
+                .flatMap(reply -> reply.join() instanceof Reply.Refused(String why) ? Stream.of(why) : Stream.empty())
+                .findFirst();
+    }
+
     private static Service serviceOf(Request request) {
         return switch (request) {
             case Request.Raft raft -> raft.kind().isSnapshot() ? Service.BULK_RAFT : Service.RAFT;
@@ -162,6 +174,7 @@ public final class Calls {
                     Request.ForMachine _,
                     Request.ForBuild _,
                     Request.FoundGroup _,
+                    Request.AcceptRestore _,
                     Request.SyncIndex _,
                     Request.KeepChanges _,
                     Request.SyncRevocation _ -> Service.CLIENT;

@@ -11,11 +11,17 @@ import java.util.Set;
  * @param committed the mark's position, or a later one that the node has kept apart from its data
  * @param draws of all the leaders up to the mark, or none if they are not known
  * @param unused the replicas, held or not, that have promised nothing beyond the mark
+ * @param progress the last mark of an earlier process, as noted apart from the data folder
  */
 public record NodeReport(
-        List<Held> replicas, CommitWatermark mark, LogPosition committed, Set<Long> draws, Set<String> unused) {
+        List<Held> replicas,
+        CommitWatermark mark,
+        LogPosition committed,
+        Set<Long> draws,
+        Set<String> unused,
+        LogPosition progress) {
     public NodeReport(List<Held> replicas, CommitWatermark mark, LogPosition committed) {
-        this(replicas, mark, committed, Set.of(), Set.of());
+        this(replicas, mark, committed, Set.of(), Set.of(), LogPosition.EMPTY);
     }
 
     /**

@@ -85,7 +85,7 @@ public sealed interface Request {
         }
     }
 
-    /** Is answered with {@link Reply.NotYet} by a node that knows what the control group is waiting for. */
+    /** Is answered with {@link Reply.NotYet} by a node that knows what the control group is waiting for. A refusal means that it has been restored, and awaits an {@link AcceptRestore}. */
     record WhyNoLeader() implements Request {}
 
     /** Asks how much longer than usual a node's replicas wait before they stand for election. */
@@ -172,6 +172,9 @@ public sealed interface Request {
 
     /** Has a node leave its generation for this one, if this is later. It answers with where it is so far. */
     record EnterGeneration(ClusterGeneration generation) implements ForMachine {}
+
+    /** Lets a voter's replica open, though its node knows that the group had got further than any data folder shows. */
+    record AcceptRestore() implements Request {}
 
     /** Has a node of a new generation begin its control group. */
     record FoundGroup(ClusterGeneration generation) implements Request {}

@@ -71,6 +71,9 @@ public final class Recovery implements AutoCloseable {
 
     private @Nullable Leader workingLeader;
 
+    /** Whether the group will work once it has been told to go on from older data folders. */
+    private boolean restored;
+
     /**
      * What came of a recovery.
      *
@@ -96,7 +99,13 @@ public final class Recovery implements AutoCloseable {
         }
         this.missingNodeProbe = new MissingNodeProbe(survivors.silent(), calls, transport.loop());
         this.latestGeneration = noted.isAfter(survivors.latestGeneration()) ? noted : survivors.latestGeneration();
-        this.workingLeader = poll(
+        this.workingLeader = awaitLeader();
+        this.restored =
+                workingLeader == null && calls.findRestore(survivors.nodes()).isPresent();
+    }
+
+    private @Nullable Leader awaitLeader() throws InterruptedException {
+        return poll(
                         electionPatience(),
                         () -> status(survivors.nodes())
                                 .filter(status -> status.generation().equals(latestGeneration)))
@@ -127,11 +136,16 @@ public final class Recovery implements AutoCloseable {
     }
 
     public boolean needsNewGroup() {
-        return workingLeader == null;
+        return workingLeader == null && !restored;
     }
 
     /** Recovers, given the highest number that the caller knows a run to have had, or 0. */
     public Report carryOut(long lastKnownRun) throws IOException, InterruptedException {
+        if (restored) {
+            restored = false;
+            var _ = askAll(new Request.AcceptRestore()).toList();
+            workingLeader = awaitLeader();
+        }
         try {
             return attempt(lastKnownRun);
         } catch (IOException e) {
@@ -145,11 +159,8 @@ public final class Recovery implements AutoCloseable {
 
     /** A new group ends the running runs, so one that is only slow to elect is given its time. */
     private Duration electionPatience() {
-        List<CompletableFuture<Reply>> replies = survivors.nodes().stream()
-                .map(node -> send(node, new Request.Allowance()))
-                .toList();
-        long allowanceMs = replies.stream()
-                .mapToLong(reply -> reply.join() instanceof Reply.Allowance(long millis) ? millis : 0)
+        long allowanceMs = askAll(new Request.Allowance())
+                .mapToLong(reply -> reply instanceof Reply.Allowance(long millis) ? millis : 0)
                 .max()
                 .orElse(0);
         return ELECTION_PATIENCE.plusMillis(Math.min(ALLOWANCES_PER_ELECTION * allowanceMs, PATIENCE.toMillis()));
@@ -334,6 +345,11 @@ public final class Recovery implements AutoCloseable {
 
     private Optional<Reply> ask(Address node, Request request) {
         return Optional.of(send(node, request).join()).filter(reply -> !(reply instanceof Reply.NotYet));
+    }
+
+    private Stream<Reply> askAll(Request request) {
+        return survivors.nodes().stream().map(node -> send(node, request)).toList().stream()
+                .map(CompletableFuture::join);
     }
 
     private CompletableFuture<Reply> send(Address node, Request request) {

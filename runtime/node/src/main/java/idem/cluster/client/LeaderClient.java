@@ -293,6 +293,11 @@ final class LeaderClient {
                                 failure == null ? probe.getKey() + " is up" : trouble(probe.getKey(), failure))
                         .join())
                 .collect(Collectors.joining(", "));
+        for (CompletableFuture<Reply> probe : probes.values()) {
+            if (probe.exceptionally(_ -> SILENCE).join() instanceof Reply.Refused(String why)) {
+                return "no leader answered in " + patience.toSeconds() + " s: " + why;
+            }
+        }
         String awaited = probes.values().stream()
                 .map(probe -> probe.exceptionally(_ -> SILENCE).join())
                 .flatMap(reply -> reply instanceof Reply.NotYet(String why) ? Stream.of("; " + why) : Stream.empty())

@@ -7,6 +7,7 @@ import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.NodeState;
 import idem.cluster.node.FolderFormat;
 import idem.cluster.node.Node;
+import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.store.Folders;
 import idem.cluster.transport.Address;
@@ -34,11 +35,13 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes of a cluster, as processes on this machine. It is thread-safe, and its methods block.
@@ -60,6 +63,7 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration POLL = Duration.ofMillis(10);
     private static final Duration ELECTION_PATIENCE = Duration.ofSeconds(10);
     private static final int PROBE_TIMEOUT_MS = 1_000;
+    private static final int MOST_ASKED = 32;
     private static final String FOUNDED = "founded";
 
     /** A thousand JVMs that start at once are all too slow to answer each other. */
@@ -78,6 +82,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private boolean stopped;
     private boolean folderKept;
+    private @Nullable String awaitedRecovery;
 
     private LocalCluster(Path folder, boolean temporary, NodeOptions options, Lifetime lifetime) throws IOException {
         this.folder = folder.toAbsolutePath();
@@ -234,6 +239,11 @@ public final class LocalCluster implements AutoCloseable {
         return config;
     }
 
+    /** Says why the nodes serve nobody, if they have started on data folders that were restored. */
+    public Optional<String> awaitedRecovery() {
+        return Optional.ofNullable(awaitedRecovery);
+    }
+
     /** Returns the folder that {@code --cluster} takes. */
     public Path folder() {
         return folder;
@@ -296,6 +306,9 @@ public final class LocalCluster implements AutoCloseable {
             foundOnce();
             launchAll(nodes.stream().filter(node -> node.process().isEmpty()).toList());
             awaitJoined(nodes, ClusterStatus::groupIsWhole);
+            if (awaitedRecovery != null) {
+                throw new IOException(awaitedRecovery);
+            }
             return this;
         } catch (IOException | InterruptedException | RuntimeException e) {
             close();
@@ -526,7 +539,7 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private static boolean haveJoined(List<LocalNode> nodes, Predicate<ClusterStatus> ready, ClusterClient client)
+    private boolean haveJoined(List<LocalNode> nodes, Predicate<ClusterStatus> ready, ClusterClient client)
             throws IOException {
         for (LocalNode node : nodes) {
             var _ = node.isListening();
@@ -536,7 +549,14 @@ public final class LocalCluster implements AutoCloseable {
             Set<Address> live = status.live().stream().map(NodeRecord::address).collect(Collectors.toSet());
             return ready.test(status) && nodes.stream().map(LocalNode::address).allMatch(live::contains);
         } catch (ClusterException noLeaderYet) {
-            return false;
+            // Such a group elects nobody, however long the wait.
+            awaitedRecovery = new Calls(transport)
+                    .findRestore(nodes.stream()
+                            .limit(MOST_ASKED)
+                            .map(LocalNode::address)
+                            .toList())
+                    .orElse(null);
+            return awaitedRecovery != null;
         }
     }
 

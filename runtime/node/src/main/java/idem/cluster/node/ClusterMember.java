@@ -191,8 +191,11 @@ public final class ClusterMember implements AutoCloseable {
             case Request.ForLeader asked when leadership != null -> control.answer(leadership, caller, asked);
             case Request.ForLeader _, Request.WhoLeads _ ->
                 now(new Reply.Redirect(leadership != null ? leadership.leader() : membership.currentLeader()));
-            case Request.WhyNoLeader _ ->
-                now(replicas().stalemate().<Reply>map(Reply.NotYet::new).orElseGet(Reply.Done::new));
+            case Request.WhyNoLeader _ -> now(replicas().stalemate());
+            case Request.AcceptRestore _ -> {
+                replicas().acceptRestore();
+                yield now(new Reply.Done());
+            }
             case Request.Allowance _ ->
                 now(new Reply.Allowance(replicas().allowance().toMillis()));
             case Request.JoinThrough through -> calls.send(through.leader(), through.join(), Timeouts.ANSWER);

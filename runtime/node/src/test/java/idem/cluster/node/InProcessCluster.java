@@ -143,7 +143,21 @@ final class InProcessCluster implements AutoCloseable {
         return backup;
     }
 
+    /** The node's note of its progress goes too, as if it had been unable to write that, so only its other defences are left. */
     void restore(Address node, Path backup) throws IOException {
+        restoreOnlyTheData(node, backup);
+        forgetProgress(node);
+    }
+
+    void forgetProgress(Address node) throws IOException {
+        try (var notes = Files.newDirectoryStream(root, "progress-*_" + node.port() + "{,.mirror}")) {
+            for (Path note : notes) {
+                Files.delete(note);
+            }
+        }
+    }
+
+    void restoreOnlyTheData(Address node, Path backup) throws IOException {
         wipe(node);
         Folders.copy(backup, data(node));
     }

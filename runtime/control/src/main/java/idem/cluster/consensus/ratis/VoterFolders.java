@@ -266,6 +266,17 @@ public final class VoterFolders implements VoterDisk {
     }
 
     @Override
+    public LogPosition progress() {
+        return growth.readProgress();
+    }
+
+    @Override
+    public synchronized void keepProgress(LogPosition committed) throws IOException {
+        requireOpen();
+        growth.writeProgress(committed);
+    }
+
+    @Override
     public RestartMarker memo() {
         return memo.read();
     }
