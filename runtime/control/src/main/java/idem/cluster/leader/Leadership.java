@@ -129,7 +129,7 @@ public final class Leadership implements BlobCatalogue {
         this.access = new AccessHandler(term, indexes, ports::wallClockMs, this::dispatch);
         foreignDisks.forEach(recovery::haltUnlessReconciled);
         this.audit = new DrainAudit(term, holders, policy, replicationCheck, recovery);
-        this.nodes = new NodeHandler(term, replicas, audit, policy, layers, indexes);
+        this.nodes = new NodeHandler(term, replicas, audit, policy, layers, indexes, calls);
         this.fallbacks = new FallbackKeeper(term, policy, layers);
         this.reaper = new NodeReaper(term, replicas, audit);
         this.lateNodes = new LateNodeNotifier(self, calls);
