@@ -22,8 +22,32 @@ fence a majority that runs out of its reach. That limit now includes such voters
 
 In the model, with recoveries that miss nodes which are down, paused or cut off, a lease that does not lapse revives the old group in three steps. One that lapses did not, in 2.5 million random states.
 
-**No fix is possible for the rest.** After a reboot, [docs/failures.md](../../docs/failures.md#not-covered) gives the two pasts. For a longer stop, let a recovery take a time T without the missing nodes. Voters that were down for longer than T
-hold the same bytes whether or not it took place, and the recovered node may be silent. So a lease can be no longer than the quickest recovery, and whatever it is, some stop outlasts it.
+**No fix is possible for the rest.** This is a proof on paper. A node acts only on its disk, its cluster's folder, its machine's memory, its clocks and what it receives. If all those are the same in two histories, so is what it does.
+The cluster has no archive or other witness that all nodes reach, and silence does not show whether a node is dead.
+
+*After a long stop.* A, B and C vote, and all stop at time 0. Let a recovery without the missing nodes take a time T.
+
+| time | first history | second history |
+| --- | --- | --- |
+| 0 to T | C stays down. | C starts, and is recovered alone. A and B are stopped, as the manual asks. |
+| just after T | Nothing happens. | C saves a run, and then dies or is cut off. |
+| later | A and B start. | A and B start. |
+
+No process ran on the machines of A and B in between, so nothing reached them. If they serve in the first history, they serve in the second. There they deny a saved run to any client with the earlier folder, and what they save is
+missing from the cluster once they meet C. No disk is stale in it. Waiting longer shows them nothing, since C may stay silent in both. `MemoTest.votersThatWereAllDownDoNotReviveAGroupThatWasRecoveredWithoutThem` stages the second history.
+
+So a lease can be no longer than T. Raising both, say to a minute, would be safe, and would end the tester's case of 20 s. It was not done: it moves the limit without removing it, and adds as much to every outage that needs a recovery.
+
+*After a reboot,* however quick:
+
+| step | first history | second history |
+| --- | --- | --- |
+| 1 | A is cut off. B's machine loses power. | A is cut off. A snapshot is taken of the disks of B's machine. |
+| 2 | Nothing happens. | B and C save a result. B's machine loses power, and is put back to the snapshot. |
+| 3 | C dies. B starts, and reaches A. | C dies. B starts, and reaches A. |
+
+B has the same disks and an empty memory in both, and A has heard nothing. The second has one stale disk of three, which must lose nothing, and the result is on neither A nor B.
+For five voters, put two in A's place and two in B's. `OldDisksTest.twoOldDisksOfFiveWaitForTheOnlySoundHolder` stages that.
 
 **Test.** `MemoTest`, on Ratis, has majorities of three and five that restart, the two wrong answers, and voters that come and go during a recovery. `OpenGroupBugsTest` has the same waits, of which two were expected to fail before,
 and two that are now. `GroupSchedulesTest.inTheEndABareMajorityMayRestart` has random pasts. `MemoTest.norDoesOneOfThemBesideAnotherThatWasCutOff` stands for a recovery by the time that it takes, so it now waits that long.

@@ -13,6 +13,9 @@ A neighbour: a node that started while the founders were down did not find the c
 
 **No fix is possible for the rest:** a client that has not reached the cluster since it grew, with a copy of the folder that nothing else has written to. It names no address at which anybody listens, and a client has no port at which the cluster could call it.
 
+In full: in one history the cluster grew to the addresses X, and in another to Y, which has none in common with X. The founder is down in both, and the client has the same files and gets the same silence. So it calls the same addresses
+in both, and some choice of X has none of them, unless it calls every address there is. A scan would greet machines that are not the cluster's, and a broadcast ends at the first router. Nothing is lost meanwhile.
+
 **Test.** `FindingTheClusterTest.aGrownClusterIsFoundWithoutItsFounder` and `itIsFoundByCommandsAndNewNodesThoughNoCommandSawItGrow`.
 `itIsFoundWithACopyOfItsFolderFromBeforeItGrew` is expected to fail.
 
