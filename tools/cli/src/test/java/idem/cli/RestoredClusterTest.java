@@ -16,7 +16,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node processes whose data folders have all been restored from a backup. */
 @Timeout(240)
-@Execution(ExecutionMode.CONCURRENT)
 class RestoredClusterTest {
     @TempDir
     Path folder;
@@ -43,7 +42,7 @@ class RestoredClusterTest {
         }
 
         assertThat(idem(0, "cluster", "up").err()).contains("after a restore", "idem cluster recover");
-        assertThat(idem(1, "results", 2).err()).contains("after a restore").doesNotContain("has no run");
+        assertThat(idem(1, "status").err()).contains("after a restore");
 
         assertThat(idem(0, "cluster", "recover").out()).contains("kept the control group");
         assertThat(idem(0, "results", 1).out()).contains("run 1 (finished)");

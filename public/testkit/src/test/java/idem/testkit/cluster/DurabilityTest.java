@@ -168,6 +168,22 @@ class DurabilityTest {
         scene.finish();
     }
 
+    @Test
+    void aSpareThatCannotKeepItsCopiesDoesNotHoldTheGroupBack() {
+        var scene = new Scene(Periods.on(2, 20), 1, 1);
+        scene.finish();
+        World world = scene.world;
+        Server faulty = world.addServer();
+        faulty.disk.denying = true;
+        world.boot(faulty);
+        scene.pass(10);
+
+        List<Server> sound = List.of(world.addServer(), world.addServer());
+        sound.forEach(world::boot);
+
+        scene.await("their replicas", 120, () -> scene.voters().containsAll(sound));
+    }
+
     /** Is checked whenever a change of the voters ends. */
     private static void requireACopyInEveryMajority(World world) {
         world.history.observe(entry -> {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.api.Program;
 import idem.api.Wiring;
-import idem.bugs.OpenBug;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.DiskReconciliation;
 import idem.cluster.ledger.NodeIdentity;
