@@ -96,7 +96,8 @@ record PartialAudit(int repeated, List<String> differences, Optional<String> abo
         try (var _ = new ProgressLine(err, () -> ReferenceProgress.served(reference))) {
             var tapes = new TapeFolder(results, manifest, program);
             part = reference.runPart(
-                    troubles.withOtherOwners(isPart ? reference.withCircles(withParents(picked, account), tapes) : picked),
+                    troubles.withOtherOwners(
+                            isPart ? reference.withCircles(withParents(picked, account), tapes) : picked),
                     tapes,
                     troubles.troubled(),
                     published::add);
@@ -135,9 +136,8 @@ record PartialAudit(int repeated, List<String> differences, Optional<String> abo
                                         "the reference's run")
                                         .stream())
                         .toList(),
-                Optional.of(
-                                "the manifest has only the sum of all children, which part 1 confirms; these objects add "
-                                        + ManifestText.lineOf(outcome.children()))
+                Optional.of("the manifest has only the sum of all children, which part 1 confirms; these objects add "
+                                + ManifestText.lineOf(outcome.children()))
                         .filter(_ -> !outcome.children().equals(account.children())));
     }
 

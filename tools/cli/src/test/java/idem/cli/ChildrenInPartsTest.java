@@ -2,7 +2,6 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.verifier.outcome.Outcome;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -184,6 +184,18 @@ class DurabilityTest {
         scene.await("their replicas", 120, () -> scene.voters().containsAll(sound));
     }
 
+    @Test
+    void aRunGoesOnSavingThoughAVoterDiesAndNeitherAnotherNorTheSpareKeepsCopies() {
+        var scene = new Scene(Periods.on(2, 100), 6, 1);
+        scene.spares().getFirst().disk.denying = true;
+        scene.followers().getFirst().disk.denying = true;
+
+        scene.world.kill(scene.followers().getLast(), false);
+        scene.awaitEnd();
+
+        assertThat(scene.simulation.client.results).hasSize(100);
+    }
+
     /** Is checked whenever a change of the voters ends. */
     private static void requireACopyInEveryMajority(World world) {
         world.history.observe(entry -> {

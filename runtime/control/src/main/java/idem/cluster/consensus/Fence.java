@@ -24,9 +24,9 @@ public final class Fence {
         }
     }
 
-    /** Keeps a floor for the replica's next process. */
+    /** Keeps a floor for the replica's next process, when it promises something in a term. */
     interface Keeper {
-        void keep(Floor floor) throws IOException;
+        void keep(long term, Floor floor) throws IOException;
     }
 
     static final Floor NONE = new Floor(-1, LogPosition.EMPTY);
@@ -47,11 +47,11 @@ public final class Fence {
     }
 
     public static Fence open(LongSupplier nanoClock) {
-        return new Fence(NONE, nanoClock, _ -> {});
+        return new Fence(NONE, nanoClock, (_, _) -> {});
     }
 
     public static Fence closed(LongSupplier nanoClock) {
-        return new Fence(null, nanoClock, _ -> {});
+        return new Fence(null, nanoClock, (_, _) -> {});
     }
 
     /** Every survey's floor is safe by itself, so the lowest is kept: a higher one may name a log that has since died. */
@@ -77,7 +77,7 @@ public final class Fence {
     public void promise(long term, LogPosition log) throws IOException {
         Floor now = floor;
         if (now != null) {
-            keeper.keep(now.max(new Floor(term, log)));
+            keeper.keep(term, now.max(new Floor(term, log)));
         }
     }
 

@@ -242,10 +242,10 @@ final class LocalVoter {
     }
 
     private Fence newFence(Fence.@Nullable Floor floor) {
-        return new Fence(floor, loop::nanoTime, covering -> {
+        return new Fence(floor, loop::nanoTime, (term, covering) -> {
             voter().ifPresent(beforePromise);
             // Before the first term there are only pre-votes.
-            if (covering.term() > 0) {
+            if (term > 0) {
                 unused.use(id());
             }
             lease.promised(id(), covering);
