@@ -11,7 +11,7 @@
 **Fix.** Founding has one more step, which makes the two pasts differ. A founder that finds all the founders' logs empty notes that on its disk (`UnusedReplicas`), and no replica opens until every founder shows the note, or has voted.
 A founder with the note is a witness. One that is formatted again finds a log that is not empty, and never writes it. The note is deleted before the replica's first promise, so it does not vouch for a replica that is lost later.
 
-A first version took a pre-vote for a promise if the replica's floor had a term. One of 500 fresh schedules showed that, with a founder whose survey ended just after the first election.
+A first version deleted the note when the node joined. One of 500 fresh schedules showed that, with a founder whose survey ended just after the first election.
 
 **Test.** `OpenGroupBugsTest.aNewClusterBearsALostDiskThoughTwoFoundersMissedItsFirstElection`, which fails without the fix. `foundersThatAreFormattedAgainStillCountAsLost` is the other past.
 

@@ -151,7 +151,8 @@ record Archiver(Archive archive, @Nullable String cluster, Safeguards.@Nullable 
         return !manifest.provenance().inputs().isEmpty()
                 || client.fetchUnlessGone(run.origin().inputs())
                         .map(StoredBlobs::inputHashes)
-                        .filter(given -> given.byName().isEmpty() && given.entry().equals(manifest.provenance().entry()))
+                        .filter(given -> given.byName().isEmpty()
+                                && given.entry().equals(manifest.provenance().entry()))
                         .isPresent();
     }
 

@@ -22,7 +22,9 @@ final class ClusterDrainCommand extends NodesCommand {
     @Option(names = "--no-wait", description = "Return as soon as the draining has begun.")
     private boolean noWait;
 
-    @Option(names = "--undo", description = "Let the nodes take work again. A restart undoes only the drain of a SIGTERM.")
+    @Option(
+            names = "--undo",
+            description = "Let the nodes take work again. A restart undoes only the drain of a SIGTERM.")
     private boolean undo;
 
     @Override

@@ -31,6 +31,9 @@ final class ModelDisk {
     /** Whether it takes no new checkpoint, which keeps a run from committing one. */
     boolean refusingLayers;
 
+    /** Whether it has no room for any blob. */
+    boolean full;
+
     long mostLayerBytes = Long.MAX_VALUE;
 
     ModelDisk(String folder) {

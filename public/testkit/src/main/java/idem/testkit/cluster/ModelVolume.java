@@ -49,6 +49,9 @@ final class ModelVolume implements Volume {
 
     @Override
     public void write(BlobRequest.Write write) throws IOException {
+        if (disk.full) {
+            throw new IOException("it is full");
+        }
         if ((disk.refusingLayers || write.size() > roomForLayers())
                 && write.retentionClass() instanceof RetentionClass.Checkpoint) {
             throw new IOException("it takes no checkpoint");

@@ -185,15 +185,31 @@ class DurabilityTest {
     }
 
     @Test
-    void aRunGoesOnSavingThoughAVoterDiesAndNeitherAnotherNorTheSpareKeepsCopies() {
+    void aRunGoesOnSavingThoughAVoterDiesAndBothAnotherAndTheSpareAreFull() {
         var scene = new Scene(Periods.on(2, 100), 6, 1);
-        scene.spares().getFirst().disk.denying = true;
-        scene.followers().getFirst().disk.denying = true;
+        scene.spares().getFirst().disk.full = true;
+        scene.followers().getFirst().disk.full = true;
 
         scene.world.kill(scene.followers().getLast(), false);
         scene.awaitEnd();
 
         assertThat(scene.simulation.client.results).hasSize(100);
+    }
+
+    /** As a fourth voter, the spare would leave too few with room. */
+    @Test
+    void threeVotersOfWhichOneIsFullGoOnSavingBesideAFullSpare() {
+        var scene = new Scene(Periods.on(2, 200), 3, 1);
+        scene.followers().getFirst().disk.full = true;
+        scene.await("more results", 60, () -> scene.simulation.client.results.size() >= 20);
+        Server spare = scene.world.addServer();
+        spare.disk.full = true;
+
+        scene.world.boot(spare);
+        scene.awaitEnd();
+
+        assertThat(scene.simulation.client.results).hasSize(200);
+        assertThat(scene.voters()).doesNotContain(spare);
     }
 
     /** Is checked whenever a change of the voters ends. */

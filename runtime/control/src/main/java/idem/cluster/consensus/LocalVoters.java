@@ -166,8 +166,9 @@ public final class LocalVoters implements AutoCloseable {
     public void joined(Reply.Joined answer) throws IOException {
         mark.learn(answer.draws());
         mark.raiseAndSync(answer.mark());
-        unused.are(
-                ownAmong(answer.replicas()).filter(id -> !held.containsKey(id)).collect(Collectors.toSet()));
+        unused.are(ownAmong(answer.replicas())
+                .filter(id -> !held.containsKey(id) || unused.ids().contains(id))
+                .collect(Collectors.toSet()));
     }
 
     /** Takes note that a leader is at work, and that it no longer needs some of this node's replicas. */
