@@ -87,11 +87,14 @@ final class Checkpointer {
         }
     }
 
-    /** Ends the open epoch, which was abandoned unless it is the one that is now {@code committed}. */
-    void endEpoch(int committed) {
+    /** Ends the open epoch, which was abandoned unless it is the one that is committed in the {@code next} standing. */
+    void endEpoch(Direction.Standing next) {
         boolean partial = checkpoints.isCarried();
-        if (checkpoints.close(committed)) {
-            shardImage.commit(committed, partial);
+        if (checkpoints.close(next.committed())) {
+            if (next.replaysAgreed()) {
+                parts.futures.expireSightings(parts.population::isYetToMake);
+            }
+            shardImage.commit(next.committed(), partial);
             parts.meter.commit();
             inflow.commit();
             interims.committed(slices.enteredNs());
@@ -155,17 +158,19 @@ final class Checkpointer {
         parts.population.checkpoint();
         inflow.checkpoint();
 
+        int busy = parts.population.awake()
+                + parts.population.deferred()
+                + parts.tasks.size()
+                + parts.results.beingSaved();
         var census = new TerminationCounts(
                 slices.activity(),
-                parts.population.awake()
-                        + parts.population.deferred()
-                        + parts.tasks.size()
-                        + parts.results.beingSaved(),
+                busy,
                 parts.population.held(),
                 parts.sends.imbalance() + parts.channelTable.imbalance(),
                 parts.results.published(),
                 parts.results.withholding(),
-                replays.hasAgreed() ? 0 : 1);
+                replays.hasAgreed() ? 0 : 1,
+                busy + parts.futures.wanted().size());
         long endNs = slices.endSnapshot();
         Report.Usage usage = parts.meter.checkpoint(
                 endNs, endNs - startNs, image.heapBytes(), image.waitingBytes(), remotePackets());
