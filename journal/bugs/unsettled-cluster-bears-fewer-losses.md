@@ -9,15 +9,17 @@ A majority of the voters also lacked some results when disks were wiped one afte
 
 **Fix.** Every change waits for `ChangeAudit`.
 
-1. The leader names the next voters in its views and its status. `ReplicationPolicy` then asks for a majority of those too, so puts, the check before a save, repair and trimming all follow.
-2. It commits an empty entry, and waits for the saves that were judged by the earlier policy. The ledger then has every blob that needs checking, however many are saved afterwards.
-3. It asks the next voters for those blobs, and again for the ones that fall short, until a majority has each. The record is not enough, since an upload may have failed behind its quorum, and a disk may have come back old.
+1. The leader names the next voters in its views and its status. `ReplicationPolicy` then asks for a majority of those too, so puts, repair and trimming all follow.
+2. It makes steps 3 and 4 twice. The second time, a save needs a majority of the next voters too.
+3. It commits an empty entry, and waits for the saves that were judged by the earlier policy. The ledger then has every blob that needs checking, however many are saved afterwards.
+4. It asks the next voters for those blobs, and again for the ones that fall short, until a majority has each. The record is not enough, since an upload may have failed behind its quorum, and a disk may have come back old.
 
 A node that has brought the change no nearer for 20 s, as a full one won't, is drawn anew among the spares.
 
 **What was considered.**
 
 - Waiting for `settled` before each change needs no new message, but can wait for ever. Repair keeps a blob on only a bare majority of voters that are all draining, and never aims at a node that does not vote yet.
+- A first version made saves need the next voters from the start. Three voters of which one was full then saved nothing beside a full spare, for a change that could never be made (`threeVotersOfWhichOneIsFullGoOnSavingBesideAFullSpare`).
 - Counting only live holders would keep five voters at a bare majority after two deaths, until most blobs had been copied. The audit counts a holder that is down, so the first is replaced at once. The second is replaced when the results bear two more losses.
 
 **What it does not do.** No result gets its second copy sooner. A lone founder that is destroyed in the middle of the copying still takes results along, but it is then the only voter, as `status` says.
@@ -26,5 +28,5 @@ Results can then be lost only with a majority of the voters' disks.
 
 **Test.** In `DurabilityTest`: `everyResultOutlivesTheFounderOfAGroupThatHasOnlyJustGrown`, `everyResultOutlivesVotersThatAreLostAsFastAsTheyAreReplaced` and `votersThatAreAllDrainedInARunPassTheirResultsOnWithTheirReplicas`. Each fails without the fix.
 
-**Cost.** Each change takes one more commit, and a round trip for every 1,000 blobs, in which the voters look for the files. A cluster with much data grows only as fast as it copies.
+**Cost.** Each change takes two more commits, and two round trips for every 1,000 blobs, in which the voters look for the files. A cluster with much data grows only as fast as it copies.
 If most voters are given notice at once, and it runs out before the copying ends, the group needs a recovery, where it used to go on without those results. Views and the status have one more field. No stored format changes.

@@ -23,8 +23,9 @@ import org.jspecify.annotations.Nullable;
  * Holds a change of the voters back until a majority of the next voters has every durable blob. Otherwise the group would bear losses
  * that its results don't. Only the control thread may call it.
  *
- * <p>It first tells the policy who is to vote. New blobs must then reach a majority of those too, and repair takes the old ones there.
- * So only the blobs of that moment have to be checked, and their holders are asked, since one on record may have lost its copy.
+ * <p>It first tells the policy who is to vote. Puts and repair then take the blobs there, and a first pass waits for those of that moment. Saves go on
+ * as before, since that pass may never end. After it they need a majority of the next voters too, and a second pass finds what was saved in between.
+ * The holders are asked, since one on record may have lost its copy.
  */
 final class ChangeAudit {
     /**
@@ -66,12 +67,20 @@ final class ChangeAudit {
                 next,
                 next.stream().flatMap(node -> roster.serverAt(node).stream()).toList(),
                 emptied);
-        if (attempt == null || !attempt.basis.equals(basis) || attempt.step.isCompletedExceptionally()) {
+        boolean holdsSavesUp = policy.isBinding() && !isAdvancing();
+        if (attempt == null
+                || !attempt.basis.equals(basis)
+                || attempt.step.isCompletedExceptionally()
+                || holdsSavesUp) {
             policy.expect(next);
             attempt = new Attempt(basis);
         }
+        if (!policy.isBinding() && attempt.advance()) {
+            policy.bind();
+            attempt = new Attempt(basis);
+        }
         // Nothing is repaired in a recovery, and what that finds has as few copies as survived.
-        return recovery.isUnderWay() || attempt.advance();
+        return recovery.isUnderWay() || (policy.isBinding() && attempt.advance());
     }
 
     /** Hears that the change has been made, or is not wanted any more. */

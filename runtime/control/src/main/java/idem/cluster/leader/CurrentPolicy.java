@@ -14,6 +14,7 @@ final class CurrentPolicy {
     private @Nullable Roster roster;
     private List<Address> voters = List.of();
     private List<Address> expected = List.of();
+    private boolean binding;
     private ReplicationPolicy policy = ReplicationPolicy.EMPTY;
 
     /** Is told how many voters the cluster began with, or 0 after a recovery, which ends only when its nodes have joined. */
@@ -22,12 +23,22 @@ final class CurrentPolicy {
         this.firstVoters = firstVoters;
     }
 
-    /** Takes note of who is to vote after the coming change, or that none is coming. */
+    /** Takes note of who is to vote after the coming change, or that none is coming. No save waits for them yet. */
     void expect(List<Address> next) {
+        binding = false;
         if (!next.equals(expected)) {
             expected = next;
             roster = null;
         }
+    }
+
+    /** Has every save need a majority of the next voters too. */
+    void bind() {
+        binding = true;
+    }
+
+    boolean isBinding() {
+        return binding;
     }
 
     List<Address> expected() {

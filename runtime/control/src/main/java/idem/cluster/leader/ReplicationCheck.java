@@ -5,8 +5,8 @@ import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Roster;
 import idem.cluster.store.BlobCatalogue;
-import idem.cluster.store.CopyRule;
 import idem.cluster.store.Holders;
+import idem.cluster.store.ReplicationPolicy;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.TooFewCopiesException;
 import java.time.Duration;
@@ -136,8 +136,9 @@ final class ReplicationCheck {
     }
 
     private BiPredicate<BlobRef, List<Integer>> isQuorum(Roster roster) {
-        CopyRule quorum = policy.of(roster).quorum();
-        return (_, disks) -> quorum.isMetBy(disks);
+        ReplicationPolicy now = policy.of(roster);
+        return (_, disks) -> now.quorum().isMetBy(disks)
+                && !(policy.isBinding() && now.nextQuorum().wantsMoreThan(disks));
     }
 
     private static final class Naming {

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * <p>A durable blob is saved on a majority of the voters, so any majority that keeps the control group going has a copy. One
  * more voter gets it too, so a save need not wait for the slowest, and a voter can be replaced by an empty one without the
  * blob falling below a majority. So does one machine that does not vote, for a recovery from the loss of every voter.
- * While a change of the voters is prepared, a majority of the next voters must have it as well.
+ * While a change of the voters is prepared, a majority of the next voters gets it as well.
  *
  * <pre>
  * machines                   1  2  3  4  5  6 or more
@@ -102,12 +102,7 @@ public final class ReplicationPolicy {
         int nextMajority = (count(nextVoter, domainOf) + unknownNext) / 2 + 1;
         nextQuorum = rule(goal(nextVoter, nextMajority, VOTER_LACK));
         Goal nextCopies = ofLive(nextVoter, nextMajority, VOTER_LACK);
-        quorum = rule(
-                inZones(stayingVoter, 2),
-                nextCopies,
-                voterQuorum,
-                ofLive(stayingServer, synced, STAYING_LACK),
-                anyQuorum);
+        quorum = rule(inZones(stayingVoter, 2), voterQuorum, ofLive(stayingServer, synced, STAYING_LACK), anyQuorum);
         Goal voterCopies = ofKnown(stayingVoter, majority + 1);
         Goal outsideCopy = ofKnown(stayingServer.and(site -> !voting.contains(domainOf.apply(site))), 1);
         Goal anyCopies = ofKnown(Site::server, copies);
