@@ -76,6 +76,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [dropped-log-count-too-high](dropped-log-count-too-high.md): The count of dropped log messages can exceed those that are missing.
 - [dropped-voter-cannot-stand-in](dropped-voter-cannot-stand-in.md): A voter that was dropped can't stand in for one that dies.
 - [empty-seat-never-votes](empty-seat-never-votes.md): A new seat with an empty log refused every candidate.
+- [endless-recursion-fills-the-heap](endless-recursion-fills-the-heap.md): An endless recursion fills the heap before the stack.
 - [failed-add-leaves-its-address](failed-add-leaves-its-address.md): A failed `cluster add` left its address on the roll, and killed the nodes that had started.
 - [failed-download-is-never-tried-again](failed-download-is-never-tried-again.md): After one outage, `submit --out` never asked again for results whose listed holders were down.
 - [failed-initializer-disables-the-node](failed-initializer-disables-the-node.md): An overflow in one of the JDK's initializers failed all later runs.
@@ -105,6 +106,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [full-out-folder-destroys-saved-results](full-out-folder-destroys-saved-results.md): With `--out` full, `idem run` deleted the only copies of the other results.
 - [gathered-ring-is-spread-again](gathered-ring-is-spread-again.md): A ring that has been gathered is spread again.
 - [gossip-dials-out-of-turn](gossip-dials-out-of-turn.md): Gossip opened a second connection after a reset.
+- [greedy-run-stays-queued](greedy-run-stays-queued.md): A run that fits no heap stays queued beside a large one.
 - [grown-cluster-unreachable-without-founder](grown-cluster-unreachable-without-founder.md): No command reached a grown cluster whose founder was down (open in part).
 - [growth-is-noted-too-late](growth-is-noted-too-late.md): A group that had only just grown could be revived by two old disks.
 - [growth-mark-has-a-window](growth-mark-has-a-window.md): Two disks from just before a fourth voter was proposed revived the three.
@@ -124,6 +126,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [input-names-follow-the-locale](input-names-follow-the-locale.md): The client's locale changed the names of input files.
 - [interrupt-leaves-half-a-result](interrupt-leaves-half-a-result.md): Ctrl-C or a kill left part of a result under its own name.
 - [jdk-blank-array-may-lose-stores](jdk-blank-array-may-lose-stores.md): A loop lost its stores beside a sine, or the text of a zero.
+- [jdk-call-keeps-the-only-thread](jdk-call-keeps-the-only-thread.md): A method of the JDK kept a node's only thread from other runs.
 - [jdk-singletons-copied](jdk-singletons-copied.md): A copy of a pattern or a date formatter gave other answers.
 - [jdk-supertype-called-missing](jdk-supertype-called-missing.md): A class of the JDK was said to be missing from the jar.
 - [jit-clones-without-the-fields](jit-clones-without-the-fields.md): A clone had garbage in its fields.
@@ -263,6 +266,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [power-cut-while-founding](power-cut-while-founding.md): A power cut just after the first election left no leader for good.
 - [program-logs-can-be-lost](program-logs-can-be-lost.md): A program's log goes with the three nodes that have it.
 - [python-float-setting-read-a-thousandfold](python-float-setting-read-a-thousandfold.md): A Python setting of 1.125 was read as 1125.
+- [queue-over-admits-after-a-restart](queue-over-admits-after-a-restart.md): The queue let runs in while others were being recovered.
 - [queued-arrays-fill-the-heap](queued-arrays-fill-the-heap.md): Arrays in requests took several times their size.
 - [rare-count-depends-on-one-deal](rare-count-depends-on-one-deal.md): A count of rare faults depended on one deal of the schedules.
 - [recover-after-a-restore-races-the-halt](recover-after-a-restore-races-the-halt.md): A recovery after a restore waited for a node that had halted the group.
@@ -289,6 +293,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recovery-shows-a-finished-run-as-failed](recovery-shows-a-finished-run-as-failed.md): During a recovery, a waiting client was told that a finished run had failed.
 - [recut-result-never-reaches-the-index](recut-result-never-reaches-the-index.md): A result that is computed again in other chunks never reaches an index.
 - [reference-deep-recursion-with-a-wait](reference-deep-recursion-with-a-wait.md): The reference failed on a deep recursion that waits at its bottom.
+- [reference-needs-more-heap-on-more-cores](reference-needs-more-heap-on-more-cores.md): The reference needed more heap on more cores.
 - [reference-rewalks-forwarded-futures](reference-rewalks-forwarded-futures.md): The reference walked a chain of forwarded futures at every reading.
 - [reference-runs-deleted-default](reference-runs-deleted-default.md): The check deleted a default method that a reference runs.
 - [refused-submission-blocks-a-run](refused-submission-blocks-a-run.md): A refused submission's garbage kept a sound run waiting for ever.
@@ -349,6 +354,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [run-keep-reuses-a-forgotten-number](run-keep-reuses-a-forgotten-number.md): After a restore, `run --keep` gave a forgotten run's number again, and an earlier run passed for the latest.
 - [run-keep-then-recover-in-a-copy-founds-again](run-keep-then-recover-in-a-copy-founds-again.md): `run --keep` and then `recover` in a copy founded an empty cluster.
 - [run-waits-for-a-twin-that-never-comes](run-waits-for-a-twin-that-never-comes.md): A confirmed run never ends if its client dies before the twin is submitted.
+- [runs-share-one-heap](runs-share-one-heap.md): Runs share one heap.
 - [runs-wait-for-holders-or-space](runs-wait-for-holders-or-space.md): A run waited minutes for a checkpoint that took seconds to compute.
 - [s3-loser-leaves-results-in-the-winners-prefix](s3-loser-leaves-results-in-the-winners-prefix.md): A run that lost a shared prefix left its other results there.
 - [s3-lost-reply-fails-a-finished-upload](s3-lost-reply-fails-a-finished-upload.md): One lost reply from S3 failed an upload that had succeeded.
@@ -368,6 +374,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [settled-group-does-not-outlive-a-zone](settled-group-does-not-outlive-a-zone.md): With one server stopped, a settled group in three zones did not outlive a zone.
 - [shards-settle-slowly-after-a-fault](shards-settle-slowly-after-a-fault.md): A fault can cost a pipelined job more than its target.
 - [shared-range-caches-its-size](shared-range-caches-its-size.md): A constant range of a TreeSet was shared, though reading it changes it.
+- [shared-tasks-fail-a-run-after-two-restarts](shared-tasks-fail-a-run-after-two-restarts.md): Shared tasks failed a run by restarting its node twice.
 - [shared-tasks-fill-the-heap](shared-tasks-fill-the-heap.md): Large tasks that followed small ones ran on all cores at once, and failed their run.
 - [short-outage-restarts-the-whole-run](short-outage-restarts-the-whole-run.md): An outage of 31 s sent a run back to its beginning.
 - [slow-link-never-gets-results](slow-link-never-gets-results.md): A client on a slow link gave up on results that were arriving.
@@ -384,6 +391,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [stall-waits-for-a-quiet-run](stall-waits-for-a-quiet-run.md): A stall of flow control lasted for as long as any other object worked.
 - [status-drops-queued-requests](status-drops-queued-requests.md): `idem status` could delete queued requests.
 - [status-fails-without-the-receipt](status-fails-without-the-receipt.md): `status RUN` showed nothing if the run's receipt was lost.
+- [status-gives-two-runs-one-place](status-gives-two-runs-one-place.md): A listing gave two queued runs one place.
 - [status-json-zeroes-a-finished-run](status-json-zeroes-a-finished-run.md): `status --json` gave a finished run 0 objects and 0 requests.
 - [status-says-failed-during-a-recovery](status-says-failed-during-a-recovery.md): `status` listed a forgotten run as failed while a recovery added it.
 - [steady-delay-stops-the-cluster](steady-delay-stops-the-cluster.md): A steady delay stopped the cluster.
@@ -412,6 +420,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [two-old-disks-lose-saved-run](two-old-disks-lose-saved-run.md): Two old disks of five, and a slow third node, lost a saved run.
 - [two-old-disks-of-a-regrown-cluster](two-old-disks-of-a-regrown-cluster.md): Two old disks revived a group that had grown again.
 - [two-old-founders-of-a-grown-cluster](two-old-founders-of-a-grown-cluster.md): Two old disks among the first three voters revived that group.
+- [two-runs-restart-a-node-without-end](two-runs-restart-a-node-without-end.md): Two runs could restart a node without end.
 - [two-ups-lose-the-nodes](two-ups-lose-the-nodes.md): After two `cluster up`s at once, `down` could not stop the nodes.
 - [unacked-batches-store-large-values](unacked-batches-store-large-values.md): Small batches that were not yet acked made checkpoints store large values.
 - [unborn-child-escapes-the-replay-check](unborn-child-escapes-the-replay-check.md): The futures of a child that a replay is slow to spawn are not compared.
@@ -453,6 +462,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [wait-gives-up-in-an-outage](wait-gives-up-in-an-outage.md): `wait` gave up if an outage had already begun.
 - [waiting-client-skips-results-after-a-restore](waiting-client-skips-results-after-a-restore.md): After a restore, a waiting `submit --out` left results out.
 - [warm-up-ends-before-it-begins](warm-up-ends-before-it-begins.md): On a busy machine a node's warm-up ended before its program had run.
+- [warm-up-takes-a-nodes-port](warm-up-takes-a-nodes-port.md): A warm-up could take a node's port.
 - [what-no-check-can-catch](what-no-check-can-catch.md): Four limits of checking, and why they stay.
 - [whole-audit-in-parts-passes-altered-record](whole-audit-in-parts-passes-altered-record.md): An audit in parts, and `replay`, passed altered records.
 - [wiring-process-ignores-the-temporary-folder](wiring-process-ignores-the-temporary-folder.md): A process that wired a run again ignored the chosen temporary folder.

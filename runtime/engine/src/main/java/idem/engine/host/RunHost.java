@@ -54,6 +54,7 @@ public final class RunHost implements AutoCloseable {
     private final BlobRef plan;
     private final Network network;
     private final int cores;
+    private final long heapBytes;
     private final Lender lender;
     private final Borrower borrower;
     private final TaskSharing sharing;
@@ -80,6 +81,7 @@ public final class RunHost implements AutoCloseable {
     private @Nullable OutOfMemoryError cutShort;
 
     private volatile @Nullable Consumer<String> restart;
+    private volatile boolean hasRunOutOfStack;
     private boolean logsTurns;
     private boolean areWorkersHeld;
 
@@ -121,6 +123,7 @@ public final class RunHost implements AutoCloseable {
         var trace = new NodeTrace(node, runClock);
         var scheduler = new ShardScheduler(workers, settings.cores(), nanoClock);
         cores = settings.cores();
+        heapBytes = settings.heapBytes();
         lender = new Lender(node, network);
         borrower = new Borrower(network, scheduler);
         unreachablePeers = new UnreachablePeers(network, nanoClock);
@@ -183,6 +186,11 @@ public final class RunHost implements AutoCloseable {
         starter.useRoom(room);
     }
 
+    /** Gives it what earlier hosts and lives of its node have learnt, to act on and to add to. */
+    public void useHistory(MemoryHistory history) {
+        sharing.use(history);
+    }
+
     /** Has it share the limit on its backlog with the node's other runs, until it is closed. */
     public void join(UncommittedBudget others) {
         backlog.join(others);
@@ -191,6 +199,10 @@ public final class RunHost implements AutoCloseable {
     /** Lets logs outgrow the heap. If they can't be read back, {@linkplain #whenRestartIsNeeded a restart is needed}. */
     public void spillTo(SpillDisk disk) {
         backlog.spillTo(disk, () -> runners.replayBytes(ownership.nodeCount() - 1));
+    }
+
+    public boolean hasRunOutOfStack() {
+        return hasRunOutOfStack;
     }
 
     public BlobRef plan() {
@@ -266,9 +278,9 @@ public final class RunHost implements AutoCloseable {
      */
     public synchronized void outOfMemory(String why) {
         if (!adopter.hasRecentShards()) {
-            // No placement is to blame. The node may have been restarted by this run.
+            // No placement is to blame.
             fail(why, true);
-        } else if (lifecycle.runOutOfMemory(why, sharing.hasShared())) {
+        } else if (lifecycle.runOutOfMemory(why, sharing.history().isSharingTasks())) {
             // The state changes first, since all that follows allocates, and may fail.
             dismissAll();
             report();
@@ -296,7 +308,8 @@ public final class RunHost implements AutoCloseable {
     public synchronized void succeed(RunHost spent) {
         Report.OutOfMemory report = spent.lackOfMemoryReport();
         lifecycle.succeed(spent.lifecycle, report);
-        sharing.succeed(spent.sharing);
+        sharing.use(spent.sharing.history());
+        sharing.history().heapFilled();
     }
 
     @Override
@@ -331,7 +344,7 @@ public final class RunHost implements AutoCloseable {
         Consumer<String> action = restart;
         Optional<String> disabled = MachineErrors.disabledClass(cause);
         if (action != null && disabled.isPresent()) {
-            action.accept("the stack or the heap once ran out while " + disabled.get() + " was being initialized");
+            action.accept(MachineErrors.whyDisabled(disabled.get()));
         } else if (action != null && cause instanceof LogLostException) {
             action.accept(why);
         } else {
@@ -481,6 +494,11 @@ public final class RunHost implements AutoCloseable {
         if (declinedEpoch == ownership.standing().checkpointEpoch()) {
             network.toCoordinator(new Report.CheckpointDeclined(declinedEpoch).toPacket());
         }
+        sharing.history().seeCommit(ownership.standing().committed());
+        int restarts = sharing.history().restarts();
+        if (restarts > 0) {
+            network.toCoordinator(new Report.NodeRestarted(restarts, MachineErrors.fullHeap(heapBytes)).toPacket());
+        }
         stateFetcher.losses().forEach(loss -> network.toCoordinator(loss.toPacket()));
         lifecycle
                 .trouble(ownership.epoch(), adopter::shardsToBlame)
@@ -561,6 +579,9 @@ public final class RunHost implements AutoCloseable {
 
         @Override
         public void fail(String why, Throwable cause) {
+            if (cause instanceof StackOverflowError) {
+                hasRunOutOfStack = true;
+            }
             var _ = world.thenAccept(loaded -> loaded.program().retireClasses());
             if (MachineErrors.isLackOfMemory(cause)) {
                 outOfMemory(why);

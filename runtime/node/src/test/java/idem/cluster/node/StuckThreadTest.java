@@ -1,10 +1,10 @@
 package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import idem.api.Program;
 import idem.api.Wiring;
-import idem.bugs.OpenBug;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.local.LocalCluster;
 import idem.cluster.local.NodeOptions;
@@ -60,6 +60,8 @@ class StuckThreadTest {
             long neighbour = submit(client, RunsTest.Steps.class);
 
             client.cancel(stuck);
+            InProcessCluster.await(
+                    () -> contentOf(cluster.node(0).log().toFile()).contains("restarts"));
 
             InProcessCluster.await(
                     () -> client.watch(neighbour, 0, Duration.ZERO).status().outcome() != null);
@@ -69,7 +71,6 @@ class StuckThreadTest {
     }
 
     @Test
-    @OpenBug(name = "jdk-call-keeps-the-only-thread", symptom = "the neighbour's results", sometimes = true)
     void aNeighbourGetsATurnThoughNobodyCancelsTheRun() throws Exception {
         try (var cluster = LocalCluster.start(
                         1, NodeOptions.sharing(1).withCores(1).withHeapMiB(128));
