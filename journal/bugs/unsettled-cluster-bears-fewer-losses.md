@@ -22,6 +22,8 @@ A node that has brought the change no nearer for 20 s, as a full one won't, is d
 - A first version made saves need the next voters from the start. Three voters of which one was full then saved nothing beside a full spare, for a change that could never be made (`threeVotersOfWhichOneIsFullGoOnSavingBesideAFullSpare`).
 - Counting only live holders would keep five voters at a bare majority after two deaths, until most blobs had been copied. The audit counts a holder that is down, so the first is replaced at once. The second is replaced when the results bear two more losses.
 
+**A neighbour.** Slower changes let a copied folder be turned away just after its pair had grown to three, while it still voted (`OpenGroupBugsTest.aCopyIsNotTurnedAwayWhileThePairNeedsItsReplica`). It now waits until its replica has been dropped.
+
 **What it does not do.** No result gets its second copy sooner. A lone founder that is destroyed in the middle of the copying still takes results along, but it is then the only voter, as `status` says.
 A blob of which no copy can be reached holds nothing back, and neither does a recovery, which has no repair until it ends. A replica that is made again to end a leaderless spell is not audited either, since repair needs a leader.
 Results can then be lost only with a majority of the voters' disks.

@@ -133,7 +133,9 @@ final class Registrar {
         boolean ahead = join.index().mayExceed(term.ledger());
         // Every disk is ahead of a ledger that is still being filled, and is in doubt afterwards anyway.
         boolean filling = calls.generation().isAfter(term.ledger().generation());
-        if (twin.isPresent() && replicas.isNeededAt(join.who().address())) {
+        if (twin.isPresent()
+                && (replicas.isNeededAt(join.who().address())
+                        || replicas.isToBeDroppedAt(join.who().address(), roster))) {
             return CompletableFuture.completedFuture(new Reply.NotYet("its data folder is also at "
                     + twin.get().address() + ", and the control group can't do without its replica yet"));
         }

@@ -123,6 +123,12 @@ final class VoterReconfigurer {
                         && list.stream().anyMatch(replica -> replica.address().equals(node)));
     }
 
+    /** Says whether an address has a replica that is about to be dropped, since no node has joined there. */
+    boolean isToBeDroppedAt(Address node, Roster roster) {
+        return roster.serverAt(node).isEmpty()
+                && replicas.stream().anyMatch(replica -> replica.address().equals(node) && hasLeft(replica, roster));
+    }
+
     /** Says whether this voter, which is alone, would wait for a node's answer if it restarted now. */
     boolean isPartner(Address node) {
         // The note of an offer may still be on its way to the disk.
