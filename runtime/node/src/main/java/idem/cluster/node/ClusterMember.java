@@ -193,8 +193,11 @@ public final class ClusterMember implements AutoCloseable {
             case Request.ForLeader asked when leadership != null -> control.answer(leadership, caller, asked);
             case Request.ForLeader _, Request.WhoLeads _ ->
                 now(new Reply.Redirect(leadership != null ? leadership.leader() : membership.currentLeader()));
-            case Request.WhyNoLeader _ ->
-                now(replicas().stalemate().<Reply>map(Reply.NotYet::new).orElseGet(Reply.Done::new));
+            case Request.WhyNoLeader _ -> now(replicas().stalemate());
+            case Request.AcceptRestore _ -> {
+                replicas().acceptRestore();
+                yield now(new Reply.Done());
+            }
             case Request.Allowance _ ->
                 now(new Reply.Allowance(replicas().allowance().toMillis()));
             case Request.JoinThrough through -> calls.send(through.leader(), through.join(), Timeouts.ANSWER);
@@ -354,7 +357,10 @@ public final class ClusterMember implements AutoCloseable {
                                 } else {
                                     refused(
                                             "its data folder and that of the live node at " + verdict.twin()
-                                                    + " are copies of one, and it has no result that the other lacks; stop that one first, or"
+                                                    + " are copies of one, and it has no result that the other lacks; "
+                                                    + (verdict.twinIsNeeded()
+                                                            ? "that is one of only two voters, so keep it running, and"
+                                                            : "stop that one first, or")
                                                     + " delete only `identity`, `identity.mirror` and `control` here, so that it joins as a new disk");
                                 }
                             },
