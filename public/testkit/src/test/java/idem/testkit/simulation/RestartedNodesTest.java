@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.host.MemoryHistory;
 import java.util.Arrays;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -15,6 +16,7 @@ class RestartedNodesTest {
     @ParameterizedTest
     @ValueSource(strings = {"1 1 1", "2"})
     void aRunThatHasRestartedThreeNodesOrOneTwiceFails(String restarts) {
+        script.runUntil(() -> script.state().committedEpoch() > 0);
         tellOf(restarts);
 
         var _ = script.finish();
@@ -25,13 +27,23 @@ class RestartedNodesTest {
     @ParameterizedTest
     @ValueSource(strings = {"1", "1 1"})
     void afterFewerItGoesOn(String restarts) {
+        script.runUntil(() -> script.state().committedEpoch() > 0);
         tellOf(restarts);
 
         GatheringTest.assertFinishes(script);
     }
 
-    private void tellOf(String restarts) {
+    @Test
+    void twoAreEnoughIfItHasNeverGotAsFarAsACheckpoint() {
         script.runUntil(() -> script.state().execution().hasBegun());
+        tellOf("1 1");
+
+        var _ = script.finish();
+
+        assertThat(script.state().error()).contains("ran a node out of memory");
+    }
+
+    private void tellOf(String restarts) {
         int[] counts =
                 Arrays.stream(restarts.split(" ")).mapToInt(Integer::parseInt).toArray();
         for (int node = 0; node < counts.length; node++) {

@@ -16,7 +16,7 @@ final class HeapOverflows {
     /** A run that has got this far since its last deal is not one that fits nowhere. */
     private static final int EPOCHS_TO_FORGIVE = 16;
 
-    /** After one the run may have been a bystander, and after two it may still fit where it is placed next. */
+    /** After one the run may have been a bystander, and after two it may still fit elsewhere, if it has ever made a checkpoint. */
     private static final int MOST_RESTARTED_NODES = 2;
 
     /** The disks whose nodes tell of a restart, with the commit at which each last did. */
@@ -38,7 +38,7 @@ final class HeapOverflows {
     boolean allowsRestarts(ExecutionState execution, int disk, int times) {
         restartedDisks.values().removeIf(toldAt -> execution.committed() > toldAt + EPOCHS_TO_FORGIVE);
         restartedDisks.put(disk, execution.committed());
-        return times == 1 && restartedDisks.size() <= MOST_RESTARTED_NODES;
+        return times == 1 && restartedDisks.size() <= (execution.committed() > 0 ? MOST_RESTARTED_NODES : 1);
     }
 
     /**
