@@ -17,8 +17,13 @@ object had come to share a node with other empty shards than at first, so a deal
 The node's next life now tells the coordinator of each such restart (`MemoryHistory`, `Report.NodeRestarted`), and repeats that until the run has made 16 commits, so a new leader hears of it too. The run is given up
 when one node has restarted twice, or three nodes once. A run with company then goes back to the queue, so a bystander does not fail.
 
-A node takes 15 s to restart, and is suspected sooner. So the object may have reached a few more nodes by the time that the third has reported. The review's script was not run on this fix.
-Instead, an object that hoards strings inside a stream of the JDK's ran once on five real nodes of 512 MiB. Three restarted once each, the other two did not, and the run failed after 65 s.
+A node takes 15 s to restart, and is suspected sooner. So the object may have reached a few more nodes by the time that the third has reported. 
+An object that hoards strings inside a stream of the JDK's ran once on five real nodes of 512 MiB. Three restarted once each, the other two did not, and the run failed after 65 s.
+
+**Still open.** The review's script allows two fillings. It passed once on this fix, in three trials, but two of those ended 12 and 17 s after their second restart, so there probably was a third that it did not see.
+Two restarts were then made enough for a run that has no commit. The script then failed in its sixth trial: two nodes restarted, and one of them was filled again. Why was not found; the run may have had a commit by then.
+Giving up after any two restarts was not chosen, since shards that were brought together can fill two nodes and yet fit when they are spread out. The note would have to say which shards a node had.
+`RestartedNodesTest.aShardThatHasRestartedTwoNodesByItselfGetsNoThird` is expected to fail.
 
 **Test.** `OpenMemoryBugsTest.aRunThatFillsNodeAfterNodeFailsThoughEachReportIsLate`, the case after it, `OutOfMemoryTest.soDoesWhatHasEachFullNodeSuspectedBeforeItReports`
 and `PagedGraphTest.anImageCanBeAbandoned`. The guard's part has only the review's script, on real nodes.

@@ -2,6 +2,7 @@ package idem.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.engine.host.MemoryHistory;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
@@ -10,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes tell of the restarts for a full heap in their earlier lives. Each case lists how many each node has had. */
 class RestartedNodesTest {
-    private final Script script = new Script(
+    private Script script = new Script(
             Workload.sized(Ring.class, "stops=8", "tokens=1", "laps=1000", "table_words=10", "filled=0"), 5, 5);
 
     @ParameterizedTest
@@ -41,6 +42,19 @@ class RestartedNodesTest {
         var _ = script.finish();
 
         assertThat(script.state().error()).contains("ran a node out of memory");
+    }
+
+    @Test
+    @OpenBug(name = "one-large-object-takes-node-after-node", symptom = "the run after two fillings")
+    void aShardThatHasRestartedTwoNodesByItselfGetsNoThird() {
+        script = new Script(
+                Workload.sized(Ring.class, "stops=2", "tokens=1", "laps=5000", "table_words=10", "filled=0"), 5, 1);
+        script.runUntil(() -> script.state().committedEpoch() > 0);
+        tellOf("1 1");
+
+        var _ = script.finish();
+
+        assertThat(script.state().error()).as("the run after two fillings").contains("ran a node out of memory");
     }
 
     private void tellOf(String restarts) {
