@@ -7,6 +7,7 @@
 **Cause.** The kernel read the original table, so an object whose iterations all ran in kernels never got its own copy. The replay has no kernels, and made one. The digest of an object's state includes its copies.
 
 **Fix.** A kernel takes no iteration until the loop itself has made every copy that it could use. Leaving unchanged copies out of the digest would have kept more loops in vectors, but then an object's heap would still depend on how it was run.
+Another tester then showed the same with a read whose value only an exception's message used, which the compiler had dropped. Such a read now stays in the kernel.
 
 **Test.** `VectorizedLoopsTest.anObjectHasTheSameCopiesOfStaticStateWithAKernel`.
 

@@ -37,6 +37,9 @@ class EarlierReadingsTest {
         assertThat(idem("verify").out())
                 .as("a run that ended after an upgrade names the later build")
                 .startsWith("identical");
+        var _ = write(row + "0");
+        assertThat(idem("verify").exitCode()).as("with another file").isNotZero();
+        var _ = write(row);
 
         edit("\nidem \\d.*", "\nidem " + BUILD);
         assertThat(idem("verify").out()).startsWith("identical");

@@ -23,7 +23,15 @@ final class StaticsInLoops {
             public class Tally implements idem.api.Program {
                 static final double[][] RATES = {{0.5, 2}};
                 static double[] rates() { return RATES[0]; }
-                public void wire(idem.api.Wiring wiring) { read(0); org.apache.commons.math3.Outliers.count(0); }
+                public void wire(idem.api.Wiring wiring) { read(0); ignore(); org.apache.commons.math3.Outliers.count(0); }
+                static final Object BASIS = new java.util.ArrayList<>(java.util.List.of("AM92"));
+                static Object basis() { return BASIS; }
+                static double whatever(double loss, Object context) { return loss; }
+                public static double ignore() {
+                    double sum = 0;
+                    for (int i = 0; i < 1000; i++) sum += whatever(Math.exp(-0.001 * i), basis());
+                    return sum;
+                }
                 public static double read(double limit) {
                     double sum = 0;
                     for (int i = 0; i < 1000; i++) {
@@ -57,6 +65,7 @@ final class StaticsInLoops {
         var _ = StaticObjects.of(checked.classes(), program);
         ContinuationContext.beginSlice(() -> false, 1).allowKernels();
         onlyTheLoopMakesTheCopyThatItReads(program.loadClass(CLASS).getMethod("read", double.class));
+        aReadWhoseValueIsUnusedMakesTheCopyToo(program.loadClass(CLASS).getMethod("ignore"));
         Method count = program.loadClass("org.apache.commons.math3.Outliers").getMethod("count", double.class);
         onlyTheLoopMakesTheCopyThatItChanges(count);
         onlyTheLoopMakesTheCopyThatItChanges(count);
@@ -72,6 +81,16 @@ final class StaticsInLoops {
         assertThat(task.statics).as("the copies, once the table was read").isNotNull();
         long before = Kernel.iterationsTaken();
         assertThat(read.invoke(null, 0.0)).isEqualTo(1250.0);
+        assertThat(Kernel.iterationsTaken() - before).isEqualTo(1000);
+    }
+
+    private static void aReadWhoseValueIsUnusedMakesTheCopyToo(Method ignore) throws ReflectiveOperationException {
+        var task = new TaskActivity();
+        Activity.enter(task);
+        ignore.invoke(null);
+        assertThat(task.statics).as("the copies, after an unused read").isNotNull();
+        long before = Kernel.iterationsTaken();
+        ignore.invoke(null);
         assertThat(Kernel.iterationsTaken() - before).isEqualTo(1000);
     }
 

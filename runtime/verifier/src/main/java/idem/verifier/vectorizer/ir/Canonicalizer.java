@@ -72,7 +72,8 @@ public final class Canonicalizer {
             }
         }
         close(traced.nodes());
-        traced.where(node -> node.isCarried() || node.isStore()).forEach(root -> roots.add(copyOf(root)));
+        traced.where(node -> node.isCarried() || node.isStore() || node.is(Operation.OWN_STATIC))
+                .forEach(root -> roots.add(copyOf(root)));
         for (Node variable :
                 traced.where(Node::isCarried).stream().map(this::copyOf).toList()) {
             Congruences.stepOf(variable, LoopBody.of(roots), graph).ifPresent(variable::replaceNext);

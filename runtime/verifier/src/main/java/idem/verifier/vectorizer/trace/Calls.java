@@ -95,7 +95,7 @@ record Calls(Walker walker, State state, Effects effects) {
             case RUNTIME + "Allocations.use" -> Unknown.VALUE;
             // No kernel runs while classes are initialized.
             case RUNTIME + "Constants.identityAtBirth" -> new Computed(Type.INT_TYPE, walker.graph.constant(0));
-            case RUNTIME + "StaticField.read" -> arguments.size() == 2 ? apply(OWN_STATIC, call, arguments) : null;
+            case RUNTIME + "StaticField.read" -> arguments.size() == 2 ? readOwnStatic(call, arguments) : null;
 
             case RUNTIME + "Identities.same" -> same(arguments.get(0), arguments.get(1));
             default ->
@@ -115,6 +115,13 @@ record Calls(Walker walker, State state, Effects effects) {
     private Symbol apply(Operation operation, MethodInsnNode call, List<? extends Symbol> arguments) {
         Node[] operands = arguments.stream().map(Symbol::node).toArray(Node[]::new);
         return new Computed(Type.getReturnType(call.desc), walker.graph.apply(operation, operands));
+    }
+
+    /** A read may give the object its copy, and so counts even if nothing needs its value. */
+    private Symbol readOwnStatic(MethodInsnNode call, List<? extends Symbol> arguments) {
+        Symbol value = apply(OWN_STATIC, call, arguments);
+        effects.roots().add(value.node());
+        return value;
     }
 
     /** This is how a {@code Random} advances. No other thread sees an object that can change, so it never fails. */
