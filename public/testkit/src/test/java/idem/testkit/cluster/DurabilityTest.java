@@ -212,6 +212,19 @@ class DurabilityTest {
         assertThat(scene.voters()).doesNotContain(spare);
     }
 
+    /** Either way the group needs both of the others, so the one with room is in every majority. */
+    @Test
+    void aDeadVoterIsDroppedBesideAFullOne() {
+        var scene = new Scene(Periods.on(2, 100), 3, 1);
+        scene.followers().getFirst().disk.full = true;
+        scene.awaitEnd();
+        Server dead = scene.followers().getLast();
+
+        scene.world.kill(dead, false);
+
+        scene.await("a pair", 120, () -> !scene.voters().contains(dead));
+    }
+
     /** Is checked whenever a change of the voters ends. */
     private static void requireACopyInEveryMajority(World world) {
         world.history.observe(entry -> {

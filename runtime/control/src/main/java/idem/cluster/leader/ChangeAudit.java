@@ -20,11 +20,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a change of the voters back until a majority of the next voters has every durable blob. Otherwise the group would bear losses
+ * Holds a change of the voters back until no majority of the next voters lacks a durable blob. Otherwise the group would bear losses
  * that its results don't. Only the control thread may call it.
  *
  * <p>It first tells the policy who is to vote. Puts and repair then take the blobs there, and a first pass waits for those of that moment. Saves go on
- * as before, since that pass may never end. After it they need a majority of the next voters too, and a second pass finds what was saved in between.
+ * as before, since that pass may never end. After it they need half of the next voters too, and a second pass finds what was saved in between.
  * The holders are asked, since one on record may have lost its copy.
  */
 final class ChangeAudit {

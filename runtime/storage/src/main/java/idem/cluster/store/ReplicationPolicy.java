@@ -99,9 +99,9 @@ public final class ReplicationPolicy {
                 site -> site.server() && nextVoters.contains(site.disk().address());
         int unknownNext = nextVoters.size()
                 - count(nextVoter, site -> site.disk().address().toString());
-        int nextMajority = (count(nextVoter, domainOf) + unknownNext) / 2 + 1;
-        nextQuorum = rule(goal(nextVoter, nextMajority, VOTER_LACK));
-        Goal nextCopies = ofLive(nextVoter, nextMajority, VOTER_LACK);
+        int nextSize = count(nextVoter, domainOf) + unknownNext;
+        nextQuorum = rule(goal(nextVoter, Math.ceilDiv(nextSize, 2), VOTER_LACK));
+        Goal nextCopies = ofLive(nextVoter, nextSize / 2 + 1, VOTER_LACK);
         quorum = rule(inZones(stayingVoter, 2), voterQuorum, ofLive(stayingServer, synced, STAYING_LACK), anyQuorum);
         Goal voterCopies = ofKnown(stayingVoter, majority + 1);
         Goal outsideCopy = ofKnown(stayingServer.and(site -> !voting.contains(domainOf.apply(site))), 1);
@@ -150,7 +150,7 @@ public final class ReplicationPolicy {
         return quorum;
     }
 
-    /** Returns what must hold a durable blob before the next voters may take over. */
+    /** Returns what must hold a durable blob before the next voters may take over: half of them, so that every majority has it. */
     public CopyRule nextQuorum() {
         return nextQuorum;
     }
