@@ -20,3 +20,6 @@ Keeping a blob's age through a restart was rejected. It would have left the half
 demanded that any orphan stay while a run was running; it now demands that of one which is about to be named.
 
 **Cost.** A new request from the client.
+
+**A live run loses nothing in that minute, by reading.** A whole result is labelled as it is stored, so the index keeps it while it waits for a twin or a replay. A chunk's bytes stay in its shard until the ledger has it.
+An outcome and a rewired run's packs are named only after their holders have been asked. So a collection can cost another upload, and no more.
