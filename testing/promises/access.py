@@ -1,11 +1,19 @@
 """A scenario for roles, revocations and the log of changes, which `Scenarios` mixes in, and the judge of what only it records."""
-import itertools, os, random, shutil
+import contextlib, itertools, os, random, shutil
 from collections.abc import Iterator
 from typing import Any
 from records import Event, listed_runs, said
 
 PEOPLE = {"ann": "submitter", "bob": "submitter", "rita": "reader", "otto": "operator"}
 FAULTS = ["kill", "disk", "copy", "clock"] * 2 + ["pause", "partition", "resets", "kill_all", "renew_a_node"]
+
+
+def unblock(logs: list[str]) -> None:
+    for log in logs:
+        with contextlib.suppress(OSError):  # The power cut may have undone either step.
+            os.rmdir(log)
+        with contextlib.suppress(FileNotFoundError):
+            os.rename(f"{log}-aside", log)
 
 
 class Access:
@@ -34,6 +42,26 @@ class Access:
         self.renew_a_node(random.Random(self.seed))
         self.share_a_run()
         self.lab.ask("changes", client="otto", staged=True, last=True)
+
+    def unlogged_changes(self: Any, minutes: float) -> None:
+        """A run is deleted, and the power fails everywhere. The second time no node can write its log of changes until then."""
+        rng = random.Random(self.seed)
+        for blocked in [], [f"{self.lab.data(node)}/changes" for node in self.members]:
+            if not (run := self.finished_run("admin")):
+                raise RuntimeError("there was no run to delete")
+            for log in blocked:
+                with contextlib.suppress(FileNotFoundError):
+                    os.rename(log, f"{log}-aside")
+                os.mkdir(log)
+            deletion = self.lab.ask("delete", run, staged=True, limit=30 if blocked else 400)
+            self.power_cut(rng, len(self.members), meanwhile=lambda: unblock(blocked))
+            if not self.healed():
+                return
+            runs = self.expect("D76", "the runs after a power cut", "runs")["json"].get("runs", [])
+            changes = self.expect("D76", "the log after a power cut", "changes")["json"].get("changes", [])
+            is_deleted = deletion["rc"] == 0 or all(other["identity"] != run for other in runs)
+            is_logged = any(change["action"].startswith(f"delete run {run}") for change in changes)
+            self.observe("D76", "whether a run was deleted without a record", is_deleted and not is_logged, False)
 
     def issue(self: Any, name: str, role: str) -> str:
         """Puts a new key and certificate into the folder of a client or a node, and returns the serial."""

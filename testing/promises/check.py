@@ -1,6 +1,6 @@
 """Judges a record against the promises in PROMISES.md. It sees nothing but the record."""
 import collections, copy, functools, re
-import access, archiving, check_keeping, check_queue, dealing, deleting, recomputing, records, renting, spilling, upgrading
+import access, archiving, check_keeping, check_queue, dealing, deleting, expecting, recomputing, records, renting, spilling, upgrading
 
 Sight = collections.namedtuple("Sight", "event number identity name phase count saved listed error")
 STATE_GONE = r"every copy of the (program|state that the wiring made from its input) is lost \(.*?\)"
@@ -83,12 +83,12 @@ def check(events):
         if not holds:
             broken.append((promise, why))
 
-    for part in access, archiving, check_keeping, check_queue, dealing, deleting, recomputing, renting, spilling, upgrading:
+    for part in access, archiving, check_keeping, check_queue, dealing, deleting, expecting, recomputing, renting, spilling, upgrading:
         for holds, promise, why in part.judge(events):
             need(holds, promise, why)
     # Those have judged the commands that must fail, and the runs of an earlier build.
     imported = {e["json"]["identity"] for e in events if e.get("earlier")}
-    judged = deleting.deleted_runs(events) | recomputing.twins_and_audited_runs(events)
+    judged = deleting.deleted_runs(events) | recomputing.twins_and_audited_runs(events) | expecting.scripted_runs(events)
     events = [e for e in records.without_runs(events, judged) if not e.get("staged")]
     of = functools.cache(lambda *ops: [e for e in events if e["op"] in ops])
     references = {e["job"]: e for e in of("reference")}
@@ -96,7 +96,7 @@ def check(events):
     halts = lambda name: name and references.get(job_of(name), {}).get("rc") == 1
     doom = lambda name: name and re.fullmatch("Serving-(memory|stack|endless)", job_of(name))
     # Each frame of the endless recursion starts a task. Compiled frames are so small that those can fill this heap first.
-    recursion_fills_heap = any(e.get("jit") and e.get("heap") == "500m" for e in of("options"))
+    recursion_fills_heap = any(e["scenario"] == "neighbours" and e["jit"] and e["heap"] == "500m" for e in of("options"))
     # From the loss of the control group until the recovery that has every disk, answers may lack what was saved.
     forgetful = lambda e: any(a["t0"] < e["t1"] and e["t0"] < a["t1"] for a in of("amnesia"))
     every = [sight for event in events for sight in sights(event) if sight.identity not in imported]
@@ -146,6 +146,14 @@ def check(events):
                 elif s.phase == "finished" and not forgetful(s.event):
                     need(s.count == len(reference["files"]), "P1", f"{run} finished with {s.count} results: {told(s.event)}")
                     need(s.event.get("manifest") in (None, reference["manifest"]), "D13", f"{run}: {told(s.event)}")
+                    if ending := s.event["json"].get("ending"):
+                        shown = [line for line in ending["troubles"] if not re.match(r"[\d,]+ more ", line)]  # It only counts the rest.
+                        report = [line for line in reference["json"]["report"] if shown == ending["troubles"] or line in shown]
+                        need(shown == report, "D14", f"{told(s.event)} has another report than the reference")
+                        for key, promise in ("receipt", "P1"), ("requests", "P3"), ("threw", "D14"), ("traces", "D47"):
+                            need(ending.get(key) == reference["json"].get(key), promise, f"{told(s.event)} has another {key} than the reference")
+                    elif s.event["op"] == "status" and s.event["args"] and s.event.get("calm"):
+                        need(renewed(s), "D14", f"{run} has finished, and {told(s.event)} does not say how")
             error = next((x.error for x in seen if x.error), "")
             if doom(name) and doom(name)[1] == "endless":
                 gone = any(e["kind"] == "lost_state" and min(x.event["t0"] for x in seen) < e["t0"] < s.event["t1"] for e in of("fault"))
@@ -274,6 +282,11 @@ def check(events):
                     need(across and across[1] >= 0.8 * across[0], "D8", f"catloss's requests before and after all nodes stopped: {across}")
     for e in of("exit"):
         need(False, "U1", f"node {e['node']} exited by itself with {e['rc']} at {e['t0']:.1f} s: {e['log'].strip()[-200:]}")
+    if of("options")[0]["scenario"] == "neighbours":  # A node that restarts itself keeps its process, so no exit shows that.
+        up_since = {}
+        for e, node in ((s, n) for s in listings_of_runs for n in s["json"]["nodes"] if "uptime_seconds" in n):
+            since = up_since.setdefault(node["address"], e["t1"] - node["uptime_seconds"])
+            need(e["t0"] - node["uptime_seconds"] <= since + 1, "D24", f"{node['address']} has restarted beside a greedy run: {told(e)}")
     for e in of("removed"):
         for s in (s for s in of("status") if s["t0"] > e["t1"]):
             need(not any(n["address"] == e["address"] and n["standing"] == "live" for n in s["json"].get("nodes", [])),
@@ -310,6 +323,7 @@ def check(events):
         need(not e["stuck"], "U1", f"runs {e['stuck']} have not ended after {e['t1'] - e['t0']:.0f} s of calm, and save nothing")
     for e in of("copies"):
         need(not e["short"], "D9", f"{len(e['short'])} results are on fewer than {e['wanted']} machines, or on too few voters, such as {e['short'][:1]}")
+    need(of("fault"), records.UNTOLD, "no fault struck")
 
     phases = collections.Counter(max(seen, key=lambda s: (s.phase is not None, s.event["t0"])).phase for seen in runs.values())
     def finds_a_run_spread(fault):
@@ -324,11 +338,13 @@ def check(events):
 
 def plant_mistakes(events):
     """Spoils a good record in several ways. Yields each way, the promise that must then break, and whether it did."""
+    scripted = expecting.scripted_runs(events)
     def last(record, op, test=lambda e: True):
-        return next(e for e in reversed(record) if e["op"] == op and e["rc"] == 0 and not e.get("offline") and test(e))
+        return next(e for e in reversed(record) if e["op"] == op and e["rc"] == 0 and not e.get("offline") and not e.get("staged")
+                    and e["json"].get("identity") not in scripted and test(e))
     fetch = lambda r: last(r, "results", lambda e: e["json"]["phase"] == "finished" and len(e.get("files", [])) > 1)
     follow = lambda r: last(r, "submit", lambda e: "receipt" in e["json"])
-    old_run = lambda r: last(r, "status")["json"]["runs"][0]
+    old_run = lambda r: last(r, "status")["json"]["runs"][sum("earlier" in e for e in events)]
     ways = [
         ("a wrong byte in a fetched file", "P1", lambda r: fetch(r)["files"].update({min(fetch(r)["files"]): "0" * 64})),
         ("a wrong receipt", "P1", lambda r: follow(r)["json"].update(receipt="0")),
@@ -346,7 +362,7 @@ def plant_mistakes(events):
             {**old_run(r), "run": 10**6, "identity": "x"})),
         ("a number that changes its meaning", "D3", lambda r: old_run(r).update(identity="x")),
         ("a stopped run that runs again", "D4", lambda r: old_run(r).update(phase="running")),
-        ("a run that vanishes", "U3", lambda r: last(r, "status")["json"]["runs"].pop(0)),
+        ("a run that vanishes", "U3", lambda r: last(r, "status")["json"]["runs"].remove(old_run(r))),
         ("exit code 0 with a file missing", "D11", lambda r: fetch(r)["files"].popitem()),
         ("a run that never ends", "U1", lambda r: next(e for e in r if e["op"] == "calm_ends").update(stuck=[1])),
         ("a sound run that fails", "U1", lambda r: old_run(r).update(phase="failed")),
@@ -364,6 +380,17 @@ def plant_mistakes(events):
                   lambda r: r.remove(next(e for e in r if e.get("kind") == "lost_state"))),
                  ("a cancelled run that goes on", "D4",
                   lambda r: next(run for run in last(r, "status")["json"]["runs"] if run["phase"] == "cancelled").update(phase="running"))]
+    shown = lambda r: last(r, "status", lambda e: "ending" in e["json"] and e["json"]["run"] == old_run(r)["run"])["json"]["ending"]
+    owner = lambda r: next(n for e in r if e["op"] == "status" and e["args"] for n in e["json"].get("nodes", []) if n.get("shards"))
+    if any("ending" in e.get("json", {}) for e in events):
+        ways += [("another report of a run that nobody followed", "D14", lambda r: shown(r)["troubles"].append("x"))]
+    if events[0]["scenario"] == "neighbours":
+        ways += [("a node that restarts itself", "D24", lambda r: live_in(last(r, "status"))[0].update(uptime_seconds=1))]
+    if any(e.get("kind") == "new_build" for e in events):
+        ways += [("a shard on another build", "D72", lambda r: owner(r).update(build="0.0.0+000000000000"))]
+    if any(e.get("starts_again") for e in events):
+        ways += [("a run that an upgrade fails", "D44", lambda r: last(r, "status", lambda e: not e["args"])["json"]["runs"][2].update(phase="failed"))]
+    yield from expecting.plant_mistakes(events)
     before = set(check(events)[0])
     for way, promise, spoil in ways:
         record = copy.deepcopy(events)

@@ -4,18 +4,23 @@ from typing import Any
 
 
 def judge_upgrade(events: list[dict[str, Any]]) -> Iterator[tuple[bool, str, str]]:
-    """The runs of an earlier build keep their numbers and results. One that was running has failed, and may have saved more."""
+    """The runs of an earlier build keep their numbers and results.
+
+    One that was running may have saved more. It starts again, until the audit cancels it, or fails if its format is too early for that.
+    """
+    starts_again = any(e.get("starts_again") for e in events)
     for before in (e for e in events if e.get("earlier")):
         was = before["json"]
-        phase = was["phase"].replace("running", "failed")
+        phase = was["phase"].replace("running", "cancelled" if starts_again else "failed")
+        phases = {was["phase"], phase, *["queued"] * (phase == "cancelled")}
         for e in (e for e in events if e["op"] in ("status", "results") and not e.get("staged")):
             now, said = e["json"], f"run {was['run']} of the earlier build has changed in `{e['op']}` at {e['t0']:.1f} s"
             if e["op"] == "status" and e["rc"] == 0 and not e["args"]:
                 same = [run for run in now["runs"] if (run["run"], run["identity"]) == (was["run"], was["identity"])]
-                yield len(same) == 1 and same[0]["phase"] in (was["phase"], phase) and same[0]["results"] >= len(was["results"]), "D44", said
+                yield len(same) == 1 and same[0]["phase"] in phases and same[0]["results"] >= len(was["results"]), "D44", said
             elif e["op"] == "results" and now.get("identity") == was["identity"] and "results" in now:
                 kept = e["files"] if "files" in e and e["rc"] != "killed" else {r["name"]: r["sha256"] for r in now["results"]}
-                yield kept.items() >= before["files"].items() and (phase == "failed" or kept == before["files"]), "D44", said
+                yield kept.items() >= before["files"].items() and (was["phase"] == "running" or kept == before["files"]), "D44", said
                 yield not e.get("calm") or now["phase"] == phase, "D44", said
 
 

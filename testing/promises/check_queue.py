@@ -2,6 +2,7 @@
 import collections
 from collections.abc import Iterator
 from typing import Any
+from expecting import SCRIPTED
 
 
 def rank(run: dict[str, Any]) -> tuple[int, int]:
@@ -12,7 +13,7 @@ def judge(events: list[dict[str, Any]]) -> Iterator[tuple[bool, str, str]]:
     """Yields whether a promise held, its number, and what to say if it did not."""
     listings = [e for e in events if e["op"] in ("status", "runs") and e["rc"] == 0 and not e.get("staged")]
     identities = collections.defaultdict(set)
-    for run in (run for e in listings for run in e["json"]["runs"] if run["key"]):
+    for run in (run for e in listings for run in e["json"]["runs"] if run["key"] and not run["name"].startswith(SCRIPTED)):
         identities[run["key"]].add(run["identity"])
         yield run["name"] == f"name of {run['key']}", "D40", f"run {run['run']} is called {run['name']}"
     for e in (e for e in events if "key" in e):

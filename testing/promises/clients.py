@@ -1,6 +1,7 @@
 """The jobs, their answers on the reference, and the clients that submit, watch, read and cancel them, all at once."""
-import concurrent.futures, glob, os, random, re, threading
+import concurrent.futures, contextlib, glob, os, random, re, threading
 from lab import HERE, sh
+from session import Session
 
 ONCE = "Counting-once"  # It is run only at the start, so that no later run can make good the loss of its results.
 ENDLESS = "Serving-endless"  # Only a scenario that will stop it submits this.
@@ -195,6 +196,18 @@ class Clients:
         else:
             self.submit(job, "--detach", **how)
             self.stop.wait(rng.uniform(0, 6))
+
+    def watch_closely(self, op):
+        """Adds a client that asks about a running run three times a second. It moves to another machine every 30 s."""
+        def watch():
+            rng = random.Random(f"{self.seed} closely")
+            while not self.stop.is_set():
+                with contextlib.closing(Session(self.lab, "close", rng.choice([None, rng.choice(self.places())]))) as session:
+                    until = self.lab.now() + 30
+                    while self.lab.now() < until and not self.stop.wait(0.3):
+                        if runs := self.runs("running"):
+                            session.ask(op, rng.choice(runs)["identity"], limit=25, dies=True)
+        self.threads.append(self.lab.in_background(watch))
 
     def watcher(self, rng, client, at):
         self.lab.ask("status", client=client, limit=12, dies=True)

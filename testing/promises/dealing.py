@@ -1,9 +1,10 @@
 """Scenarios that deal every fault of a deck, one at a time, and require the cluster to mend in between. `Scenarios` mixes them in."""
-import functools, pathlib, time
+import functools, pathlib, random, shutil, time
 from collections.abc import Callable, Iterator
 from typing import Any
 from outages import HEALS_WITHIN_SECONDS, Outages
-from records import Event, said
+from records import UNTOLD, Event, said
+from session import Session
 
 GATHERS_WITHIN_SECONDS, MOVES_WITHIN_SECONDS, RUNS_END_WITHIN_SECONDS = 12, 10, 180
 RESULTS_SURELY_TRACED = 512
@@ -26,19 +27,26 @@ class DiskFaults(Outages):
     def __init__(self, site: Any) -> None:
         super().__init__(site)
         self.first_copy = functools.cache(self.lab.copy_disk)
+        self.ages = random.Random(f"{site.seed} ages")
 
     def deck(self) -> list[Callable[[], None]]:
         return [self.empty_disk, self.old_disk, self.torn_disk, self.corrupt_disk, self.drain, self.lost_checkpoints]
 
     def damage(self, harm: Callable[[int, str], None]) -> None:
-        """Harms a disk while its node is down, and then another while all are. `harm` is given the node and the first copy of its disk."""
-        for all_stop in False, True:
+        """Harms a disk while its node is down, and then another while all are.
+
+        `harm` is given the node and a copy of its disk: the first that was made in one case, and one that is seconds old in the other.
+        """
+        for all_stop, is_recent in zip([False, True], self.ages.sample([False, True], 2)):
             node, = self.draw(1)
-            copy = self.first_copy(node)
+            first = self.first_copy(node)
+            copy = self.lab.copy_disk(node) if is_recent else first
             self.linger(1, 3)
             self.site.healed()
             self.lab.kill(*(stopped := self.others([]) if all_stop else [node]))
             harm(node, copy)
+            if is_recent:
+                shutil.rmtree(copy)
             self.start(stopped)
             self.await_repair()
 
@@ -89,13 +97,17 @@ class DiskFaults(Outages):
 class MoveFaults(DiskFaults):
     """These strike the two ends of a move that the placer has chosen, as soon as `status` shows it."""
 
+    def __init__(self, site: Any) -> None:
+        super().__init__(site)
+        self.session = Session(self.lab, "operator")
+
     def deck(self) -> list[Callable[[], None]]:
         return [self.kill_at_move, self.pause_at_move, self.cut_at_move, self.kill_all_at_move, self.move_from_empty_disk]
 
     def move(self) -> list[int]:
         """Returns a shard's former owner and its new one. Nothing promises a move, so any two nodes may have to do."""
         def shards() -> dict[int, int]:
-            nodes = self.lab.ask("status", limit=25, dies=True)["json"].get("nodes", [])
+            nodes = self.session.ask("status", limit=25, dies=True)["json"].get("nodes", [])
             return {self.lab.node_at(n["address"]): n.get("shards", 0) for n in nodes if n["standing"] == "live"}
 
         idle = self.draw(max(2, len(self.site.members) // 3))
@@ -111,6 +123,7 @@ class MoveFaults(DiskFaults):
                 ends = sorted(gains, key=gains.__getitem__)
                 return list(self.lab.note("moved", nodes=[ends[0], ends[-1]])["nodes"])
             before = after
+            time.sleep(0.02)
         return idle[:2]
 
     def one_end_or_both(self) -> list[int]:
@@ -154,6 +167,7 @@ class Dealing:
 
     def deal(self: Any, faults: Outages, minutes: float) -> None:
         """Deals the whole deck in random order, and again if there is time left. It stops if the cluster has not healed."""
+        self.clients.watch_closely("results")
         deadline = self.lab.now() + 60 * minutes
         while self.lab.now() < deadline:
             for fault in faults.rng.sample(faults.deck(), len(faults.deck())):
@@ -212,7 +226,8 @@ def judge(events: list[Event]) -> Iterator[tuple[bool, str, str]]:
         elif op == "voters":
             yield e["count"] == e["wanted"], "D5", f"a whole cluster has {e['count']} voters {when}"
         elif op == "outlasted_cut":
-            yield not e["stuck"], "D6", f"runs {e['stuck']} had not ended {when}, {HEALS_WITHIN_SECONDS} s into a cut"
+            yield not e["stuck"], "D6", f"runs {e['stuck']} had saved nothing for {HEALS_WITHIN_SECONDS} s of a cut {when}"
+            yield not e["late"], UNTOLD, f"runs {e['late']} had not ended {when}, {HEALS_WITHIN_SECONDS} s or more into a cut"
         elif op == "salvaged":
             yield not e["missing"], e["promise"], f"{len(e['missing'])} results are missing from {e['where']}, such as {e['missing'][:1]}"
         elif op == "calm_ends" and dealt:

@@ -2,7 +2,7 @@
 import random, time
 from collections.abc import Iterator
 from typing import Any
-from records import Event, expected_files, said
+from records import UNTOLD, Event, expected_files, said
 
 DELETERS, LEAST_DELETIONS = 3, 5
 
@@ -56,10 +56,15 @@ class Deleting:
         return str(answer["json"]["identity"]) if answer["rc"] == 0 else None
 
 
+def deletions(events: list[Event]) -> list[Event]:
+    """Leaves out those that expecting.py judges."""
+    return [e for e in events if e["op"] == "delete" and "expects" not in e]
+
+
 def unhindered(events: list[Event]) -> list[Event]:
     """Lists the deletions that may have worked, since no hold had been confirmed before them."""
     holds = [e for e in events if e["op"] == "hold" and e["rc"] == 0]
-    return [e for e in events if e["op"] == "delete" and not any(h["args"] == e["args"] and h["t1"] <= e["t0"] for h in holds)]
+    return [e for e in deletions(events) if not any(h["args"] == e["args"] and h["t1"] <= e["t0"] for h in holds)]
 
 
 def judge(events: list[Event]) -> Iterator[tuple[bool, str, str]]:
@@ -68,7 +73,7 @@ def judge(events: list[Event]) -> Iterator[tuple[bool, str, str]]:
     amnesias = [e for e in events if e["op"] == "amnesia"]
     sure = [e for e in events if not any(a["t0"] < e["t1"] and e["t0"] < a["t1"] for a in amnesias)]
     listings = [e for e in sure if e["op"] == "status" and e["rc"] == 0 and not e["args"]]
-    for e in (e for e in events if e["op"] == "delete" and e not in free):
+    for e in (e for e in deletions(events) if e not in free):
         yield e["rc"] != 0, "D70", f"{e['args'][0]} was held, and was deleted at {e['t0']:.1f} s"
     for e in free:
         run = e["args"][0]
@@ -86,7 +91,7 @@ def judge(events: list[Event]) -> Iterator[tuple[bool, str, str]]:
         for s in (s for s in sure if s["op"] == "results" and s["json"].get("identity") == run and e["rc"] == 0 and e["t1"] < s["t0"]):
             yield False, "D71", f"{run} was deleted, and `results` found it at {s['t0']:.1f} s"
     if any(e["op"] == "options" and e["scenario"] == "deleted_runs" for e in events):
-        yield sum(e["rc"] == 0 for e in free) >= LEAST_DELETIONS, "D71", "too few deletions succeeded to show anything"
+        yield sum(e["rc"] == 0 for e in free) >= LEAST_DELETIONS, UNTOLD, "too few deletions succeeded to show anything"
 
 
 def deleted_runs(events: list[Event]) -> set[str]:

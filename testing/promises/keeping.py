@@ -2,6 +2,8 @@
 import concurrent.futures, contextlib, os, random, time
 from typing import Any
 
+FIRST_FORMAT_TO_START_AGAIN, STARTS_AGAIN_WITHIN_SECONDS = 7, 180
+
 
 def upgrade(lab: Any, earlier: str, nodes: list[int], seed: int) -> None:
     """Has an earlier build make the cluster and save some runs. Its nodes are killed during a last run, and so are some that import."""
@@ -22,15 +24,31 @@ def upgrade(lab: Any, earlier: str, nodes: list[int], seed: int) -> None:
             raise RuntimeError(f"the earlier build saved nothing of run {run}")
     lab.kill(*nodes)
     lab.idem = present
+    marks = [name.removeprefix("format-") for name in os.listdir(lab.data(nodes[0])) if name.startswith("format-")]
+    starts_again = any(mark.isdigit() and int(mark) >= FIRST_FORMAT_TO_START_AGAIN for mark in marks)
     for node in rng.sample(nodes, len(nodes) // 2):
         lab.start(node)
         deadline = lab.now() + 30
         while not any(name.startswith(("importing-", "before-format-")) for name in os.listdir(lab.data(node))) and lab.now() < deadline:
             time.sleep(0.005)
         lab.kill(node)
-    lab.note("fault", kind="upgrade", nodes=nodes)
+    lab.note("fault", kind="upgrade", nodes=nodes, starts_again=starts_again)
     for node in nodes:
         lab.start(node)
+    if starts_again:
+        cancel_once_it_goes_on(lab, 3)
+
+
+def cancel_once_it_goes_on(lab: Any, number: int) -> None:
+    """The run would outlast the audit. Once the new build has added to its results, all of them are verified."""
+    deadline, went_on, phase = lab.now() + 400, False, "running"
+    while not went_on and phase in ("running", "queued") and lab.now() < deadline:
+        time.sleep(2)
+        for run in lab.ask("runs", "--run", number, staged=True)["json"].get("runs", []):
+            phase, went_on = run["phase"], any(run["results"] > earlier["results"] for earlier in run["earlier_builds"])
+    lab.note("observed", promise="D44", case="whether the run that was running saved more after the upgrade", seen=went_on, wanted=True)
+    lab.ask("cancel", number, must="D44", why="the run had started again")
+    lab.ask("results", number, out=True, verify=["tally", "--allow-incomplete", "--fast"])
 
 
 class Keeping:
@@ -46,27 +64,33 @@ class Keeping:
         return set(self.clients.first_results) - {sha for e in others for sha in e["files"].values()}
 
     def bare_majority(self: Any, minutes: float) -> None:
-        """As soon as the cluster is settled, two voters of five and all other nodes lose their disks, just after a submission."""
+        """As soon as the cluster is settled, two voters of five and all other nodes lose their disks, just after a submission.
+
+        That run must end on the three that are left, though its checkpoints may have gone with the others.
+        """
         rng, deadline = random.Random(self.seed), self.lab.now() + 60 * minutes
         while self.lab.now() < deadline and self.healed():
-            self.leave_three_voters(rng)
+            self.leave_three_voters(rng, until_it_ends=True)
 
-    def leave_three_voters(self: Any, rng: random.Random) -> None:
+    def leave_three_voters(self: Any, rng: random.Random, until_it_ends: bool = False) -> None:
         staying = rng.sample(self.voters(), 3)
         lost = [node for node in self.members if node not in staying]
-        self.clients.submit(self.clients.any_job(), "--detach")
+        run = self.clients.submit(job := self.clients.any_job(), "--detach")["json"].get("run")
         time.sleep(rng.choice([0, 0, 3]))
         self.say("bare_majority", lost)
         self.lab.kill(*lost)
         for node in lost:
             self.lab.replace_disk(node)
-        self.fetch_everything(f"only nodes {staying} had their disks")
+        self.fetch_everything(why := f"only nodes {staying} had their disks")
+        if run and until_it_ends:
+            self.lab.ask("wait", run, out=True, job=job, limit=STARTS_AGAIN_WITHIN_SECONDS, dies=True, must="U4", why=why)
         self.restart(rng, lost)
 
     def trimmed(self: Any, minutes: float) -> None:
         """Two voters are away for a while, which leaves surplus copies. As those go, a voter's rot, and leaders are killed.
 
         No result may fall below four sound copies meanwhile. Then all disks but three voters' are lost.
+        After a last absence the clients stop, and no result of any job may keep a surplus.
         """
         rng, deadline, results = random.Random(self.seed), self.lab.now() + 60 * minutes, self.clients.first_results
         idle = self.published_once()  # A copy that is saved again every few seconds is never old enough to go.
@@ -74,10 +98,13 @@ class Keeping:
             copies = self.lab.intact_copies(self.members)
             return [copies[sha] for sha in hashes]
 
-        while self.lab.now() < deadline and self.healed():
+        def leave_a_surplus() -> bool:
             with self.away(rng, rng.sample(self.voters(), 2), rng.choice(["dead", "paused", "cut"])):
                 time.sleep(20)
-            if not self.healed():
+            return bool(self.healed())
+
+        while self.lab.now() < deadline and self.healed():
+            if not leave_a_surplus():
                 return
             most, least, rotten = max(counts(idle)), min(counts(results)), rng.choice(self.voters())
             self.say("rot", [rotten])
@@ -98,6 +125,24 @@ class Keeping:
             if not self.healed() or self.lab.await_copies(self.members, results, 120)["short"]:
                 return
             self.leave_three_voters(rng)
+        if self.healed() and leave_a_surplus():
+            self.await_no_surplus()
+
+    def await_no_surplus(self: Any) -> None:
+        self.clients.stop.set()
+        for thread in self.clients.threads:
+            thread.join(120)
+        deadline = self.lab.now() + 300
+        while self.lab.ask("status")["rc"] == 0 and self.clients.runs("running") and self.lab.now() < deadline:
+            time.sleep(1)
+        results = {sha for e in list(self.lab.events) if e["op"] == "reference" for sha in e["files"].values()}
+        def surplus() -> list[str]:
+            return sorted(sha for sha, copies in self.lab.intact_copies(self.members).items() if copies > 5 and sha in results)
+
+        deadline = self.lab.now() + 200
+        while surplus() and self.lab.now() < deadline:
+            time.sleep(2)
+        self.observe("D48", "the results with over five copies, 200 s after the last run", surplus(), [])
 
     def scaled_down(self: Any, minutes: float) -> None:
         """Under load, seven nodes are cut down to three by one removal, and then to one. Each removed disk is destroyed at once."""

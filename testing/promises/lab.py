@@ -27,7 +27,7 @@ def isolate():
         signal.signal(number, lambda *_: os._exit(2))
 
 
-def sh(*command, **options):
+def sh(*command: object, **options) -> str:
     return subprocess.run([*map(str, command)], check=True, stdout=subprocess.PIPE, text=True, **options).stdout
 
 
@@ -43,6 +43,15 @@ def install(folder):
     os.makedirs(folder)
     sh("cp", "-a", "--parents", "idem", "scripts/find-jdk", "cli/target/lib", folder)
     return os.path.abspath(folder)
+
+
+def replace_in_jar(path: str, name: str, old: bytes, new: bytes) -> None:
+    with zipfile.ZipFile(path) as jar:
+        entries = {entry: jar.read(entry) for entry in jar.namelist()}
+    entries[name] = entries[name].replace(old, new)
+    with zipfile.ZipFile(path, "w") as jar:
+        for entry, content in entries.items():
+            jar.writestr(entry, content)
 
 
 def shorten(text):
@@ -259,12 +268,14 @@ class Lab:
                 shutil.copytree(self.conf, folder)
         return folder
 
-    def other_build(self):
-        """Returns the command of a build that differs by one file, which nothing reads."""
+    def other_build(self, reworded=False):
+        """Returns the command of a build that differs by one file, which nothing reads, or also in a message that programs can read."""
         app = self.fresh("copy-app")
         shutil.copytree(self.app, app)
         with zipfile.ZipFile(glob.glob(f"{app}/cli/target/lib/idem-engine-*.jar")[0], "a") as jar:
             jar.writestr("idem/engine/other", "other")
+        if reworded:
+            replace_in_jar(glob.glob(f"{app}/cli/target/lib/idem-api-*.jar")[0], "idem/api/Table.class", b" must be ", b" MUST BE ")
         self.aliases[build_of(f"{app}/idem")] = build_of(self.idem)
         return f"{app}/idem"
 
@@ -345,22 +356,18 @@ class Lab:
 
     # The clients.
 
-    def ask(self, op, *args, client="admin", at=None, out=False, limit=400, nap=None, verify=None, into=None, until=None, **fields):
-        """Runs one `idem` command on the machine of node `at`, and records it. Each client has its own cluster folder.
-
-        It is killed after `limit` seconds, and `nap` pauses it: after so many seconds, for so many. With `verify`, the words
-        that name the program, what it fetched is verified, and then again with one result altered. `into` names a folder for
-        `out` that is kept for later commands. It is also killed as soon as `until` returns true.
-        """
-        folder, output = self.folder_of(client), into or self.fresh("out")
-        words = [*op.split(), *map(str, args), "--json", *["--out", output] * out]
-        t0, jvm = self.now(), f"-Xmx{self.reference_heap} {QUIET}" if op in ("reference", "verify") else self.client_jvm
-        idem = self.builds.get(client, self.idem)
-        process = subprocess.Popen([*self.inside(at), idem, *words], stdout=subprocess.PIPE, stderr=subprocess.PIPE,
-                                   text=True, env={**os.environ, "IDEM_JAVA_OPTS": jvm, "IDEM_CLUSTER": folder},
+    def launch(self, words, client, at, **pipes):
+        jvm = f"-Xmx{self.reference_heap} {QUIET}" if words[0] in ("reference", "verify") else self.client_jvm
+        process = subprocess.Popen([*self.inside(at), self.builds.get(client, self.idem), *words], stdout=subprocess.PIPE, **pipes,
+                                   text=True, env={**os.environ, "IDEM_JAVA_OPTS": jvm, "IDEM_CLUSTER": self.folder_of(client)},
                                    start_new_session=True)  # Linux shares CPU out by session, and each node has one.
         if self.favours_clients:  # Beside dozens of busy nodes, an equal share is too little to start a JVM in time.
             favour(process, -15)
+        return process
+
+    def run_alone(self, words, client="admin", at=None, limit=400, nap=None, until=None):
+        """Runs a command in a JVM of its own. Returns what it wrote to its output and to its errors, and its exit code."""
+        t0, process = self.now(), self.launch(words, client, at, stderr=subprocess.PIPE)
         for seconds, number in zip(nap or (), (signal.SIGSTOP, signal.SIGCONT)):
             time.sleep(seconds)
             process.send_signal(number)
@@ -369,10 +376,23 @@ class Lab:
         if until and process.poll() is None:
             limit = 0
         try:
-            (text, err), rc = process.communicate(timeout=limit), process.returncode
+            return *process.communicate(timeout=limit), process.returncode
         except subprocess.TimeoutExpired:
             process.kill()
-            (text, err), rc = process.communicate(), "killed"
+            return *process.communicate(), "killed"
+
+    def ask(self, op, *args, client="admin", at=None, out=False, limit=400, nap=None, verify=None, into=None, until=None, session=None,
+            **fields):
+        """Runs one `idem` command on the machine of node `at`, and records it. Each client has its own cluster folder.
+
+        It is killed after `limit` seconds, and `nap` pauses it: after so many seconds, for so many. With `verify`, the words
+        that name the program, what it fetched is verified, and then again with one result altered. `into` names a folder for
+        `out` that is kept for later commands. It is also killed as soon as `until` returns true. A `Session` runs it in place
+        of a new process.
+        """
+        t0, output = self.now(), into or self.fresh("out")
+        words = [*op.split(), *map(str, args), "--json", *["--out", output] * out]
+        text, err, rc = session.run(words, limit) if session else self.run_alone(words, client, at, limit, nap, until)
         try:
             answer = json.loads(text.splitlines()[-1])
         except (IndexError, ValueError):

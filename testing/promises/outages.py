@@ -148,18 +148,23 @@ class Outages:
                                  for far in self.others([node, *self.site.voters()])[:math.ceil(len(spares) / 3)]])
 
     def cut_until_runs_end(self, pairs: Pairs) -> None:
-        def running() -> set[int]:
+        """A run that saves nothing for 90 s is stuck. One that goes on, but takes longer than that to end, may only be short of cores."""
+        def running() -> dict[int, int]:
             self.lab.ask("status", limit=25, dies=True)
-            return {run["run"] for run in self.site.clients.runs() if run["phase"] == "running"}
+            return {run["run"]: run["results"] for run in self.site.clients.runs() if run["phase"] == "running"}
 
         with self.healing(self.lab.cut(pairs)):
             self.linger(3, 6)
             caught = running()
-            deadline = self.lab.now() + HEALS_WITHIN_SECONDS
-            while caught and self.lab.now() < deadline:
-                time.sleep(1)
-                caught &= running()
-            self.lab.note("outlasted_cut", stuck=sorted(caught))
+            while True:
+                before, deadline = caught, self.lab.now() + HEALS_WITHIN_SECONDS
+                while caught and self.lab.now() < deadline:
+                    time.sleep(1)
+                    caught = {run: results for run, results in running().items() if run in caught}
+                stuck = sorted(run for run in caught if caught[run] == before[run])
+                self.lab.note("outlasted_cut", stuck=stuck, late=sorted(caught))
+                if stuck or not caught:
+                    return
 
     def resets(self) -> None:
         pairs = [pair for node in self.draw(self.rng.randint(2, 7)) for pair in self.around([node])]

@@ -1,5 +1,5 @@
 """A scenario for the queue and for keys. `Scenarios` mixes it in, and check_queue.py judges what only it records."""
-import functools, random, subprocess, time
+import functools, os, random, subprocess, time
 from typing import Any
 
 SCHEDULERS, TRIES, BACKLOG = 6, 8, 16
@@ -38,7 +38,11 @@ class Queueing:
             self.healed()
         self.at_random(minutes, ["kill", "pause", "partition"], 1, 20)
 
-    def recovered_queue(self: Any, minutes: float) -> None:
+    def interrupted_queue(self: Any, minutes: float) -> None:
+        """As `recovered_queue`, but the first recovery is killed as soon as a survivor has left the old group, and so has no live queue."""
+        self.recovered_queue(minutes, interrupted=True)
+
+    def recovered_queue(self: Any, minutes: float, interrupted: bool = False) -> None:
         """Most voters are lost while runs wait. Those at the back of the queue can't have begun, and must finish after a recovery."""
         job = self.clients.any_job()
         for submitter in [self.lab.in_background(lambda: self.clients.submit(job, "--detach")) for _ in range(BACKLOG)]:
@@ -49,7 +53,14 @@ class Queueing:
         lost, t0 = random.Random(self.seed).sample(self.voters(), len(self.voters()) // 2 + 1), self.lab.now()
         self.say("lost_majority", lost)
         self.lab.kill(*lost)
-        self.lab.note("recovered", done=self.recover(*(node for node in self.members if node not in lost)))
+        left = [node for node in self.members if node not in lost]
+        if interrupted:
+            first = self.lab.ask("cluster recover", *map(self.lab.address, left), client="operator", dies=True,
+                                 until=lambda: any(os.path.exists(f"{self.lab.data(node)}/era") for node in left))
+            if first["rc"] != "killed":
+                raise RuntimeError("the recovery ended before it could be interrupted")
+            time.sleep(5)
+        self.lab.note("recovered", done=self.recover(*left))
         self.lab.note("new_group", t0=t0)
         for run in queued[len(queued) // 2:]:
             self.lab.ask("wait", run, out=True, job=job, must="D65", why="it had been queued before a recovery")

@@ -45,6 +45,13 @@ class Recomputing:
         for auditor in auditors:
             auditor.join()
 
+    def learn_chunks(self: Any, folder: str, files: dict[str, str]) -> None:
+        """No blob has the hash of a result that is in chunks, so the copies of those must be counted in its place."""
+        for name, sha in files.items():
+            path = pathlib.Path(folder, name)
+            if name.startswith("large/") or (name.startswith(TAPES) and path.stat().st_size > 1 << 20):
+                self.lab.chunks.setdefault(sha, set()).update(chunks_of(path.read_bytes(), self.blobs()))
+
     def audit_a_run(self: Any, job: str, client: str) -> None:
         program, folder = self.clients.program(job), self.lab.fresh("audited")
         key = folder.rsplit("/", 1)[1]
@@ -55,9 +62,7 @@ class Recomputing:
             self.over.wait(10)
         self.lab.note("audited", job=job, rc=answer["rc"], files=answer["files"], run=answer["json"].get("identity"), why=said(answer))
         if tapes := [name for name in answer["files"] if name.startswith(TAPES) and answer["rc"] == 0]:
-            for name in (name for name in tapes if os.path.getsize(f"{folder}/{name}") > 1 << 20):
-                chunks = chunks_of(pathlib.Path(folder, name).read_bytes(), self.blobs())
-                self.lab.chunks.setdefault(answer["files"][name], set()).update(chunks)
+            self.learn_chunks(folder, answer["files"])
             self.lab.ask("verify", *program, f"--out={folder}", "--part=1/1", staged=True, tape_altered=False)
             with open(f"{folder}/{max(tapes)}", "ab") as tape:
                 tape.write(b"0")

@@ -2,6 +2,7 @@
 from typing import Any
 
 Event = dict[str, Any]
+UNTOLD = "untold"  # A judge names this in place of a promise where the record shows too little, which is neither a pass nor a breach.
 
 
 def listed_runs(events: list[Event]) -> list[dict[str, Any]]:

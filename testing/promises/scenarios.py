@@ -3,12 +3,16 @@ import contextlib, glob, os, random, resource, shutil, signal, socket, ssl, subp
 import lab as labs
 from access import Access
 from archiving import Archiving
+from bundled import Bundled
 from clients import ENDLESS, UNDETERMINED
 from dealing import Dealing
 from deleting import Deleting
+from expecting import Expecting
 from faults import Faults, both_ways
 from keeping import Keeping
 from lab import ALL_HANGS, SYNCS_HANG, SYNCS_LIE
+from operating import Operating, with_probes
+from programming import Programming
 from queueing import Queueing
 from recomputing import Recomputing, odd_nodes_are_twins
 from renting import SERVERS, Renting, node_options
@@ -18,7 +22,8 @@ from upgrading import Upgrading
 KINDS_OF_FILE = "index", "log_*", "identity*", "mark*", "vote*", "raft-meta*"
 
 
-class Scenarios(Faults, Access, Archiving, Dealing, Deleting, Keeping, Queueing, Recomputing, Renting, Spilling, Upgrading):
+class Scenarios(Faults, Access, Archiving, Bundled, Dealing, Deleting, Expecting, Keeping, Operating, Programming, Queueing,
+                Recomputing, Renting, Spilling, Upgrading):
     def voters(self):
         return self.having(lambda n: n["role"] != "worker")
 
@@ -221,7 +226,7 @@ class Scenarios(Faults, Access, Archiving, Dealing, Deleting, Keeping, Queueing,
         self.pace = 0.5
         self.at_random(minutes, ["power_cut"] * 3 + ["partition", "one_way", "pause", "service"], 2, 10)
 
-    def power_cut(self, rng, count=None):
+    def power_cut(self, rng, count=None, meanwhile=lambda: None):
         with self.taking(self.choose(rng, count or rng.choice([1, 2, len(self.members), len(self.members)]))) as nodes:
             self.say("power_cut", nodes)
             [self.lab.signal(node, signal.SIGSTOP) for node in nodes]
@@ -229,6 +234,7 @@ class Scenarios(Faults, Access, Archiving, Dealing, Deleting, Keeping, Queueing,
             [self.lab.stop_disk(node) for node in nodes]
             self.lab.reboot(*nodes)
             [self.lab.remount(node) for node in nodes]
+            meanwhile()
             self.restart(rng, nodes, gap=rng.choice([0, 2]))
             self.wait(rng, 4, 16)
 
@@ -714,7 +720,9 @@ SCENARIOS = {"storm": (5, None, {}), "back_to_back": (5, None, {}), "grow": (7, 
              "confirmed_runs": (6, None, dict(node_options=odd_nodes_are_twins, init_options=["--confirm"])),
              "spoilt_spills": (5, None, dict(own_disks=True, jvm_options="-Didem.spill=true")), "recovered_queue": (5, None, {}),
              "queued_runs": (3, None, {}), "backlog": (3, None, {}), "trimmed": (7, None, {}), "restored_in_part": (8, None, {}),
-             "restored_beside_a_voter": (8, None, {}),
+             "restored_beside_a_voter": (8, None, {}), "interrupted_queue": (5, None, {}), "unlike_builds": (4, None, {}),
+             "unlogged_changes": (3, None, dict(own_disks=True)), "operating": (3, None, dict(node_options=with_probes)),
+             "programming": (3, None, {}), "bundled": (3, None, {}), "scripting": (3, None, {}),
              **{name: (7, None, {}) for name in ("dealt_outages", "dealt_at_gatherings", "dealt_to_disks", "dealt_at_moves", "lost_group")},
              "rolling_upgrade": (5, None, {}), "roles": (3, None, {}), "brief_silences": (11, None, {}), "swelling_tasks": (1, None, {}),
              "chunks": (6, None, {}), **{name: (9, SERVERS, dict(node_options=node_options)) for name in ("lost_zone", "preempted")}}
