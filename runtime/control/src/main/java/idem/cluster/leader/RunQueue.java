@@ -4,11 +4,14 @@ import idem.cluster.leader.AdmissionPolicy.Decision;
 import idem.cluster.leader.AdmissionPolicy.Overflow;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.QueueTicket;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.ledger.Twins;
 import idem.cluster.protocol.Calls;
+import idem.engine.run.ExecutionState;
 import idem.engine.run.RunCommand;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +30,9 @@ import org.slf4j.LoggerFactory;
 final class RunQueue {
     private static final long DECIDE_EVERY_MS = 50;
 
+    /** A run that can't be recovered, as when it waits for a disk, holds up the queue no longer than this. */
+    private static final long MOST_RECOVERY_MS = 30_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(RunQueue.class);
 
     /** What this leader has seen of a run. */
@@ -41,6 +47,20 @@ final class RunQueue {
         /** Why a node stopped its last attempt, or empty. */
         String lackOfMemory = "";
 
+        /** The epoch that its latest recovery opened, and since when it has been recovering without a commit. */
+        int recoveredIn;
+
+        long recoveringSinceMs;
+
+        boolean isRecovering() {
+            return run.isAdmitted() && run.state().committedEpoch() < recoveredIn;
+        }
+
+        void recovers(int epoch, long nowMs) {
+            recoveringSinceMs = isRecovering() ? recoveringSinceMs : nowMs;
+            recoveredIn = epoch;
+        }
+
         Seen(RunRecord run, long sinceMs) {
             this.run = run;
             this.sinceMs = sinceMs;
@@ -52,6 +72,8 @@ final class RunQueue {
     private final LoadSurvey survey;
     private final Map<Long, Seen> byRun = new HashMap<>();
     private final Map<Long, Integer> places = new HashMap<>();
+    private long placesVersion = -1;
+    private boolean isAnyQueued;
     private Set<Long> admittedTags = Set.of();
     private long seenVersion = -1;
     private long dueMs;
@@ -65,14 +87,14 @@ final class RunQueue {
 
     void tick(Ledger ledger) {
         follow(ledger);
-        if (places.isEmpty()) {
+        if (!isAnyQueued) {
             survey.forget();
         } else if (!admittedTags.isEmpty()) {
             survey.askIfDue(ledger.roster(), () -> AdmissionPolicy.heapPercentOfInterest(facts()), clock.millis());
         }
         if (!byRun.isEmpty() && !committing && clock.millis() >= dueMs) {
             dueMs = clock.millis() + DECIDE_EVERY_MS;
-            carryOut(AdmissionPolicy.decide(facts(), survey.load()));
+            carryOut(AdmissionPolicy.decide(facts(), !isAnyQueued || awaitsRecovery(ledger) ? null : survey.load()));
         }
     }
 
@@ -89,10 +111,36 @@ final class RunQueue {
         }
     }
 
-    /** Returns a run's place in the queue, from 1, or 0 if it is not there. */
+    /** Returns a run's place in the queue of a ledger, which need not be the latest: from 1, or 0 if it is not there. */
     int placeOf(RunRecord run, Ledger ledger) {
-        follow(ledger);
+        if (run.isQueued() && ledger.version() != placesVersion) {
+            placesVersion = ledger.version();
+            places.clear();
+            ledger.running().stream()
+                    .filter(other -> other.isQueued() && !other.isTwin())
+                    .map(other -> factsOf(new Seen(other, 0)))
+                    .sorted(AdmissionPolicy.QUEUE_ORDER)
+                    .forEachOrdered(other -> places.put(other.id(), places.size() + 1));
+        }
         return run.isQueued() ? places.getOrDefault(run.id(), 1) : 0;
+    }
+
+    /** Until lost shards are back at work, the nodes seem to have room that they don't. */
+    private boolean awaitsRecovery(Ledger ledger) {
+        Set<Integer> live = ledger.roster().disks().stream()
+                .filter(NodeRecord::isLive)
+                .map(NodeRecord::node)
+                .collect(Collectors.toSet());
+        for (Seen seen : byRun.values()) {
+            ExecutionState execution = seen.run.state().execution();
+            if (seen.run.isAdmitted()
+                    && execution.hasBegun()
+                    && !Arrays.stream(execution.nodes()).allMatch(live::contains)) {
+                seen.recovers(execution.epoch() + 1, clock.millis());
+            }
+        }
+        return byRun.values().stream()
+                .anyMatch(seen -> seen.isRecovering() && clock.millis() - seen.recoveringSinceMs < MOST_RECOVERY_MS);
     }
 
     private void follow(Ledger ledger) {
@@ -113,17 +161,16 @@ final class RunQueue {
         }
         byRun.keySet().retainAll(runs.stream().map(RunRecord::id).collect(Collectors.toSet()));
         runs.forEach(this::see);
-        places.clear();
-        facts().stream()
-                .filter(run -> run.ticket().queued())
-                .sorted(AdmissionPolicy.QUEUE_ORDER)
-                .forEachOrdered(run -> places.put(run.id(), places.size() + 1));
+        isAnyQueued = runs.stream().anyMatch(RunRecord::isQueued);
     }
 
     private void see(RunRecord run) {
         Seen seen = byRun.computeIfAbsent(run.id(), _ -> new Seen(run, clock.millis()));
         QueueTicket before = seen.run.ticket();
         QueueTicket now = run.ticket();
+        if (run.state().recoveries() > seen.run.state().recoveries()) {
+            seen.recovers(run.state().execution().epoch(), clock.millis());
+        }
         seen.run = run;
         if (now.queued()) {
             seen.sinceMs = now.equals(before) ? seen.sinceMs : clock.millis();
@@ -145,15 +192,17 @@ final class RunQueue {
     }
 
     private List<AdmissionPolicy.Run> facts() {
-        return byRun.values().stream()
-                .map(seen -> new AdmissionPolicy.Run(
-                        seen.run.id(),
-                        seen.run.origin().booking().priority(),
-                        seen.run.origin().codeSha256(),
-                        seen.run.ticket(),
-                        clock.millis() - seen.sinceMs,
-                        overflowOf(seen)))
-                .toList();
+        return byRun.values().stream().map(this::factsOf).toList();
+    }
+
+    private AdmissionPolicy.Run factsOf(Seen seen) {
+        return new AdmissionPolicy.Run(
+                seen.run.id(),
+                seen.run.origin().booking().priority(),
+                seen.run.origin().codeSha256(),
+                seen.run.ticket(),
+                clock.millis() - seen.sinceMs,
+                overflowOf(seen));
     }
 
     private Overflow overflowOf(Seen seen) {
