@@ -1,0 +1,46 @@
+# Restoring the checker's weakened checks
+
+## The problem
+An independent review of the history up to `0922da71` listed the places where [the black-box checker](../testing/promises/README.md) or its list of promises had become weaker.
+A second list, made from the brief and the manual alone, had 29 promises that the checker's lacked. Testers of the promises also met three faults of the checker itself.
+
+## The weakened rows
+
+| Row | What had been lost | State |
+| --- | --- | --- |
+| D9, chunks | Results under `large/` were left out of the count of copies. | **Restored.** `learn_chunks` finds their blobs, as it does for tapes, and each is counted. |
+| `neighbours`, D24 | The endless recursion may fail for memory, and nodes restarted unnoticed. | **Restored.** `all` never runs it without `roomy_neighbours`, no other scenario has the excuse, and a node whose uptime falls back breaks D24. |
+| `DiskFaults.damage` | An old disk was always a node's first copy. | **Restored.** Of each fault's two strikes, one has the first copy and one a copy that is seconds old. That draw has its own generator, so the others are as before. |
+| `refusals`, D21 | The check ended when the clients changed builds. | **Restored.** Throughout an upgrade a client asks for the status of single runs, whose owners must have their build. An audit that never saw owners beside two live builds can't tell. |
+| D21, D46 | "Never share a run" was reworded in place, and no two builds gave different bytes. | **Restored.** Both sentences have their first words, marked as retired in favour of D72 and D73. `unlike_builds` audits two builds that differ in a message that a program publishes. Only `OtherJdkDataTest` has JDKs with other data. |
+| `trimmed` | The upper bound left out results that other jobs publish. | **Restored for results.** After a last absence the clients stop, and every result of every job is bounded. See below for other blobs. |
+| L18 | An interrupted recovery might fail the queue. | **Was already restored,** by `dc66ae5f` and a case of `LostGroupTest`. `interrupted_queue` now does the same to real processes. |
+| L20 | A run waited three and a half minutes for a checkpoint's holders. | **Restored.** The engine now waits 30 s plus a tenth of the run's age. In `bare_majority` the run must end on the three voters within three minutes, or U4 is broken. Rounds take longer, so fewer fit in the audit. |
+| D76 | A change could be made though no disk had logged it. | **Was already restored,** by `b9da0af0` and `LoggedChangesTest`. `unlogged_changes` now checks it through power cuts. |
+| `vary` | Fresh runs were judged with `--fast`. | **Was already restored.** |
+| The Java audit | See [one harness](one-harness.md#what-is-weaker-or-gone). | **Restored in part,** as follows. |
+
+- **Close looks.** A `Session` is a client that stays. In the `dealt` scenarios one lists a running run up to three times a second, from changing machines, and another polls for a move with pauses of 20 ms.
+- **Every report.** In the calm, each finished run's receipt, count of requests, report and traces are compared with the reference's, whether or not anybody followed it. `status` shows only the first few lines of a long report.
+- **The five audits that had never run** were run once by a tester at `12a9e77c`, on overloaded cores. `flooded` passed. The other four flagged only D6, as is told below. They have not been run since.
+- **Not restored: random requests under faults.** They need the internal protocol, which the checker does not share. `MalformedRequestsTest` still sends them without faults.
+
+A first version of `trimmed` bounded every blob, and failed: 5 of 108 had six copies 200 s after the last run. None was a result. Two were a stopped run's input and its list of hashes, and the
+others were probably its program and plan. The manual promises trimming only for results, so the check now stops at those. Why the five stayed was not looked into.
+
+## Faults of the checker
+
+| Fault | Change |
+| --- | --- |
+| After `--upgrade-from`, a run that had been running had to fail, though from format 7 on it starts again. | It must now start again and save more. Then it is cancelled, and its results are verified. For an earlier format it must still fail. |
+| Too few deletions counted as a breach of D71. | A judge can now say that it could not tell, which gives exit code 2. |
+| A run that had not *ended* 90 s into a cut broke D6, which promises only progress. | The cut now lasts until the runs end. One that saves nothing for 90 s breaks D6. One that only ends late gives "could not tell", so nothing passes that failed before. |
+
+`PromiseCheckerTest` has a case for each of the first two. The earlier judge calls their records broken, in D44 and D71.
+`quick_restarts` can break U4 by the known issue `old-disk-loses-its-lease`. That verdict is right, so it stays.
+
+## The promises that were missing
+They are U11 and D79 to D107. The scenarios `programming`, `scripting`, `bundled` and `operating` check them against answers that a script knows beforehand, so a mistake that a cluster shares with the reference shows too.
+D84, D98, D100, D101 and D107 need an altered client, an object store, Kubernetes, Slurm or Maven. Their rows name the tests that cover them, and they come out as "not checked". Where an audit checks only a part of a row, the row says so.
+
+Three expectations were wrong at first, where the manual says nothing, and were corrected: a wiring that never ends gives exit code 2, a refusal's JSON has `accepted` and no `exit_code`, and `rekey` takes no `--json`.
