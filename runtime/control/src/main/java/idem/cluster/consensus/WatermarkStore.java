@@ -30,6 +30,7 @@ public final class WatermarkStore {
 
     private final VoterDisk disk;
     private final Loop loop;
+    private final ProgressNote progress;
     private final DistinctLog log = new DistinctLog();
     private final AtomicReference<CommitWatermark> latest;
     private final AtomicBoolean syncing = new AtomicBoolean();
@@ -43,13 +44,16 @@ public final class WatermarkStore {
     private volatile Set<Long> syncedDraws;
     private volatile ReconfigurationMarker growth;
     private ReconfigurationMarker keptGrowth;
+    private volatile RestartMarker memo;
     private long retryAtNs;
     private long memoDueNs;
 
     WatermarkStore(VoterDisk disk, Loop loop) {
-        ReconfigurationMarker remembered = disk.memo().growth();
+        memo = disk.memo();
+        ReconfigurationMarker remembered = memo.growth();
         this.disk = disk;
         this.loop = loop;
+        progress = new ProgressNote(disk);
         synced = disk.mark();
         syncedDraws = disk.draws();
         draws = new AtomicReference<>(syncedDraws);
@@ -66,6 +70,10 @@ public final class WatermarkStore {
 
     CommitWatermark synced() {
         return synced;
+    }
+
+    ProgressNote progress() {
+        return progress;
     }
 
     void afterSync(Runnable task) {
@@ -118,13 +126,14 @@ public final class WatermarkStore {
         syncSoon();
     }
 
-    /** Does as {@link #raise} does, and blocks until the mark is on the disk. */
+    /** Does as {@link #raise} does, for a node that has just joined, and blocks until the mark is on the disk. */
     public void raiseAndSync(CommitWatermark told) throws IOException {
         if (get().equals(CommitWatermark.NONE)) {
             forgetGrowthBeyond(told.log());
         }
         latest.accumulateAndGet(told, CommitWatermark::max);
         sync();
+        progress.waive();
     }
 
     /** Returns the latest position that this node knows to be committed, though its data folder may have forgotten it. */
@@ -135,11 +144,12 @@ public final class WatermarkStore {
     /** Takes note of who votes. It blocks if that has changed, or could not be written before. */
     void noteVoters(List<Address> first, List<Address> voters, LogPosition committed) throws IOException {
         synchronized (noting) {
+            progress.begin();
             ReconfigurationMarker before = growth;
             growth = growth.with(first, voters, committed);
             if (!growth.equals(before) || loop.nanoTime() - memoDueNs >= 0) {
                 memoDueNs = loop.nanoTime() + MEMO_GAP.toNanos();
-                disk.keepMemo(new RestartMarker(growth));
+                keepMemo(memo.with(growth));
             }
             if (!growth.equals(keptGrowth) && loop.nanoTime() - retryAtNs >= 0) {
                 retryAtNs = loop.nanoTime() + SYNC_GAP.toNanos();
@@ -148,6 +158,34 @@ public final class WatermarkStore {
                 retryAtNs = loop.nanoTime();
             }
         }
+    }
+
+    /** Takes the leaders that a replica has applied. It writes the memo once for each new leader. */
+    void noteLeaders(LeaderHistory applied) throws IOException {
+        synchronized (noting) {
+            CommitWatermark now = synced;
+            CommitWatermark noted = memo.mark();
+            if (applied.latestDraw() == now.draw()
+                    && (noted == null || noted.draw() != now.draw())
+                    && !contradicts(applied)) {
+                keepMemo(new RestartMarker(growth, now, applied));
+            }
+        }
+    }
+
+    /**
+     * Gives a disk that has gone back the mark that the memo has of a later leader, and all the leaders between. It is then like one whose
+     * replica has only fallen behind. It does nothing unless the disk's mark is of that history, and some log has {@code reached} the memo's.
+     */
+    void restore(long draw, LogPosition reached) {
+        RestartMarker remembered = memo;
+        remembered
+                .markAfter(get())
+                .filter(later -> later.draw() == draw && !reached.isBefore(later.log()))
+                .ifPresent(later -> {
+                    learn(Objects.requireNonNull(remembered.lineage()).draws());
+                    raise(later);
+                });
     }
 
     /**
@@ -175,9 +213,15 @@ public final class WatermarkStore {
             disk.keepMark(now);
             synced = now;
             afterSync.run();
+            progress.follow(now.log());
         }
         keepDraws();
         return now;
+    }
+
+    private void keepMemo(RestartMarker next) throws IOException {
+        memo = next;
+        disk.keepMemo(next);
     }
 
     private void moveGrowthTo(LogPosition committed) {
@@ -187,7 +231,7 @@ public final class WatermarkStore {
             }
             growth = new ReconfigurationMarker(growth.voters(), committed);
             try {
-                disk.keepMemo(new RestartMarker(growth));
+                keepMemo(memo.with(growth));
                 disk.keepGrowth(growth);
                 keptGrowth = growth;
             } catch (IOException e) {
@@ -205,7 +249,7 @@ public final class WatermarkStore {
         synchronized (noting) {
             if (committed.isBefore(growth.at())) {
                 growth = ReconfigurationMarker.NONE;
-                disk.keepMemo(new RestartMarker(growth));
+                keepMemo(memo.with(growth));
             }
         }
     }

@@ -62,11 +62,11 @@ class PermissionsTest {
     void everyKindOfRequestHasChosenItsRole() {
         assertThat(rolesOfKinds(Request.class, SUBMIT, Permissions::neededFor))
                 .containsExactlyInAnyOrderEntriesOf(table("""
-                READER WhoLeads WhyNoLeader Status Watch Trace Locate Unreachable Counters Inspect ReadLog
+                READER WhoLeads WhyNoLeader Status ListRevoked Watch Trace Locate Unreachable Counters Inspect ReadLog
                 SUBMITTER Submit BeginCheck GiveUp SkipRuns Cancel Delete Archived AwaitArchive
                 OPERATOR Hold Retain Safeguard Drain Drained Remove Revoke ReadChanges
                 NODE PassOn JoinThrough SurveyNode
-                NODE Allowance Inventory ReadBack EnterGeneration FoundGroup Unanswered AddTombstones Restore Listing Dispute
+                NODE Allowance Inventory ReadBack EnterGeneration AcceptRestore FoundGroup Unanswered AddTombstones Restore Listing Dispute
                 NODE EndRecovery Raft Survey TakeReplica Announce Identify Join HoldsReplica Leave SyncIndex UpdateIndex
                 NODE MergeLog UncopiedLogs
                 NODE KeepLog CheckPlan Rewire Weigh KeepChanges SyncRevocation NoteIssued
