@@ -15,7 +15,7 @@ A second list, made from the brief and the manual alone, had 29 promises that th
 | D21, D46 | "Never share a run" was reworded in place, and no two builds gave different bytes. | **Restored.** Both sentences have their first words, marked as retired in favour of D72 and D73. `unlike_builds` audits two builds that differ in a message that a program publishes. Only `OtherJdkDataTest` has JDKs with other data. |
 | `trimmed` | The upper bound left out results that other jobs publish. | **Restored for results.** After a last absence the clients stop, and every result of every job is bounded. See below for other blobs. |
 | L18 | An interrupted recovery might fail the queue. | **Was already restored,** by `dc66ae5f` and a case of `LostGroupTest`. `interrupted_queue` now does the same to real processes. |
-| L20 | A run waited three and a half minutes for a checkpoint's holders. | **Restored.** The engine now waits 30 s plus a tenth of the run's age. In `bare_majority` the run must end on the three voters within three minutes, or U4 is broken. Rounds take longer, so fewer fit in the audit. |
+| L20 | A run waited three and a half minutes for a checkpoint's holders. | **Restored.** [The engine now waits less](bugs/runs-wait-for-holders-or-space.md). In `bare_majority` the run must end on the three voters within three minutes, or U4 is broken. Rounds take longer, so fewer fit in the audit. |
 | D76 | A change could be made though no disk had logged it. | **Was already restored,** by `b9da0af0` and `LoggedChangesTest`. `unlogged_changes` now checks it through power cuts. |
 | `vary` | Fresh runs were judged with `--fast`. | **Was already restored.** |
 | The Java audit | See [one harness](one-harness.md#what-is-weaker-or-gone). | **Restored in part,** as follows. |
@@ -37,7 +37,7 @@ others were probably its program and plan. The manual promises trimming only for
 | A run that had not *ended* 90 s into a cut broke D6, which promises only progress. | The cut now lasts until the runs end. One that saves nothing for 90 s breaks D6. One that only ends late gives "could not tell", so nothing passes that failed before. |
 
 `PromiseCheckerTest` has a case for each of the first two. The earlier judge calls their records broken, in D44 and D71.
-`quick_restarts` can break U4 by the known issue `old-disk-loses-its-lease`. That verdict is right, so it stays.
+`quick_restarts` broke U4 by [a bug that has since been fixed](bugs/old-disk-loses-its-lease.md). That verdict was right.
 
 ## The promises that were missing
 They are U11 and D79 to D107. The scenarios `programming`, `scripting`, `bundled` and `operating` check them against answers that a script knows beforehand, so a mistake that a cluster shares with the reference shows too.

@@ -12,5 +12,5 @@ when one leaves the method. Another request's stack is shown only if it must be 
 
 **Test.** Three cases of `SameTraceTest`, which begin at `anExceptionThatIsKeptAndThrownLaterHasTheCallersThatMadeIt`.
 
-**Cost.** An exception that is made or caught under a resumed method now has its stack built at once. By the earlier figure for that step, this is a few microseconds; it was not measured again. A method that
+**Cost.** An exception that is made or caught under a resumed method now has its stack built at once. A tester's program that does little but catch exceptions after a wait took three times as long as on 0.2.0: 22.5 s against 7.3, and 30.8 against 10.3. A method that
 throws often from several places gets no stand-in for a later request.

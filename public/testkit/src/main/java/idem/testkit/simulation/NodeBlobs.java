@@ -1,5 +1,6 @@
 package idem.testkit.simulation;
 
+import idem.engine.run.ExecutionState;
 import idem.engine.ports.BlobGoneException;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
@@ -79,7 +80,9 @@ final class NodeBlobs implements Blobs {
     }
 
     private void noteIfLate(BlobRef blob, long startNs) {
-        if (cluster.timeline.nowNs() - startNs > OUT_OF_REACH_NS) {
+        ExecutionState execution = cluster.log.state().execution();
+        long tenthOfItsWorkNs = execution.fallbacks().isEmpty() ? execution.ranMs() * Timeline.MS / 10 : 0;
+        if (cluster.timeline.nowNs() - startNs > Math.max(OUT_OF_REACH_NS, tenthOfItsWorkNs)) {
             cluster.storage.miss(blob);
         }
     }
