@@ -72,7 +72,7 @@ final class RunCommand extends Subcommand {
             if (checks.confirm()) {
                 TwinSubmitter.requireNodes(client.status());
             }
-            UUID identity = UUID.randomUUID();
+            UUID identity = client.drawIdentity();
             SubmittedRun run = candidate.submitTo(client, identity, RunOptions.NONE.with(checks), stderr(), _ -> {});
             json.nameRun(run.id(), run.identity());
             archiver.ifPresent(run::archiveWith);

@@ -194,7 +194,7 @@ final class SubmitCommand extends Subcommand {
         if (archiver.isPresent()) {
             archiver.get().addInput(program);
         }
-        UUID identity = UUID.randomUUID();
+        UUID identity = client.drawIdentity();
         try (var lastWords = new LastWords(stderr(), "interrupted; the submission may yet run, as " + identity)) {
             SubmittedRun run = candidate.submitTo(client, identity, booking, stderr(), timings::reached);
             String goesOn = "run " + run.id() + " goes on; see `idem wait`, `idem results` and `idem cancel`";

@@ -1,5 +1,6 @@
 package idem.cluster.access;
 
+import idem.cluster.ledger.IdentitySeed;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunRecord;
@@ -147,6 +148,23 @@ public final class Permissions {
                 unlessOwn(submitter, twin.origin().checks().twinOf(), ledger);
             default -> Optional.empty();
         };
+    }
+
+    /** Says why a client may not start a run under the identity that it has sent, if so. */
+    public static Optional<String> objectionToIdentity(Request.ForLeader request, Ledger ledger) {
+        if (!(request instanceof Request.Submit submit)) {
+            return Optional.empty();
+        }
+        IdentitySeed seed = submit.seed();
+        if (seed == null || !seed.identity().toString().equals(submit.identity())) {
+            return Optional.of("a client can't choose its run's identity; submit with `idem submit`");
+        }
+        return seed.isFreshIn(ledger)
+                        || ledger.runWithIdentity(submit.identity()).isPresent()
+                ? Optional.empty()
+                : Optional.of(
+                        "run " + submit.identity()
+                                + " may be among those that were deleted or lost since its submission began; submit it again if you want it");
     }
 
     private static Optional<String> unlessOwn(Principal submitter, String identity, Ledger ledger) {

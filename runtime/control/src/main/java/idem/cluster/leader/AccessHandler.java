@@ -93,11 +93,13 @@ final class AccessHandler {
                 ? new Request.Submit(
                         submit.identity(), submit.origin().submittedBy(who.name()), submit.state(), submit.stamp())
                 : asked;
-        if (who.role().includes(Role.OPERATOR)) {
+        if (who.role().includes(request instanceof Request.Submit ? Role.NODE : Role.OPERATOR)) {
             return handlers.apply(request);
         }
         return term.read()
                 .thenCompose(ledger -> Permissions.objectionTo(who, request, ledger)
+                        .filter(_ -> !who.role().includes(Role.OPERATOR))
+                        .or(() -> Permissions.objectionToIdentity(request, ledger))
                         .map(why -> now(new Reply.Refused(why)))
                         .orElseGet(() -> handlers.apply(request)));
     }

@@ -4,6 +4,7 @@ import idem.verifier.stored.Tag;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ledger's part in deleting runs.
@@ -47,9 +48,12 @@ public record Deletions(
 
     /** Says whether an earlier try at a submission may have made a run that has gone since. */
     boolean mayInclude(Entry.Submit submit) {
-        SubmitStamp stamp = submit.stamp();
+        return mayInclude(submit.identity(), submit.stamp());
+    }
+
+    boolean mayInclude(String identity, @Nullable SubmitStamp stamp) {
         NumberRanges numbers = tombstones.numbers();
-        return recent.contains(submit.identity())
+        return recent.contains(identity)
                 || (stamp != null
                         && numbers.highest() > stamp.lastRun()
                         && numbers.count() - stamp.deletedRuns() > recent.size());

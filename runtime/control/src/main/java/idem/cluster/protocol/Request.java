@@ -4,6 +4,7 @@ import idem.cluster.access.Change;
 import idem.cluster.access.ChangeIds;
 import idem.cluster.ledger.CommandId;
 import idem.cluster.ledger.Holds;
+import idem.cluster.ledger.IdentitySeed;
 import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.NodeIdentity;
@@ -213,7 +214,12 @@ public sealed interface Request {
             String identity,
             Origin origin,
             RunState state,
-            @Nullable SubmitStamp stamp) implements ForLeader {
+            @Nullable SubmitStamp stamp,
+            @Nullable IdentitySeed seed) implements ForLeader {
+        public Submit(String identity, Origin origin, RunState state, @Nullable SubmitStamp stamp) {
+            this(identity, origin, state, stamp, null);
+        }
+
         public Submit(String identity, Origin origin, RunState state) {
             this(identity, origin, state, null);
         }

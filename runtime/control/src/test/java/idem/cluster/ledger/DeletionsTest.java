@@ -2,7 +2,6 @@ package idem.cluster.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.RunSerial;
 import idem.engine.ports.BlobRef;
@@ -131,17 +130,21 @@ class DeletionsTest {
     }
 
     @Test
-    @OpenBug(name = "submitter-chooses-identity-and-origin", symptom = "the runs with a deleted run's identity")
     void aNewSubmissionCannotTakeTheIdentityOfARunThatWasDeletedLongAgo() {
+        var seed = new IdentitySeed("secret", new SubmitStamp(DRAW, 0, 0));
+        var later = new IdentitySeed("secret", new SubmitStamp(DRAW, 300, 300));
+        assertThat(seed.isFreshIn(ledger)).isTrue();
+        assertThat(later.isFreshIn(ledger)).isFalse();
+
         for (int run = 1; run <= 300; run++) {
-            submit("run " + run, Phase.FINISHED);
-            apply(new Entry.Delete("run " + run));
+            String identity = run == 1 ? seed.identity().toString() : "run " + run;
+            submit(identity, Phase.FINISHED);
+            apply(new Entry.Delete(identity));
+            assertThat(seed.isFreshIn(ledger)).isFalse();
         }
-        var stopped = RunState.stopped(Phase.CANCELLED, List.of(), null, "");
 
-        apply(new Entry.Submit("run 1", Origin.UNKNOWN, stopped, DRAW, new SubmitStamp(DRAW, 300, 300)));
-
-        assertThat(identities()).as("the runs with a deleted run's identity").isEmpty();
+        assertThat(later.isFreshIn(ledger)).isTrue();
+        assertThat(later.identity()).isNotEqualTo(seed.identity());
     }
 
     @Test

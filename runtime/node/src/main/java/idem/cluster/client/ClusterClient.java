@@ -136,6 +136,11 @@ public final class ClusterClient implements AutoCloseable {
         submitter.sendAhead(code, files);
     }
 
+    /** Returns the identity for one submission by this client. */
+    public UUID drawIdentity() {
+        return submitter.drawIdentity();
+    }
+
     /** Waits until at least {@code count} nodes are live. */
     public ClusterStatus awaitMembers(int count) {
         AwakeDeadline deadline = new AwakeDeadline(patience);
@@ -160,7 +165,7 @@ public final class ClusterClient implements AutoCloseable {
      */
     public long submit(String name, CheckedProgram program, byte[] jar, Map<String, String> inputHashes) {
         return submit(
-                UUID.randomUUID(),
+                drawIdentity(),
                 RunOptions.NONE.with(Checks.SPOT),
                 name,
                 program,
@@ -170,7 +175,7 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     /**
-     * Does the same for a caller that must know the run's identity beforehand. It must be new. If a run has the booking's key
+     * Does the same for a caller that must know the run's identity beforehand. It must be from {@link #drawIdentity}. If a run has the booking's key
      * already, this returns that run, whose identity is another.
      *
      * @param inputHashes is asked last, so that the files can be hashed while they are stored

@@ -1,6 +1,7 @@
 package idem.cluster.client;
 
 import idem.cluster.ledger.Builds;
+import idem.cluster.ledger.IdentitySeed;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.ProgramDigest;
@@ -13,6 +14,7 @@ import idem.cluster.store.BlobClient;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Build;
 import idem.cluster.transport.RunSerial;
+import idem.cluster.transport.Secrets;
 import idem.engine.plan.SecondCheck;
 import idem.engine.plan.Submission;
 import idem.engine.ports.BlobRef;
@@ -22,10 +24,12 @@ import idem.verifier.input.UnreadableInputError;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.Originals;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -43,6 +47,7 @@ final class Submitter {
     private final Transfers transfers;
     private final EarlyUploads earlyUploads;
     private final AtomicBoolean sendsAhead = new AtomicBoolean();
+    private final Map<UUID, IdentitySeed> seeds = new ConcurrentHashMap<>();
     private volatile int expectedCores;
     private volatile RunSerial latestSerial = RunSerial.NONE;
 
@@ -55,6 +60,12 @@ final class Submitter {
 
     RunSerial latestSerial() {
         return latestSerial;
+    }
+
+    UUID drawIdentity() {
+        var seed = new IdentitySeed(Secrets.draw(), line.status().stamp());
+        seeds.put(seed.identity(), seed);
+        return seed.identity();
     }
 
     void expectCores(int cores) {
@@ -122,6 +133,7 @@ final class Submitter {
             Supplier<InputHashes> inputHashes,
             Uploads uploads,
             BiFunction<BlobRef, BlobRef, Origin> originOf) {
+        IdentitySeed seed = seeds.remove(identity);
         var wiring = new WiringUpload(program);
         uploads.input().add(wiring.asInput());
         uploads.start(jar);
@@ -157,7 +169,7 @@ final class Submitter {
                     .along(submission.line());
             RunState state =
                     wiring.nameIn(planned, stored.get(2), uploads.input().chunksByFile());
-            switch (record(new Request.Submit(identity.toString(), origin, state, stamp))) {
+            switch (record(new Request.Submit(identity.toString(), origin, state, stamp, seed))) {
                 case Reply.Submitted submitted -> {
                     latestSerial = submitted.serial();
                     return submitted.run();

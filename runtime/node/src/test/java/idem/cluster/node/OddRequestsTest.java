@@ -6,6 +6,7 @@ import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.ledger.IdentitySeed;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Origin;
 import idem.cluster.membership.Directory;
@@ -176,6 +177,17 @@ class OddRequestsTest {
                 .isEqualTo(new BlobAnswer.Done());
     }
 
+    /** The cluster can't tell a new identity from that of a run which was deleted long ago. */
+    @Test
+    void noClientChoosesItsRunsIdentity() {
+        Request.Submit sound = submissionOf(soundState());
+        var chosen =
+                new Request.Submit(UUID.randomUUID().toString(), sound.origin(), sound.state(), null, sound.seed());
+
+        assertThat(ask(Role.SUBMITTER, chosen)).isInstanceOf(Reply.Refused.class);
+        assertThat(ask(Role.OPERATOR, chosen)).isInstanceOf(Reply.Refused.class);
+    }
+
     /** A packet has 32 bits for its run's number. */
     @Test
     void noClientUsesTheRunsNumbersUp() {
@@ -226,9 +238,10 @@ class OddRequestsTest {
                 submission.shards());
     }
 
-    private static Request submissionOf(RunState state) {
+    private Request.Submit submissionOf(RunState state) {
         var origin = new Origin("odd", state.plan(), "", state.plan(), "", Build.describe(), 0);
-        return new Request.Submit(UUID.randomUUID().toString(), origin, state);
+        var seed = new IdentitySeed(UUID.randomUUID().toString(), owner.status().stamp());
+        return new Request.Submit(seed.identity().toString(), origin, state, null, seed);
     }
 
     private BlobRef store(byte[] content) {
