@@ -54,7 +54,7 @@ Reading the code for it showed three more ways. An image could name the JDK's pr
 of objects that they did not check. And a request from the wiring could name any record of the JDK's. All three are closed.
 
 The list was tested by filtering every checkpoint of the corpus and of the libraries' tests, and the specimens of `JdkConstantsTest`. The specimens showed that its first version lacked calendars and the further charsets.
-One shared table stays open to an altered client, since honest decoders hold it: the row for unmappable double bytes. The filter is a list of known ways, and no proof that there are no others.
+One shared table [stayed open](bugs/shared-decoder-table-is-open.md) to an altered client, since honest decoders hold it: the row for unmappable double bytes. The filter is a list of known ways, and no proof that there are no others.
 
 The list can't be derived from the check's, which names interfaces and not the private classes behind them. `AllowedStateTest` reads the JDK's code for what the allowed members make or return, and requires that to pass.
 It does not follow what those hold in their fields, for which there are only the specimens above and `ExactStateTest`.

@@ -26,6 +26,7 @@ final class GraphReader {
     private final ImageReader image;
     private final StreamReader in;
     private final boolean isFiltered;
+    private final SharedArrays sharedArrays = new SharedArrays();
 
     /** Null stands for a class of externals. */
     private final List<@Nullable Shape> classes = new ArrayList<>();
@@ -40,6 +41,7 @@ final class GraphReader {
     /** The number of the object whose body is being read. */
     private int current;
 
+    private boolean isPastRoot;
     private boolean abandoned;
     private boolean anyConstants;
 
@@ -53,8 +55,10 @@ final class GraphReader {
     @Nullable
     Object read(Externals externals) {
         current = 0;
+        isPastRoot = false;
         abandoned = false;
-        Object root = readReference(externals);
+        Object root = readOutsideAField(externals);
+        isPastRoot = true;
         List<Object> hashTables = new ArrayList<>();
         for (; current < met.size() && !abandoned; current++) {
             Shape shape = bodies.get(current);
@@ -64,6 +68,9 @@ final class GraphReader {
                     hashTables.add(met.get(current));
                 }
             }
+        }
+        if (isFiltered) {
+            sharedArrays.checkTables();
         }
         if (root != null && !abandoned && !hashTables.isEmpty()) {
             root = HashTables.repair(hashTables, met, root);
@@ -89,7 +96,7 @@ final class GraphReader {
         if (shape.kind == Kind.REFERENCE_ARRAY) {
             @Nullable Object[] elements = (Object[]) object;
             for (int i = 0; i < elements.length; i++) {
-                elements[i] = readReference(externals);
+                elements[i] = readOutsideAField(externals);
             }
             return;
         }
@@ -112,9 +119,18 @@ final class GraphReader {
         for (Slot slot : shape.references) {
             Object value = readReference(externals);
             ImageFilter.checkField(slot, value);
+            sharedArrays.note(slot.field(), value);
             RawFields.putReference(object, slot.offset(), value);
         }
         ImageFilter.checkObject(object);
+    }
+
+    private @Nullable Object readOutsideAField(Externals externals) {
+        Object value = readReference(externals);
+        if (isFiltered) {
+            sharedArrays.note(null, value);
+        }
+        return value;
     }
 
     private @Nullable Object readReference(Externals externals) {
@@ -226,7 +242,7 @@ final class GraphReader {
         anyConstants = true;
         Object constant = statics.get(number);
         if (isFiltered && statics.isSentinel(number)) {
-            ImageFilter.checkSentinel(constant);
+            sharedArrays.checkConstant(isPastRoot ? met.get(current) : null, constant);
         }
         return constant;
     }

@@ -91,9 +91,8 @@ public final class ImageFilter {
 
     /** Every static field of some of the JDK's classes has a number, and so do their private tables and caches. */
     static void checkSentinel(Object constant) {
-        boolean canChange = constant.getClass().isArray()
-                ? Array.getLength(constant) > 0 && !isUnmappableRow(constant)
-                : constant instanceof Cloneable;
+        boolean canChange =
+                constant.getClass().isArray() ? Array.getLength(constant) > 0 : constant instanceof Cloneable;
         if (canChange || !allows(constant.getClass())) {
             throw new Rejected("a " + constant.getClass().getTypeName() + " that all runs share");
         }
@@ -128,11 +127,6 @@ public final class ImageFilter {
         return LISTED.contains(className.substring(0, className.lastIndexOf('.') + 1) + "*")
                 || LISTED.contains(className.split("\\$", 2)[0])
                 || LISTED.contains(className);
-    }
-
-    /** The decoders of Chinese, Japanese and Korean know this row of their tables by its identity. */
-    private static boolean isUnmappableRow(Object array) {
-        return array instanceof char[] row && new String(row).chars().allMatch(character -> character == 0xFFFD);
     }
 
     private static Set<String> namesIn(String table) {

@@ -12,6 +12,7 @@ import idem.verifier.heap.RawFields;
 import idem.verifier.heap.StaticObjects;
 import java.io.File;
 import java.nio.ByteBuffer;
+import java.nio.charset.Charset;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.ZoneOffset;
@@ -76,11 +77,27 @@ class ImageFilterTest {
     }
 
     @Test
-    @OpenBug(name = "shared-decoder-table-is-open", symptom = "Expecting code to raise a throwable")
     void rejectsTheRowThatAllDecodersShare() throws Exception {
         Object row = RawFields.getStatic(Class.forName("sun.nio.cs.DoubleByte").getDeclaredField("B2C_UNMAPPABLE"));
 
+        Object decoder = Charset.forName("GBK").newDecoder();
+        Object table = RawFields.getReference(decoder, offsetIn(decoder, "b2c"));
+
         assertRejected(row, "all runs share");
+        assertRejected(table, "all runs share");
+        assertRejected(List.of(decoder, List.of(List.of(table))), "all runs share");
+    }
+
+    @Test
+    void acceptsSharedArraysWhereTheJdkPutsThem() {
+        List<Object> honest = new ArrayList<>(List.of(Base64.getMimeEncoder().withoutPadding()));
+        Charset.availableCharsets().values().forEach(charset -> honest.add(charset.newDecoder()));
+        var out = new ImageWriter(statics);
+        out.writeGraph(honest, NONE);
+
+        assertThat((List<?>)
+                        ImageReader.fromClient(statics, out.finish().blob()).readGraph(NONE))
+                .hasSameSizeAs(honest);
     }
 
     @Test
