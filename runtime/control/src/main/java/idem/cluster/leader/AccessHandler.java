@@ -99,7 +99,7 @@ final class AccessHandler {
         return term.read()
                 .thenCompose(ledger -> Permissions.objectionTo(who, request, ledger)
                         .filter(_ -> !who.role().includes(Role.OPERATOR))
-                        .or(() -> Permissions.objectionToIdentity(request, ledger))
+                        .or(() -> Permissions.objectionToIdentity(asked, ledger))
                         .map(why -> now(new Reply.Refused(why)))
                         .orElseGet(() -> handlers.apply(request)));
     }
