@@ -176,6 +176,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [lease-opens-a-seat-of-another-history](lease-opens-a-seat-of-another-history.md): A lease opened a seat whose disk was of another history.
 - [lending-test-rewards-a-slow-calm-run](lending-test-rewards-a-slow-calm-run.md): A test of lending rewarded a slow run without faults.
 - [library-declares-an-absent-type](library-declares-an-absent-type.md): A library was rejected for a type that it only declares.
+- [limits-of-the-roles](limits-of-the-roles.md): Limits of the roles that exceed none.
 - [log-hole-brings-a-deleted-run-back](log-hole-brings-a-deleted-run-back.md): A hole in a voter's log brought a deleted run back.
 - [log-of-changes-can-lose-records](log-of-changes-can-lose-records.md): A change is made though no disk has its record.
 - [log-pages-out-of-order](log-pages-out-of-order.md): A half-written log entry cost the seat if its later page reached the disk first.
@@ -377,6 +378,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [set-garbles-non-ascii-without-a-locale](set-garbles-non-ascii-without-a-locale.md): Without a locale, `--set region=Zürich` was garbled, and a wrong total was saved.
 - [settled-group-does-not-outlive-a-zone](settled-group-does-not-outlive-a-zone.md): With one server stopped, a settled group in three zones did not outlive a zone.
 - [shards-settle-slowly-after-a-fault](shards-settle-slowly-after-a-fault.md): A fault can cost a pipelined job more than its target.
+- [shared-decoder-table-is-open](shared-decoder-table-is-open.md): A first state could hold the decoders' shared row anywhere, and a MIME encoder nowhere.
 - [shared-range-caches-its-size](shared-range-caches-its-size.md): A constant range of a TreeSet was shared, though reading it changes it.
 - [shared-tasks-fail-a-run-after-two-restarts](shared-tasks-fail-a-run-after-two-restarts.md): Shared tasks failed a run by restarting its node twice.
 - [shared-tasks-fill-the-heap](shared-tasks-fill-the-heap.md): Large tasks that followed small ones ran on all cores at once, and failed their run.
@@ -405,6 +407,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [stream-ignores-credit](stream-ignores-credit.md): Requests from a stream were never held back.
 - [stream-of-large-values-is-never-forgotten](stream-of-large-values-is-never-forgotten.md): A stream or history of large values was forgotten at one value a commit.
 - [submitted-file-is-not-synced](submitted-file-is-not-synced.md): A power cut could take a run out of the file `submitted`.
+- [submitter-chooses-identity-and-origin](submitter-chooses-identity-and-origin.md): A submitter could take a deleted run's identity.
 - [substitute-skips-an-override](substitute-skips-an-override.md): A rewrite skipped the program's own override of a JDK method.
 - [successor-and-founder-evict-each-other](successor-and-founder-evict-each-other.md): Two nodes under one host name replaced each other without end.
 - [successor-loses-its-seat-at-a-drain](successor-loses-its-seat-at-a-drain.md): A node at a removed one's address lost its replica at a mere drain.
