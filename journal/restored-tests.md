@@ -17,3 +17,7 @@ At `0922da71` an independent review listed the tests that had been loosened sinc
 | `StoredOutcomeTest` | Its round trip is `OutcomeCollectorTest.whatThrewIsKeptInAStoredOutcome`. |
 | `VectorizedLoopsTest` | Its floor had been raised again, to 340. |
 | `HealthTest`, `StandardFaultsTest` | [The tie is fixed](bugs/tied-roll-call-delays-a-verdict.md), and probes share writes again. That showed [another bug](bugs/gossip-dials-out-of-turn.md), which is fixed too. |
+
+## What a second reader found
+A tester who had not written them read these changes, and found five rows less strict than at first. `SpillTest` is unchanged. `TasksTest` has no scripted hang, and keeps its open bug's mark.
+`ChurnTest` still removes dead voters itself. `PartialCommitTest` bounds the lost holders only for crashed machines, and [two of its workloads grew](bugs/faults-put-off-the-end.md). The run that was only just admitted is staged in `DiskInventoryTest`, and not on real nodes.
