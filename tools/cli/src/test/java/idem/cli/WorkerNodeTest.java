@@ -4,6 +4,7 @@ import static idem.cli.JammedCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.bugs.OpenBug;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.NodeState;
@@ -12,6 +13,7 @@ import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.FreePorts;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -130,6 +132,33 @@ class WorkerNodeTest {
                 })
                 .hasMessageContaining("recover");
         assertThat(folder.resolve("log-0")).content().contains("--found is passed over");
+    }
+
+    /** The Helm chart keeps a server's state on the volume that has its data. */
+    @Test
+    @OpenBug(name = "found-left-on-begins-a-second-cluster", symptom = "the exit code of status")
+    void norDoesItIfTheFolderForStateIsLostToo() throws Exception {
+        Path state = folder.resolve("state");
+        Process founder = start(0, "--found", "--state=" + state);
+        try (ClusterClient client = ClusterClient.connect(config, Duration.ofMinutes(2))) {
+            eventually(() -> assertThat(client.status().live()).hasSize(1));
+        }
+        assertThat(Invocation.of("submit", "hello", "--out", folder.resolve("out"), "--cluster=" + cluster)
+                        .exitCode())
+                .isZero();
+        founder.destroyForcibly().waitFor();
+        Folders.delete(folder.resolve("data-0"));
+        Folders.delete(state);
+        // Only the submitter's copy of the cluster's folder has this file.
+        Files.delete(cluster.resolve("submitted"));
+
+        start(0, "--found", "--state=" + state);
+
+        eventually(() -> assertThat(folder.resolve("data-0/index")).exists());
+        Invocation status = Invocation.of("status", "--cluster=" + cluster);
+        assertThat(status.exitCode())
+                .as("the exit code of status, which said %s", status.out())
+                .isNotZero();
     }
 
     @Test

@@ -142,12 +142,18 @@ class OpenGroupBugsTest {
     @Test
     @OpenBug(name = "too-many-stale-disks", symptom = "was committed, and the leader of term")
     void votersThatAllGoBackWholeDoNotServeTheOlderState() {
-        restoreEveryVoter(OpenGroupBugsTest::takeBackTheClustersFolder);
+        restoreEveryVoter(3, OpenGroupBugsTest::takeBackTheClustersFolder);
     }
 
     @Test
     void norDoVotersOfWhichOnlyTheDataFoldersGoBack() {
-        restoreEveryVoter(_ -> {});
+        restoreEveryVoter(3, _ -> {});
+    }
+
+    @Test
+    @OpenBug(name = "too-many-stale-disks", symptom = "was committed, and the leader of term")
+    void evenIfTheyStoppedJustAfterTheOnlyLaterCommit() {
+        restoreEveryVoter(0, _ -> {});
     }
 
     private static void takeBackTheClustersFolder(Server server) {
@@ -156,13 +162,13 @@ class OpenGroupBugsTest {
     }
 
     /** The simulator fails any second history. */
-    private static void restoreEveryVoter(Consumer<Server> besides) {
+    private static void restoreEveryVoter(int secondsAfterCommit, Consumer<Server> besides) {
         Scene scene = idle(3);
         World world = scene.world;
         List<ModelDisk> backups =
                 world.servers.stream().map(server -> server.disk.copy()).toList();
         assertCommits(scene);
-        scene.pass(3);
+        scene.pass(secondsAfterCommit);
 
         scene.cutPower();
         for (int i = 0; i < backups.size(); i++) {

@@ -2,6 +2,7 @@ package idem.testkit.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.ledger.Checks;
 import idem.cluster.transport.ClusterConfig;
 import idem.engine.frames.FaultyCore;
@@ -10,6 +11,7 @@ import idem.testkit.simulation.Conditions;
 import idem.testkit.simulation.Subject;
 import idem.testkit.simulation.Timeline;
 import idem.testkit.simulation.Verdict;
+import idem.testkit.simulation.Violation.Promise;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -60,6 +62,26 @@ class SpotCheckTest {
                 .allSatisfy((seed, error) -> assertThat(error)
                         .contains("repeated work of machine host" + seed % NODES)
                         .doesNotContain("a spot check on machine host" + seed % NODES));
+    }
+
+    @Test
+    @OpenBug(name = "one-wrong-bit-is-saved", symptom = "the saved results that are wrong")
+    void oneWrongBitIsNotSaved() {
+        Verdict verdict = ClusterSimulation.onOwnThread(() -> {
+            var simulation = new ClusterSimulation(
+                    Periods.on(4, 60), Conditions.standard(4), ClusterConfig.USUAL_DIRECT_UP_TO, 1);
+            simulation.checks = Checks.SPOT;
+            var products = new AtomicLong();
+            FaultyCore.errAs(product -> products.incrementAndGet() == 500 ? product ^ 1 : product);
+            var faulty = FaultyCore.load(simulation.world.layout.submission().plan());
+            simulation.world.servers.forEach(server -> server.faultyProgram = faulty);
+            assertThat(simulation.start()).isTrue();
+            return simulation.finish(() -> true);
+        });
+
+        assertThat(verdict.violations())
+                .as("the saved results that are wrong")
+                .noneMatch(violation -> violation.promise() == Promise.P1);
     }
 
     private static String errorWithFaultyNode(long seed) {

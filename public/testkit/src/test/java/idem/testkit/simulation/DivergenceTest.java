@@ -7,6 +7,7 @@ import idem.api.Idem;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
+import idem.bugs.OpenBug;
 import idem.engine.host.HostSettings;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
@@ -14,6 +15,7 @@ import idem.engine.run.SavedResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -103,6 +105,32 @@ public class DivergenceTest {
         String ending = PatchedIdem.run(List.of(SKEWED_VALUES), DivergenceTest.class, way);
 
         assertThat(ending).startsWith("FAILED [read-early] ").contains("not deterministic");
+    }
+
+    @Test
+    @OpenBug(name = "replay-that-never-catches-up", symptom = "the run after a minute")
+    void aReplayThatLeavesARequestOutFailsTheRunThoughItNeverEnds() throws Exception {
+        assertThat(PatchedIdem.<String>run(List.of(), DivergenceTest.class, "withoutEnd"))
+                .startsWith("FINISHED");
+
+        String state = PatchedIdem.run(List.of(SKEWED_VALUES), DivergenceTest.class, "withoutEnd");
+
+        assertThat(state).endsWith("[read-early]");
+        assertThat(state).as("the run after a minute").startsWith("FAILED");
+    }
+
+    public static String withoutEnd() {
+        Script script = slowly(Runaway.class, 3).withoutCheckpoints();
+        script.runUntilSaved(1);
+        assertThat(script.machineOf("source")).isNotSameAs(script.machineOf("reader"));
+        script.cluster.crash(script.machineOf("source"));
+        script.cluster.lost = _ -> false;
+        Hooks.skew = 1;
+        var isLate = new AtomicBoolean();
+        script.cluster.timeline.after(60 * Timeline.SECOND, () -> isLate.set(true));
+        var _ = script.reaches(isLate::get);
+        return script.state().phase() + " "
+                + script.state().results().stream().map(SavedResult::name).toList();
     }
 
     public static String towardsChildren() {
@@ -274,6 +302,26 @@ public class DivergenceTest {
         private static Reader reader(Wiring wiring, String name, String result) {
             Publisher results = wiring.publisher(result);
             return wiring.create(name, Reader.class, number -> results.publish(result, "" + number));
+        }
+    }
+
+    /** As {@link Fickle}, but a wrong number keeps the source at work for ever. */
+    public static final class Runaway implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Fickle.Reader early = Fickle.reader(wiring, "reader", "read-early");
+            Publisher own = wiring.publisher("own-late");
+            wiring.create("source", Mirror.Job.class, () -> {
+                        long number = Mirror.fragileNumber();
+                        if (number == Hooks.MARK) {
+                            early.read(1);
+                        }
+                        own.publish("own-late", number + " " + Mirror.grind());
+                        while (number != Hooks.MARK) {
+                            var _ = Mirror.grind();
+                        }
+                    })
+                    .run();
         }
     }
 

@@ -4,6 +4,12 @@ import static idem.testkit.simulation.Timeline.MS;
 import static idem.testkit.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.api.Future;
+import idem.api.Idem;
+import idem.api.Program;
+import idem.api.Publisher;
+import idem.api.Wiring;
+import idem.bugs.OpenBug;
 import idem.engine.host.HostSettings;
 import idem.examples.stencil.Stencil;
 import java.util.List;
@@ -52,6 +58,53 @@ class EndingTest {
         script.runUntil(() -> script.state().committedEpoch() >= calm.state().committedEpoch() - 1);
 
         assertEndsThoughEachCommitIsFollowedByALoss(script);
+    }
+
+    @Test
+    @OpenBug(name = "deadlocked-run-outlasts-steady-faults", symptom = "the run has ended")
+    void soDoesOneThatIsDeadlocked() {
+        var script = new Script(Workload.sized(Deadlocked.class), 7, 2);
+        script.runUntilSaved(1);
+        assertThat(script.shardOf("waiter")).isNotEqualTo(script.shardOf("knot"));
+
+        assertEndsThoughEachCommitIsFollowedByALoss(script);
+    }
+
+    /** One object waits for itself, and another for a future of the first one's. */
+    public static final class Deadlocked implements Program {
+        public interface Waiter {
+            void await(Future<Long> number);
+        }
+
+        public interface Knot {
+            void tie();
+
+            Future<Long> number();
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher results = wiring.publisher("waiting");
+            Waiter waiter = wiring.create("waiter", Waiter.class, number -> {
+                results.publish("waiting", "");
+                var _ = number.get();
+            });
+            wiring.create("knot", Knot.class, new Tied(waiter)).tie();
+        }
+
+        private record Tied(Waiter waiter) implements Knot {
+            @Override
+            public void tie() {
+                Future<Long> number = Idem.self(Knot.class).number();
+                waiter.await(number);
+                var _ = number.get();
+            }
+
+            @Override
+            public Future<Long> number() {
+                return Future.of(1L);
+            }
+        }
     }
 
     private static void assertEndsThoughEachCommitIsFollowedByALoss(Script script) {

@@ -4,6 +4,7 @@ import static idem.cluster.store.Shelves.bytes;
 import static idem.cluster.store.Shelves.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.ledger.RunStart;
 import idem.cluster.ledger.RunStarts;
 import idem.cluster.transport.RunSerial;
@@ -90,6 +91,28 @@ class RepairerTest {
             Thread.sleep(Repairer.timeToCopy(result));
 
             eventually(() -> shelves.named.get(result.sha256()).holders().contains(1));
+        }
+    }
+
+    @Test
+    @OpenBug(name = "repair-never-ends-on-a-slow-link", symptom = "the holders")
+    void soDoesOneWhosePieceTakesEightSeconds() throws Exception {
+        try (Shelves shelves = new Shelves(folder, Shelves.machines(2));
+                Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop)) {
+            byte[] content = bytes(BlobRequest.PIECE_BYTES);
+            var result = new BlobRef(Sha256.of(content), content.length, List.of(0));
+            shelves.answerReads(
+                    0,
+                    read -> CompletableFuture.supplyAsync(
+                            () -> new BlobAnswer.Piece(Content.pieceAt(content, read.offset())),
+                            CompletableFuture.delayedExecutor(8, TimeUnit.SECONDS)));
+            shelves.named.put(result.sha256(), result);
+
+            Thread.sleep(Duration.ofSeconds(40));
+
+            assertThat(shelves.named.get(result.sha256()).holders())
+                    .as("the holders")
+                    .contains(1);
         }
     }
 

@@ -2,8 +2,10 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.index.IndexFollower;
 import idem.cluster.index.ResultIndex;
+import idem.cluster.store.Folders;
 import idem.cluster.transport.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -57,6 +59,33 @@ class DamagedIndexTest {
             awaitIndexed(data);
 
             assertThat(keeps(data, hash)).isTrue();
+        }
+    }
+
+    @Test
+    @OpenBug(name = "deleted-data-stays-on-disk", symptom = "whether the deleted result is kept")
+    void aDeletedRunIsGivenUpThoughTheDamageMeetsARecoveryFirst() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            String hash = LeavingDisksTest.squares(cluster).getFirst().sha256();
+            List<Address> nodes = cluster.addresses();
+            Path data = cluster.data(nodes.getFirst());
+            awaitIndexed(data);
+            cluster.kill(nodes.subList(0, 1));
+            DeletedRunsTest.zeroIndexIn(data);
+            // A replica would name the run's blobs again, but a disk that does not vote has none.
+            Folders.delete(DataFolder.controlIn(data));
+            cluster.client.delete(cluster.client.status().runs().getFirst().identity());
+            cluster.kill(nodes.subList(1, 2));
+            assertThat(DeletedRunsTest.recover(cluster).runs()).isEmpty();
+
+            cluster.start(nodes.subList(0, 2));
+            cluster.awaitSettled(3);
+            cluster.record("later");
+            awaitIndexed(data);
+
+            assertThat(keeps(data, hash))
+                    .as("whether the deleted result is kept")
+                    .isFalse();
         }
     }
 

@@ -3,6 +3,7 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.bugs.OpenBug;
 import idem.cluster.consensus.ratis.OfflineVoterReader;
 import idem.cluster.index.IndexFollower;
 import idem.cluster.index.ResultIndex;
@@ -248,6 +249,18 @@ class DeletedRunsTest {
                     .allMatch(result -> Sha256.of(cluster.client.fetch(result)).equals(result.sha256()));
             cluster.client.hold(run, "");
             assertThat(cluster.client.status().runs()).isEmpty();
+        }
+    }
+
+    @Test
+    @OpenBug(name = "recovery-forgets-holds-and-cancels", symptom = "the hold after the recovery")
+    void aRecoveryFromAnOlderDiskKeepsAHold() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            recoverWithout(cluster, _ -> {}, run -> cluster.client.hold(run, "audit"));
+
+            assertThat(cluster.client.status().runs().getFirst().hold())
+                    .as("the hold after the recovery")
+                    .isEqualTo("audit");
         }
     }
 

@@ -3,6 +3,7 @@ package idem.cluster.node;
 import static idem.cluster.node.DeletedRunsTest.recover;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.access.Change;
 import idem.cluster.access.ChangeLog;
 import idem.cluster.index.RecordLog;
@@ -97,6 +98,16 @@ class HoldsOfVersion020Test {
             recoverTheLastDiskBeforeTheOthersReturn(cluster);
 
             assertRecoveredWhole(cluster);
+        }
+    }
+
+    @Test
+    @OpenBug(name = "old-holds-go-by-the-clock", symptom = "the runs that were held again")
+    void evenIfThatClientsClockWasBehind() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            logRelease(cluster, deleteWhileTheLastDiskIsAway(cluster, RELEASED_AT_MS - 1));
+
+            assertThat(runsOnDisks(cluster)).as("the runs that were held again").hasSize(1);
         }
     }
 

@@ -1,0 +1,40 @@
+package idem.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import idem.api.InvalidInputException;
+import idem.api.Table;
+import idem.bugs.OpenBug;
+import idem.verifier.MemoryInput;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Map;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+
+/** Damage that leaves the bytes of another sound file. */
+class DamagedInputTest {
+    @Test
+    @OpenBug(name = "damaged-input-can-look-whole", symptom = "Expecting code to raise a throwable")
+    void aGzipFileThatIsCutBetweenTwoMembersIsRefused() throws IOException {
+        var file = new ByteArrayOutputStream();
+        addMember(file, "value\n40\n");
+        byte[] cut = file.toByteArray();
+        addMember(file, "60\n");
+        assertThat(values(file.toByteArray())).containsExactly(40, 60);
+
+        assertThatThrownBy(() -> values(cut)).isInstanceOf(InvalidInputException.class);
+    }
+
+    private static void addMember(ByteArrayOutputStream file, String rows) throws IOException {
+        try (var member = new GZIPOutputStream(file)) {
+            member.write(rows.getBytes(UTF_8));
+        }
+    }
+
+    private static double[] values(byte[] file) {
+        return Table.open(new MemoryInput(Map.of("t.csv.gz", file)), "t.csv").numbers("value");
+    }
+}
