@@ -174,6 +174,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [leader-whose-syncs-hang-stays](leader-whose-syncs-hang-stays.md): A leader whose syncs hung kept its office.
 - [lease-from-before-the-first-mark-is-dropped](lease-from-before-the-first-mark-is-dropped.md): A lease from just before a disk's first mark did not count.
 - [lease-opens-a-seat-of-another-history](lease-opens-a-seat-of-another-history.md): A lease opened a seat whose disk was of another history.
+- [leftovers-of-killed-commands](leftovers-of-killed-commands.md): Killed commands leave a folder or addresses behind.
 - [lending-test-rewards-a-slow-calm-run](lending-test-rewards-a-slow-calm-run.md): A test of lending rewarded a slow run without faults.
 - [library-declares-an-absent-type](library-declares-an-absent-type.md): A library was rejected for a type that it only declares.
 - [limits-of-the-roles](limits-of-the-roles.md): Limits of the roles that exceed none.

@@ -17,3 +17,5 @@ A checksum in the footer would have changed the bytes of results, and would not 
 **Test.** `WrittenBytesTest.noChangedBitIsReadAsAnotherValue`.
 
 **Cost.** Opening one of our own files encodes its footer once more; not timed.
+
+**Open** as `damaged-input-can-look-whole`. `DamagedInputTest` is expected to fail. It has only the case of gzip.

@@ -17,3 +17,5 @@ And an empty file, `settled`, says that the ledger knew all that the whole index
 **Test.** `ResultIndexTest.evenIfTheIndexWasDamagedBeforeTheRun` and `DamagedIndexTest.aRunThatWasDeletedWhileItsRecordWasLostIsGivenUp` fail without the fix. `butNotOneThatARecoveryHasForgotten` guards the other side.
 
 **Cost.** A file, a stored constant and a field in a reply. After damage an index is written anew once or twice, and is sent all the runs again.
+
+**Open** as `deleted-data-stays-on-disk`. `DamagedIndexTest.aDeletedRunIsGivenUpThoughTheDamageMeetsARecoveryFirst` is expected to fail. The bug did not show while that disk kept its replica.

@@ -20,3 +20,5 @@ A run that ends in a deadlock, with a shard that holds another's future which wi
 They now have 6,000 steps for 3,000, and 1,500 days for 60, with the same losses and the same quota.
 
 **Cost.** A number in each report of a checkpoint, so the protocol changed, and no stored format did. Each checkpoint looks through its table of futures once more, which was not measured.
+
+**Open** as `deadlocked-run-outlasts-steady-faults`. `EndingTest.soDoesOneThatIsDeadlocked` is expected to fail.

@@ -14,3 +14,5 @@ files and options of its first start, at which it must begin the cluster. A time
 **Test.** `WorkerNodeTest.foundThatIsLeftOnBeginsNoSecondClusterOnAnEmptyDisk`, which fails without the fix.
 
 **Cost.** Whoever wipes a cluster on purpose, and founds it again from the same folder, must delete those files or run `idem cluster init` again.
+
+**Open** as `found-left-on-begins-a-second-cluster`. `WorkerNodeTest.norDoesItIfTheFolderForStateIsLostToo` is expected to fail.

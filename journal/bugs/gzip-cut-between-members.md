@@ -13,3 +13,5 @@
 **Test.** `CsvTest.refusesAFileOfBgzipsThatLacksItsEndMarker`, whose members are built by the test and not by bgzip.
 
 **Cost.** A whole file from a writer that has bgzip's header but leaves out its marker is refused.
+
+**Open** as `damaged-input-can-look-whole`. `DamagedInputTest` is expected to fail.

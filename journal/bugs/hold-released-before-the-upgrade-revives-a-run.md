@@ -18,3 +18,5 @@ If a client of another history held the deleted run again for the same reason, w
 **Test.** `HoldsOfVersion020Test.aRunThatWasReleasedAndDeletedStaysDeleted` fails without the fix, and `unlessAnotherHistoryHeldItAfterwards` guards the other side. They replace a test of the ledger alone, which can't tell the two apart.
 
 **Cost.** An import reads the folder once more if its log of changes has a hold. Each hold from before the upgrade leaves a range in the tombstones. No format or protocol changes.
+
+**Open** as `old-holds-go-by-the-clock`. `HoldsOfVersion020Test.evenIfThatClientsClockWasBehind` is expected to fail. It shows the lost run, and not the one that stays.

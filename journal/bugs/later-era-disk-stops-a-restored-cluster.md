@@ -14,8 +14,8 @@ does not go back to the old era, the next recovery passes the lost one, and the 
 But the restored nodes then hold just what an old group does that missed a recovery, and the returning node just what a recovered one does whose fellows are down or electing. In that case the later era may have
 saved runs that the old group would go on denying. So the old group ends, which costs a recovery and the running runs, and no saved result.
 
-**Test.** `ReturningDiskTest.aDiskOfAnEraThatHasNoGroupDoesNotStopAWorkingCluster` and `aDiskThatIsRestoredFromBeforeARecoveryStaysInTheLaterEra`.
-`norDoesOneOfAnEraWhoseGroupHasGone` is expected to fail.
+**Test.** `ReturningDiskTest.aDiskOfAGenerationThatHasNoGroupDoesNotStopAWorkingCluster` and `aDiskThatIsRestoredFromBeforeARecoveryStaysInTheLaterGeneration`.
+`norDoesOneOfAGenerationWhoseGroupHasGone` is expected to fail.
 
 The tester's script could no longer set its scene, since the restored nodes now answer nobody. It passes with this change, which also hides the era from the operator:
 

@@ -20,3 +20,5 @@ the rule on an old disk may be shorter than the latest, and would delete early.
 `aHoldThatWasReleasedKeepsNoDeletedRun` guards the other side, and `DeletionsTest` has a twin with a hold of version 0.2.0.
 
 **Cost.** Two entries and a stored field. A hold waits for a sync on the voters, and has each index written anew, as a deletion does. Each status carries the tombstones and the holds.
+
+**Open** as `recovery-forgets-holds-and-cancels`. `DeletedRunsTest.aRecoveryFromAnOlderDiskKeepsAHold` is expected to fail.

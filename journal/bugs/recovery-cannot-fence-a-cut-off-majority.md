@@ -1,6 +1,6 @@
 # A majority that is cut off from a recovery goes on serving
 
-**This bug is open,** and no fix is possible.
+**This bug is open.** No fix is possible for a majority that is cut off. One is left to try for a majority that is paused.
 
 **Found by** those who built the recovery, by reasoning.
 
@@ -15,6 +15,7 @@
 The majority sees just what it would if the third voter had died, so by 1 it serves. The recovery sees just what it would if the majority had died, so by 2 it goes ahead.
 
 A voter could close its replica on waking from a pause longer than a lease. That would cover a paused majority, though neither one that is cut off nor a machine whose clocks stood still too. But a majority would then stay down after a mere pause whenever another voter is dead, against the first assumption. It was not built.
+A second reader notes that the first assumption is only about a majority that runs, and that Idem already accepts [that very wait](a-majority-waits-for-one-dead-voter.md) after a stop of the same length. So this is a choice of availability, and no proof.
 
 A majority that was *stopped* is fenced, since a recovery outlasts its leases.
 

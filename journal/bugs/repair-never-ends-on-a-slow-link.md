@@ -14,3 +14,5 @@
 `OldBugsTest.repairsThatAllShareANarrowWindow` puts an earlier bug back, which this fix hides. It now puts the fixed time back too, in both of its patched runs.
 
 **Cost.** None.
+
+**Open** as `repair-never-ends-on-a-slow-link`. `RepairerTest.soDoesOneWhosePieceTakesEightSeconds` is expected to fail.

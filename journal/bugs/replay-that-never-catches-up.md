@@ -1,6 +1,6 @@
 # A replay that never catches up does not fail an endless run
 
-This is a limit, and nothing was changed. All that follows is reasoning.
+Nothing was changed. All but the test is reasoning.
 
 **Found** as what was left of [the gate on results](replay-misleads-other-shards.md).
 
@@ -13,3 +13,5 @@ A clock that replays exactly would decide it: if each message carried a count of
 of vectors and the JDK's calls, so there is no such count today, and it would cost something in every loop.
 
 Faults that each come before the last replay has caught up stop all results for the same reason, and only while they last.
+
+**Open** as `replay-that-never-catches-up`. `DivergenceTest.aReplayThatLeavesARequestOutFailsTheRunThoughItNeverEnds` is expected to fail. Its run has saved nothing more, and still runs, after a simulated minute.

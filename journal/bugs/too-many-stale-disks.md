@@ -28,7 +28,9 @@ So the note is now a thing of its own, and a survey can tell when nothing else h
 - Nothing is noted if the cluster's folder is read-only and the node has no `--state`, or if only an earlier version has run since the backup.
 - Clients are served the older state in the seconds between a recovery's election and its end.
 
-**Test.** `RestoredClusterTest`, on node processes, and `OpenGroupBugsTest.norDoVotersOfWhichOnlyTheDataFoldersGoBack`, which fails without the fix. `votersThatAllGoBackWholeDoNotServeTheOlderState` is expected to fail.
+The proof covers none of those three, and these fixes have not been tried: syncing the note before a client is answered, giving no vote to a node that can't write one, and answering no client until the recovery has ended.
+
+**Test.** `RestoredClusterTest`, on node processes, and `OpenGroupBugsTest.norDoVotersOfWhichOnlyTheDataFoldersGoBack`, which fails without the fix. `votersThatAllGoBackWholeDoNotServeTheOlderState` is expected to fail, and so is `evenIfTheyStoppedJustAfterTheOnlyLaterCommit`, in which the note trails.
 The tests of the other defences need a cluster that serves an older state, so their restores now delete the notes too (`InProcessCluster.restore`, `Backups.restoreUnnoticed`). Their assertions are as they were.
 
 **Cost.** Each voter syncs two more small files, at most once a second. A cluster that is restored and not recovered no longer answers. A recovery after a restore takes about 8 s longer. The protocol has one more request, and one more field.

@@ -25,3 +25,5 @@ Comparing two executions shows only where they differ, so a fault in a part that
 Whether arbitrary code is deterministic is undecidable, so a sound analysis must refuse some of the JDK that is, or be told which parts to trust. `verdicts.txt` is that list.
 An agent or a patched JDK controls the JVM in which any test for it would run, and so could pass that test. Likewise, whoever can forge a history can compute any hash of it that has no secret key, however strong.
 These would be bugs only if Idem claimed to withstand an attacker on its nodes, which it does not.
+
+**Open** as `one-wrong-bit-is-saved`. `SpotCheckTest.oneWrongBitIsNotSaved` is expected to fail.
