@@ -6,6 +6,7 @@ import idem.engine.wire.RecordCodec;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,12 @@ public final class ChangeLog implements AutoCloseable {
     private @Nullable ChangeIds held;
     private boolean closed;
 
+    /**
+     * All who come during one write share the next, and only the first of them waits for {@link #writing}. If each did, it would find
+     * newer records there and sync again, so that one caller would leave for each sync.
+     */
+    private @Nullable CompletableFuture<Boolean> nextWrite;
+
     public ChangeLog(RecordLog file) {
         this.file = file;
     }
@@ -41,25 +48,16 @@ public final class ChangeLog implements AutoCloseable {
      * next call.
      */
     public boolean keep(List<Change> records) {
-        add(records);
-        synchronized (writing) {
-            // Whoever comes first writes for all who have come since the last sync.
-            List<Change> batch = unwritten();
-            if (closed || batch.isEmpty()) {
-                return batch.isEmpty();
-            }
+        var own = new CompletableFuture<Boolean>();
+        CompletableFuture<Boolean> shared = add(records, own);
+        if (shared.equals(own)) {
             try {
-                for (Change one : batch) {
-                    file.append(CODEC.encode(one));
-                }
-                file.sync();
-                forgetWritten(batch.size());
-                return true;
-            } catch (IOException e) {
-                log.report("the log of changes can't be written, and is kept in memory meanwhile: " + e);
-                return false;
+                own.complete(write());
+            } finally {
+                own.complete(false);
             }
         }
+        return shared.join();
     }
 
     /** Returns a page of the records that another copy lacks. Any that prove damaged no longer count as held, and so come again. */
@@ -83,15 +81,41 @@ public final class ChangeLog implements AutoCloseable {
         }
     }
 
-    private synchronized void add(List<Change> records) {
+    private boolean write() {
+        synchronized (writing) {
+            List<Change> batch = beginWrite();
+            if (closed || batch.isEmpty()) {
+                return batch.isEmpty();
+            }
+            try {
+                for (Change one : batch) {
+                    file.append(CODEC.encode(one));
+                }
+                file.sync();
+                forgetWritten(batch.size());
+                return true;
+            } catch (IOException e) {
+                log.report("the log of changes can't be written, and is kept in memory meanwhile: " + e);
+                return false;
+            }
+        }
+    }
+
+    /** Returns the outcome of the write that will take the records. If that is the one offered, the caller must make it. */
+    private synchronized CompletableFuture<Boolean> add(List<Change> records, CompletableFuture<Boolean> offered) {
         List<Change> news = records.stream()
                 .filter(one -> !ids().contains(one.draw(), one.number()))
                 .toList();
         held = ids().plus(news);
         unwritten.addAll(news);
+        if (nextWrite == null) {
+            nextWrite = offered;
+        }
+        return nextWrite;
     }
 
-    private synchronized List<Change> unwritten() {
+    private synchronized List<Change> beginWrite() {
+        nextWrite = null;
         return List.copyOf(unwritten);
     }
 
