@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Sends and serves {@link Request}s over a transport. */
@@ -86,6 +87,12 @@ public final class Calls {
     /** See {@link idem.cluster.transport.RoundTrips#lastingAllowance}. */
     public Duration lastingAllowance() {
         return transport.roundTrips().lastingAllowance();
+    }
+
+    /** Starts to time a vote. What it returns is to be told who has answered. See {@link idem.cluster.transport.RoundTrips#voted}. */
+    public Consumer<Address> timeVote() {
+        long begunNs = transport.loop().nanoTime();
+        return voter -> transport.roundTrips().voted(voter, begunNs);
     }
 
     /** See {@link idem.cluster.transport.RoundTrips#woke}. */

@@ -26,6 +26,9 @@ public final class RoundTrips {
     /** The kind of all those calls whose quickest takes no more than the network does. */
     private static final Object NETWORK = new Object();
 
+    /** The kind of a whole vote, with its syncs at both ends. The quick calls between two votes say nothing of those. */
+    private static final Object VOTE = new Object();
+
     private record Key(Address peer, Object kind) {}
 
     /** @param steadyNs the shorter of the last two round trips, or 0 after the first */
@@ -57,14 +60,18 @@ public final class RoundTrips {
     public Duration allowance() {
         stalls.forgetOld(nanoClock.getAsLong());
         return Duration.ofNanos(delays.keySet().stream()
-                .filter(key -> key.kind().equals(NETWORK))
-                .mapToLong(this::allowanceNs)
+                .mapToLong(this::groupsAllowanceNs)
                 .reduce(TRIPS_ALLOWED * stalls.usualNs(), Math::max));
     }
 
     /** Returns the same for a replica's new server, which keeps its timeouts for as long as it runs. */
     public Duration lastingAllowance() {
         return Duration.ofNanos(Math.max(allowance().toNanos(), TRIPS_ALLOWED * stalls.expectedNs()));
+    }
+
+    /** Takes note that a peer has answered a call for its vote, for which the candidate began to sync its own at {@code begunNs}. */
+    public void voted(Address peer, long begunNs) {
+        observe(new Key(peer, VOTE), begunNs);
     }
 
     /** Takes note that a timer of this process has fired so late. */
@@ -116,6 +123,15 @@ public final class RoundTrips {
                                     ? old
                                     : new Delay(tookNs, Math.min(old.lastNs(), tookNs), nowNs));
         }
+    }
+
+    /** A slow vote counts in full, since a replica's first election has no room even for a usual round trip. */
+    private long groupsAllowanceNs(Key key) {
+        long allowanceNs = allowanceNs(key);
+        if (key.kind().equals(VOTE) && allowanceNs > 0) {
+            return allowanceNs + TRIPS_ALLOWED * USUAL_NS;
+        }
+        return key.kind().equals(NETWORK) ? allowanceNs : 0;
     }
 
     private long allowanceNs(Key key) {

@@ -70,6 +70,27 @@ class RoundTripsTest {
         assertThat(trips.allowance(PEER)).isEqualTo(trips.allowance()).isPositive();
     }
 
+    @Test
+    void slowVotesCountUntilAVoteIsQuickWhateverComesBetweenThem() {
+        vote(450);
+        call(5);
+        assertThat(trips.allowance()).isZero();
+
+        vote(450);
+        call(5);
+        assertThat(trips.allowance()).isGreaterThan(Duration.ofSeconds(1));
+        assertThat(trips.allowance(PEER)).as("what delays a suspicion").isZero();
+
+        vote(5);
+        assertThat(trips.allowance()).isZero();
+    }
+
+    private void vote(long tookMs) {
+        long begunNs = nowNs;
+        nowNs += Duration.ofMillis(tookMs).toNanos();
+        trips.voted(PEER, begunNs);
+    }
+
     private void call(long tookMs) {
         long askedNs = nowNs;
         nowNs += Duration.ofMillis(tookMs).toNanos();

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -156,12 +157,14 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         require(admits(request) && fence.mayCampaign());
+        // A pre-vote syncs nothing.
+        Consumer<Address> onAnswer = request.getPreVote() ? _ -> {} : calls.timeVote();
         recordVoteFor(request);
         fence.promise(vote.current().term(), own.get().log());
         Request.Raft.Kind kind = own.get().configuration().established().contains(replica)
                 ? Request.Raft.Kind.VOTE_FOR_ESTABLISHED
                 : Request.Raft.Kind.VOTE;
-        return RequestVoteReplyProto.parseFrom(call(request.getServerRequest(), kind, request));
+        return RequestVoteReplyProto.parseFrom(call(request.getServerRequest(), kind, request, onAnswer));
     }
 
     @Override
@@ -318,6 +321,12 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     }
 
     byte[] call(RaftRpcRequestProto header, Request.Raft.Kind kind, MessageLite body) throws IOException {
+        return call(header, kind, body, _ -> {});
+    }
+
+    /** @param onAnswer hears of an answer even if Ratis has stopped waiting for it */
+    private byte[] call(RaftRpcRequestProto header, Request.Raft.Kind kind, MessageLite body, Consumer<Address> onAnswer)
+            throws IOException {
         RaftPeerId peer = RaftPeerId.valueOf(header.getReplyId());
         Address address = Optional.ofNullable(introduced.get(peer))
                 .or(() -> configured.apply(peer))
@@ -325,6 +334,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
         Set<Long> shown = body instanceof RequestVoteRequestProto || kind.isRelayed() ? draws.get() : Set.of();
         Request request = new Request.Raft(peer.toString(), kind, body.toByteArray(), shown);
         CompletableFuture<Reply> reply = calls.send(address, request, Timeouts.ANSWER);
+        var _ = reply.thenRun(() -> onAnswer.accept(address));
         try {
             // Ratis tries a snapshot again with no pause, which would spin for as long as a follower is down.
             return ((Reply.Raft) (kind.isSnapshot() ? calls.failingSlowly(reply) : reply).get()).body();
