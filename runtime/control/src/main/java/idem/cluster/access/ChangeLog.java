@@ -30,7 +30,9 @@ public final class ChangeLog implements AutoCloseable {
      * All who come during one write share the next, and only the first of them waits for {@link #writing}. If each did, it would find
      * newer records there and sync again, so that one caller would leave for each sync.
      */
-    private @Nullable CompletableFuture<Boolean> nextWrite;
+    private CompletableFuture<Boolean> nextWrite = new CompletableFuture<>();
+
+    private int sharers;
 
     public ChangeLog(RecordLog file) {
         this.file = file;
@@ -48,13 +50,18 @@ public final class ChangeLog implements AutoCloseable {
      * next call.
      */
     public boolean keep(List<Change> records) {
-        var own = new CompletableFuture<Boolean>();
-        CompletableFuture<Boolean> shared = add(records, own);
-        if (shared.equals(own)) {
+        CompletableFuture<Boolean> shared;
+        boolean isFirst;
+        synchronized (this) {
+            add(records);
+            shared = nextWrite;
+            isFirst = sharers++ == 0;
+        }
+        if (isFirst) {
             try {
-                own.complete(write());
+                shared.complete(write());
             } finally {
-                own.complete(false);
+                shared.complete(false);
             }
         }
         return shared.join();
@@ -101,21 +108,17 @@ public final class ChangeLog implements AutoCloseable {
         }
     }
 
-    /** Returns the outcome of the write that will take the records. If that is the one offered, the caller must make it. */
-    private synchronized CompletableFuture<Boolean> add(List<Change> records, CompletableFuture<Boolean> offered) {
+    private synchronized void add(List<Change> records) {
         List<Change> news = records.stream()
                 .filter(one -> !ids().contains(one.draw(), one.number()))
                 .toList();
         held = ids().plus(news);
         unwritten.addAll(news);
-        if (nextWrite == null) {
-            nextWrite = offered;
-        }
-        return nextWrite;
     }
 
     private synchronized List<Change> beginWrite() {
-        nextWrite = null;
+        nextWrite = new CompletableFuture<>();
+        sharers = 0;
         return List.copyOf(unwritten);
     }
 

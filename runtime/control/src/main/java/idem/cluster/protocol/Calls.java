@@ -89,7 +89,7 @@ public final class Calls {
         return transport.roundTrips().lastingAllowance();
     }
 
-    /** Starts to time a vote. What it returns is to be told who has answered. See {@link idem.cluster.transport.RoundTrips#voted}. */
+    /** Starts to time a vote. What it returns is to be told who has voted. See {@link idem.cluster.transport.RoundTrips#voted}. */
     public Consumer<Address> timeVote() {
         long begunNs = transport.loop().nanoTime();
         return voter -> transport.roundTrips().voted(voter, begunNs);

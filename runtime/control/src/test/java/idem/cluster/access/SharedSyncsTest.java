@@ -51,7 +51,8 @@ class SharedSyncsTest {
         List<CompletableFuture<Boolean>> kept = new ArrayList<>();
         while (kept.size() < count) {
             List<Change> one = List.of(Change.asked(1, changes++, 0, Principal.OWNER, "cancel run 1"));
-            kept.add(CompletableFuture.supplyAsync(() -> log.keep(one), Thread.ofPlatform().daemon()::start));
+            kept.add(CompletableFuture.supplyAsync(
+                    () -> log.keep(one), Thread.ofPlatform().daemon()::start));
             while (!log.ids().include(ChangeIds.NONE.plus(one))) {
                 Thread.sleep(1);
             }

@@ -8,10 +8,10 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The syncs of a vote take longer than a candidate at first waits, while the network is quick. */
+/** The syncs of a vote take longer than the usual timeouts of an election, while the network is quick. */
 @EnabledOnOs(OS.LINUX)
 public class SlowVotesTest {
-    private static final long SYNC_MS = 150;
+    private static final long SYNC_MS = 300;
 
     @Test
     void aLeaderIsElectedAtTheFoundingAndAfterAPowerCut(@TempDir Path folder) throws Exception {
@@ -30,7 +30,9 @@ public class SlowVotesTest {
     private static int delay(FaultyDisk disk, Call call) {
         if (call.kind() == Call.Kind.SYNC && disk.kindOf(call.path()).matches(".*/(vote|vote.mirror|raft-meta.*)")) {
             // An interrupt does not cut a sync short.
-            new CompletableFuture<Void>().completeOnTimeout(null, SYNC_MS, TimeUnit.MILLISECONDS).join();
+            new CompletableFuture<Void>()
+                    .completeOnTimeout(null, SYNC_MS, TimeUnit.MILLISECONDS)
+                    .join();
         }
         return 0;
     }

@@ -69,9 +69,9 @@ public final class RoundTrips {
         return Duration.ofNanos(Math.max(allowance().toNanos(), TRIPS_ALLOWED * stalls.expectedNs()));
     }
 
-    /** Takes note that a peer has answered a call for its vote, for which the candidate began to sync its own at {@code begunNs}. */
-    public void voted(Address peer, long begunNs) {
-        observe(new Key(peer, VOTE), begunNs);
+    /** Takes note that a node, which may be this one, has voted. A candidate counts the sync of its own vote too. */
+    public void voted(Address voter, long begunNs) {
+        observe(new Key(voter, VOTE), begunNs);
     }
 
     /** Takes note that a timer of this process has fired so late. */

@@ -109,12 +109,16 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
             case VOTE, VOTE_FOR_ESTABLISHED -> {
                 RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(call.body());
                 require(admits(request));
+                Consumer<Address> onGranted = timerOf(request);
                 String candidate = request.getServerRequest().getRequestorId().toStringUtf8();
                 RequestVoteReplyProto answer =
                         call.kind() == Request.Raft.Kind.VOTE_FOR_ESTABLISHED && unknownCandidates.include(candidate)
                                 ? unknownCandidates.judge(request, logOf(request), server)
                                 : leaveToRatis(request, server);
                 fence.promise(vote.current().term(), own.get().log());
+                if (answer.getServerReply().getSuccess()) {
+                    onGranted.accept(replica.address());
+                }
                 yield answer;
             }
             case APPEND -> {
@@ -157,8 +161,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         require(admits(request) && fence.mayCampaign());
-        // A pre-vote syncs nothing.
-        Consumer<Address> onAnswer = request.getPreVote() ? _ -> {} : calls.timeVote();
+        Consumer<Address> onAnswer = timerOf(request);
         recordVoteFor(request);
         fence.promise(vote.current().term(), own.get().log());
         Request.Raft.Kind kind = own.get().configuration().established().contains(replica)
@@ -298,6 +301,11 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
         return request.hasPreviousLog() ? new LogPosition(previous.getTerm(), previous.getIndex()) : LogPosition.EMPTY;
     }
 
+    /** A pre-vote syncs nothing, and so is not timed. */
+    private Consumer<Address> timerOf(RequestVoteRequestProto request) {
+        return request.getPreVote() ? _ -> {} : calls.timeVote();
+    }
+
     private void recordVoteFor(RequestVoteRequestProto request) throws IOException {
         String candidate = request.getServerRequest().getRequestorId().toStringUtf8();
         if (!request.getPreVote() && !vote.record(request.getCandidateTerm(), candidate)) {
@@ -325,7 +333,8 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     }
 
     /** @param onAnswer hears of an answer even if Ratis has stopped waiting for it */
-    private byte[] call(RaftRpcRequestProto header, Request.Raft.Kind kind, MessageLite body, Consumer<Address> onAnswer)
+    private byte[] call(
+            RaftRpcRequestProto header, Request.Raft.Kind kind, MessageLite body, Consumer<Address> onAnswer)
             throws IOException {
         RaftPeerId peer = RaftPeerId.valueOf(header.getReplyId());
         Address address = Optional.ofNullable(introduced.get(peer))
