@@ -349,6 +349,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [retry-passes-off-doubted-results](retry-passes-off-doubted-results.md): A retry, `--input-from` and `archive` took part of a run for all of it.
 - [returning-disk-halts-a-recovered-cluster](returning-disk-halts-a-recovered-cluster.md): After a restore and its recovery, a disk that returned halted the working cluster.
 - [revived-seat-without-a-mark](revived-seat-without-a-mark.md): A replica kept another history's entries, and stayed a voter.
+- [revocation-binds-only-who-heard](revocation-binds-only-who-heard.md): A revocation bound only those who had heard of it.
 - [rewired-run-with-a-spaced-set-fails-verify](rewired-run-with-a-spaced-set-fails-verify.md): `verify` rejected a run of 0.2.0 that had ended after the upgrade.
 - [rewrites-break-generic-signatures](rewrites-break-generic-signatures.md): The check broke the generic signatures that it then read.
 - [rewrites-differ-from-java-unlisted](rewrites-differ-from-java-unlisted.md): In corners of the JDK, accepted code gave another answer than plain Java.
@@ -392,6 +393,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [stale-answers-beside-a-disk-that-knows-better](stale-answers-beside-a-disk-that-knows-better.md): Commands gave stale answers, with a warning, though a live disk knew better.
 - [stall-unbounds-every-queue](stall-unbounds-every-queue.md): One deep queue loosened every other for good.
 - [stall-waits-for-a-quiet-run](stall-waits-for-a-quiet-run.md): A stall of flow control lasted for as long as any other object worked.
+- [starved-voters-hold-elections](starved-voters-hold-elections.md): Starved voters hold elections until their timeouts have grown.
 - [status-drops-queued-requests](status-drops-queued-requests.md): `idem status` could delete queued requests.
 - [status-fails-without-the-receipt](status-fails-without-the-receipt.md): `status RUN` showed nothing if the run's receipt was lost.
 - [status-gives-two-runs-one-place](status-gives-two-runs-one-place.md): A listing gave two queued runs one place.

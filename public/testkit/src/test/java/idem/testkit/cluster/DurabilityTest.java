@@ -168,6 +168,50 @@ class DurabilityTest {
         scene.finish();
     }
 
+    @Test
+    void aSpareThatCannotKeepItsCopiesDoesNotHoldTheGroupBack() {
+        var scene = new Scene(Periods.on(2, 20), 1, 1);
+        scene.finish();
+        World world = scene.world;
+        Server faulty = world.addServer();
+        faulty.disk.denying = true;
+        world.boot(faulty);
+        scene.pass(10);
+
+        List<Server> sound = List.of(world.addServer(), world.addServer());
+        sound.forEach(world::boot);
+
+        scene.await("their replicas", 120, () -> scene.voters().containsAll(sound));
+    }
+
+    @Test
+    void aRunGoesOnSavingThoughAVoterDiesAndBothAnotherAndTheSpareAreFull() {
+        var scene = new Scene(Periods.on(2, 100), 6, 1);
+        scene.spares().getFirst().disk.full = true;
+        scene.followers().getFirst().disk.full = true;
+
+        scene.world.kill(scene.followers().getLast(), false);
+        scene.awaitEnd();
+
+        assertThat(scene.simulation.client.results).hasSize(100);
+    }
+
+    /** As a fourth voter, the spare would leave too few with room. */
+    @Test
+    void threeVotersOfWhichOneIsFullGoOnSavingBesideAFullSpare() {
+        var scene = new Scene(Periods.on(2, 200), 3, 1);
+        scene.followers().getFirst().disk.full = true;
+        scene.await("more results", 60, () -> scene.simulation.client.results.size() >= 20);
+        Server spare = scene.world.addServer();
+        spare.disk.full = true;
+
+        scene.world.boot(spare);
+        scene.awaitEnd();
+
+        assertThat(scene.simulation.client.results).hasSize(200);
+        assertThat(scene.voters()).doesNotContain(spare);
+    }
+
     /** Is checked whenever a change of the voters ends. */
     private static void requireACopyInEveryMajority(World world) {
         world.history.observe(entry -> {

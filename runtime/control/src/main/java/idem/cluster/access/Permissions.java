@@ -40,6 +40,7 @@ public final class Permissions {
             case Request.WhoLeads asked -> asked.voting() == null ? Role.READER : Role.NODE;
             case Request.WhyNoLeader _,
                     Request.Status _,
+                    Request.ListRevoked _,
                     Request.Watch _,
                     Request.Trace _,
                     Request.Locate _,
@@ -71,6 +72,7 @@ public final class Permissions {
                     Request.ReadBack _,
                     Request.EnterGeneration _,
                     Request.FoundGroup _,
+                    Request.AcceptRestore _,
                     Request.Unanswered _,
                     Request.AddTombstones _,
                     Request.Restore _,

@@ -133,7 +133,9 @@ final class Registrar {
         boolean ahead = join.index().mayExceed(term.ledger());
         // Every disk is ahead of a ledger that is still being filled, and is in doubt afterwards anyway.
         boolean filling = calls.generation().isAfter(term.ledger().generation());
-        if (twin.isPresent() && replicas.isNeededAt(join.who().address())) {
+        if (twin.isPresent()
+                && (replicas.isNeededAt(join.who().address())
+                        || replicas.isToBeDroppedAt(join.who().address(), roster))) {
             return CompletableFuture.completedFuture(new Reply.NotYet("its data folder is also at "
                     + twin.get().address() + ", and the control group can't do without its replica yet"));
         }
@@ -173,7 +175,11 @@ final class Registrar {
             }
             tick(ledger);
             return new Reply.Joined(
-                    node, issued, term.mark(), term.ledger().roster().lineage().draws());
+                    node,
+                    issued,
+                    term.mark(),
+                    term.ledger().roster().lineage().draws(),
+                    term.voter().configuration().all());
         });
     }
 
@@ -203,7 +209,9 @@ final class Registrar {
         return answers(twin)
                 .thenCompose(answers -> answers
                         // The node may give up its replicas on this word, so it must be that of a leader in office.
-                        ? term.read().thenApply(_ -> new Reply.Copied(twin.address(), wanted))
+                        ? term.read()
+                                .thenApply(_ ->
+                                        new Reply.Copied(twin.address(), wanted, replicas.isNeededAt(twin.address())))
                         : CompletableFuture.completedFuture(
                                 new Reply.NotYet("its data folder was at " + twin.address() + " a moment ago")));
     }

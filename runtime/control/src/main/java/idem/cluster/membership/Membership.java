@@ -20,7 +20,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -149,6 +149,17 @@ public final class Membership {
         return leaderDoubted || joiner.isSeeking() ? null : lastLeader();
     }
 
+    /** Asks the leader which certificates are revoked, through another node if it can't be reached. */
+    public CompletableFuture<Reply> listRevoked() {
+        var request = new Request.ListRevoked();
+        return askLeader(request)
+                .exceptionallyCompose(failure -> Optional.ofNullable(lastLeader())
+                        .flatMap(leader -> search.goBetween(who.address(), leader.address())
+                                .map(other ->
+                                        calls.send(other, new Request.PassOn(leader.address(), request), TIMEOUT)))
+                        .orElseGet(() -> CompletableFuture.failedFuture(failure)));
+    }
+
     /** Has the node try a leader, if it is looking for one. */
     public void announce(Leader leader) {
         loop.execute(() -> joiner.hint(leader));
@@ -159,11 +170,12 @@ public final class Membership {
         loop.execute(() -> gossip.publish(whole));
     }
 
-    private void join(NodeRecord self, View whole, CommitWatermark mark, Set<Long> draws) throws IOException {
+    private void join(Reply.Joined answer) throws IOException {
+        NodeRecord self = answer.self();
+        View whole = answer.view();
         View held = view;
         View latest = held != null && held.stamp().isAfter(whole.stamp()) ? held : whole;
-        replicas.mark().learn(draws);
-        replicas.mark().raiseAndSync(mark);
+        replicas.joined(answer);
         if (latest.equals(whole)) {
             directory.dropErased(whole.changed());
             directory.update(whole.changed(), latest.voters(), latest.nextVoters());
@@ -284,10 +296,9 @@ public final class Membership {
                 listener.copied(verdict);
             } else if (reply instanceof Reply.Superseded) {
                 listener.superseded();
-            } else if (reply instanceof Reply.Joined(NodeRecord self, View whole, CommitWatermark mark, Set<Long> draws)
-                    && !refused) {
+            } else if (reply instanceof Reply.Joined answer && !refused) {
                 try {
-                    join(self, whole, mark, draws);
+                    join(answer);
                     return true;
                 } catch (IOException | RuntimeException e) {
                     LOG.warn("{}: could not act on having joined, and will ask again", who.address(), e);

@@ -47,6 +47,7 @@ final class LeaderClient {
 
     private final Directory directory = new Directory(this::askLater);
     private final LeaderSearch search;
+    private final RevocationRepeater revocations;
     private volatile @Nullable Leader leader;
     private volatile @Nullable Witness witness;
     private volatile Consumer<String> onOverdue = why -> {
@@ -64,6 +65,7 @@ final class LeaderClient {
         this.timeout = Duration.ofMillis(
                 Math.clamp(patience.toMillis(), Timeouts.ANSWER.toMillis(), Timeouts.SLOW_ANSWER.toMillis()));
         this.search = new LeaderSearch(config, calls, directory, loop);
+        this.revocations = new RevocationRepeater(config, calls);
     }
 
     Directory directory() {
@@ -87,6 +89,7 @@ final class LeaderClient {
         learn(status);
         voters = status.voters();
         search.votersAre(status.voters());
+        revocations.inform(status.leader().address(), status.stamp().leadersDraw());
         onStatus.accept(status);
         return status;
     }
@@ -299,6 +302,11 @@ final class LeaderClient {
                                 failure == null ? probe.getKey() + " is up" : trouble(probe.getKey(), failure))
                         .join())
                 .collect(Collectors.joining(", "));
+        for (CompletableFuture<Reply> probe : probes.values()) {
+            if (probe.exceptionally(_ -> SILENCE).join() instanceof Reply.Refused(String why)) {
+                return "no leader answered in " + patience.toSeconds() + " s: " + why;
+            }
+        }
         String awaited = probes.values().stream()
                 .map(probe -> probe.exceptionally(_ -> SILENCE).join())
                 .flatMap(reply -> reply instanceof Reply.NotYet(String why) ? Stream.of("; " + why) : Stream.empty())

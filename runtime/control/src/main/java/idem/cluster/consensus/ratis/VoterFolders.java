@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,11 +40,13 @@ import org.jspecify.annotations.Nullable;
  * REPLICA/         see {@link VoterStorage}
  * REPLICA/remade   is there if the replica was lost, and made again
  * aside-REPLICA/   what was left of it then, until the replica is deleted
+ * unused-REPLICA   is there while the replica, or its lack, is known to hide no promise
  * </pre>
  */
 public final class VoterFolders implements VoterDisk {
     private static final String REMADE = "remade";
     private static final String ASIDE = "aside-";
+    private static final String UNUSED = "unused-";
     /** No configuration names this replica, so a server that goes by it never stands for election. */
     private static final String READER = "0-f";
 
@@ -157,6 +160,29 @@ public final class VoterFolders implements VoterDisk {
     }
 
     @Override
+    public Set<String> unused() {
+        return Stream.ofNullable(root.toFile().list())
+                .flatMap(Arrays::stream)
+                .filter(name -> name.startsWith(UNUSED))
+                .map(name -> name.substring(UNUSED.length()))
+                .collect(Collectors.toSet());
+    }
+
+    @Override
+    public synchronized void keepUnused(Set<String> ids) throws IOException {
+        requireOpen();
+        for (String id : unused()) {
+            if (!ids.contains(id)) {
+                Files.delete(root.resolve(UNUSED + id));
+            }
+        }
+        for (String id : ids) {
+            Files.write(root.resolve(UNUSED + id), new byte[0]);
+        }
+        SealedFile.sync(root);
+    }
+
+    @Override
     public VoterReport read(VoterId replica, List<VoterId> first) throws IOException {
         Path folder = root.resolve(replica.id());
         var founding = new VoterConfiguration(first, List.of());
@@ -237,6 +263,17 @@ public final class VoterFolders implements VoterDisk {
     public synchronized void keepGrowth(ReconfigurationMarker next) throws IOException {
         requireOpen();
         growth.write(next);
+    }
+
+    @Override
+    public LogPosition progress() {
+        return growth.readProgress();
+    }
+
+    @Override
+    public synchronized void keepProgress(LogPosition committed) throws IOException {
+        requireOpen();
+        growth.writeProgress(committed);
     }
 
     @Override
