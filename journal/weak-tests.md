@@ -50,3 +50,13 @@ A simulated test is exact at one commit, but any change of timing deals its sche
 
 **A count of connections.** `HealthTest.aConnectionThatIsResetIsOpenedAgainFromOneEnd` allows 22, and nearly every seed has just that many: 14 neighbours, and both ends dial each of four judges' lanes. Of 40 seeds, two had a 23rd because the victim held part of the submission, and so had a client's connection, which the reset does not break.
 The test now counts only connections with nodes. Two others had a second bulk connection to one neighbour. By reading, that is a datagram, which does not wait for the other end to dial. That is left, since an accusation must not wait.
+
+## On a busy machine
+We slowed syncs, paused JVMs and confined them to one core, to find what fails the tests that use real nodes. Most figures are of single runs on a shared machine.
+
+| test | cause |
+| --- | --- |
+| `HungBlobSyncsTest`, no leader | Probably [slow votes](bugs/slow-syncs-elect-nobody.md), which give the same message, and are fixed. |
+| `SweepTest`, virtual threads | [That guess](roles.md#syncs-of-the-log) is not borne out. With 50 ms for a sync, the 1,100 cancels took 11 s on virtual threads and 16 s on platform threads. Other offloaded work waited at most 24 and 80 ms, and no leader changed. Raft's calls used no virtual thread. This was one cluster in a JVM, where the test has eight. |
+| `SweepTest`, slow cancels | [A queue at the log of changes](bugs/one-change-leaves-for-each-sync.md) is fixed, but no experiment made the cancels take minutes. They cost 10 s of CPU in each trial that comes to a snapshot. `isRepeat` does not know the log of changes, so its thousands of calls are each a step, and crowd the sample: four of ten trials in the run that failed. |
+| `SweepTest`, all nodes refusing connections when a cancel gave up | Unknown. In over 25 power cuts during the cancels, most on one core and some with slow syncs, the nodes listened again in about 5 s or less. |
