@@ -60,3 +60,21 @@ We slowed syncs, paused JVMs and confined them to one core, to find what fails t
 | `SweepTest`, virtual threads | [That guess](roles.md#syncs-of-the-log) is not borne out. With 50 ms for a sync, the 1,100 cancels took 11 s on virtual threads and 16 s on platform threads. Other offloaded work waited at most 24 and 80 ms, and no leader changed. Raft's calls used no virtual thread. This was one cluster in a JVM, where the test has eight. |
 | `SweepTest`, slow cancels | [A queue at the log of changes](bugs/one-change-leaves-for-each-sync.md) is fixed, but no experiment made the cancels take minutes. They cost 10 s of CPU in each trial that comes to a snapshot. `isRepeat` does not know the log of changes, so its thousands of calls are each a step, and crowd the sample: four of ten trials in the run that failed. |
 | `SweepTest`, all nodes refusing connections when a cancel gave up | Unknown. In over 25 power cuts during the cancels, most on one core and some with slow syncs, the nodes listened again in about 5 s or less. |
+| `NeglectedReplicaTest`, slow syncs | With 120 or 200 ms for a sync it found no first leader. It passes with both since slow votes were fixed. |
+| `NeglectedReplicaTest`, pauses | The test was wrong, and failed three times of three when its JVM was stopped for 1.5 s in every 2. It looked for the leader twice, and took it to be still there. It also threw if a replica was starting again with longer timeouts. It now waits through both, and offers another replica if a term ends before the sender has been killed. It then passed four times of four, with the same limits. Both cases still fail if `CheckQuorum` ignores neglected replicas. |
+| `RollingUpgradeTest` | Unknown. It was waiting for the job's end after the last upgrade, and the job's code is kept from the compiler. The output does not tell a slow job from a hang. |
+| `RunsTest`, `OverwrittenFolderTest`, `FinancialModuleTest` | Not reproduced, nor tried. The first two found clusters, so slow votes could have held them up. |
+| The real clock | `RebalancerTest` does not use it. The sleeps and limits of the others are left. |
+
+## Other seeds
+`StandardFaultsTest` gave these for the seeds 1 to 6.
+
+| | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Packets of health a second, of 10 allowed | 9.0 | 8.9 | 8.2 | 8.4 | 8.8 | 8.2 |
+| The pipelined job's seconds for a fault, of 2.5 allowed | 2.17 | 1.71 | 1.81 | 2.09 | 2.82 | 2.02 |
+| It lasted for six faults | yes | yes | no | no | yes | no |
+| Its seconds for a fault with 1,100 periods | 2.41 | 1.78 | 2.05 | 1.61 | 3.01 | 1.75 |
+
+The job's 800 periods take 44 to 52 s at its best pace, and six faults need 60 s. So it passes only if they cost enough to fill the gap, and yet under 2.5 s each.
+With 1,100 periods every seed had six faults. That was not kept, since it is not plainly as strict: the first six faults of seed 1 then cost 2.82 s, and later ones lowered the mean.

@@ -10,8 +10,8 @@ Timeouts grow while answers come late, but one quick answer ends that, and each 
 **Fix.** `RoundTrips` keeps the times of votes apart. Two in a row of over 250 ms lengthen the timeouts of elections, in the way that a slow network does. A candidate times the whole vote, and a voter its own part.
 At first only candidates did. With 300 ms for a sync, an election then took about 30 s or more, since each replica had to fail twice by itself. It now takes 15 to 20 s.
 
-**Test.** `SlowVotesTest`, which failed twice of two without the fix, and a case in `RoundTripsTest`. With every sync slowed by 80 or 150 ms, the first version of the fix founded a cluster in 13 and 20 s.
+**Test.** `SlowVotesTest`, which failed twice of two without the fix, and a case in `RoundTripsTest`. With every sync slowed by 100 or 300 ms, a cluster was founded in 12 and 45 s, and then finished a run.
 
 **Cost.** After two slow votes, a replica that has no leader starts again with longer timeouts. Ratis is then slower to replace a silent leader. The failure detectors wait no longer than before. No format or message changes.
 
-**Left.** With 300 ms on every sync, the first version had no leader within 60 s, and the last was not tried so. The failed test's disk was not measured, so that this was its cause is an inference.
+**Left.** Slower disks were not tried. A candidate does not time a vote whose call runs out. The failed test's disk was not measured, so that this was its cause is an inference.

@@ -21,8 +21,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -31,13 +32,22 @@ import org.junit.jupiter.api.io.TempDir;
 /** Ratis's sender to a replica dies of any unexpected exception. Here that is a reply of the wrong kind. */
 class NeglectedReplicaTest {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
+    private static final int MOST_OFFERS = 5;
+
+    private record Leading(Replica voter, long term) {
+        boolean isOver() {
+            return voter.leadingTerm() != term;
+        }
+    }
 
     @TempDir
     Path root;
 
     private final List<LocalVoters> nodes = new ArrayList<>();
     private final List<Transport> transports = new ArrayList<>();
-    private final AtomicBoolean killsItsSender = new AtomicBoolean(true);
+
+    /** Holds a replica's id until its sender has been killed. */
+    private final Set<String> killItsSender = ConcurrentHashMap.newKeySet();
 
     @AfterEach
     void stop() {
@@ -69,15 +79,32 @@ class NeglectedReplicaTest {
         for (Address address : addresses) {
             start(config, address);
         }
-        assertThat(holdsSoon(() -> leader().isPresent())).isTrue();
-        Replica leader = leader().orElseThrow();
-        VoterId replica = VoterId.create(leader.leadingTerm(), addresses.getLast(), new Random());
-        nodes.getLast().take(replica).join();
-        List<VoterId> replicas = new ArrayList<>(leader.configuration().replicas());
-        replicas.add(replica);
-        var _ = leader.reconfigure(leader.leadingTerm(), replicas);
-        assertThat(holdsSoon(() -> !killsItsSender.get())).isTrue();
-        return replica;
+        for (int offers = 1; ; offers++) {
+            Leading leading = awaitLeader();
+            VoterId replica = VoterId.create(leading.term(), addresses.getLast(), new Random());
+            nodes.getLast().take(replica).join();
+            List<VoterId> replicas = new ArrayList<>(leading.voter().configuration().replicas());
+            replicas.add(replica);
+            killItsSender.add(replica.id());
+            var _ = leading.voter().reconfigure(leading.term(), replicas);
+            assertThat(holdsSoon(() -> killItsSender.isEmpty() || leading.isOver())).isTrue();
+            if (!killItsSender.remove(replica.id())) {
+                return replica;
+            }
+            assertThat(offers).as("terms that ended before their sender had sent anything").isLessThan(MOST_OFFERS);
+        }
+    }
+
+    private Leading awaitLeader() throws InterruptedException {
+        List<Leading> found = new ArrayList<>();
+        assertThat(holdsSoon(() -> {
+                    leader().map(voter -> new Leading(voter, voter.leadingTerm()))
+                            .filter(leading -> leading.term() >= 0)
+                            .ifPresent(found::add);
+                    return !found.isEmpty();
+                }))
+                .isTrue();
+        return found.getFirst();
     }
 
     private void start(ClusterConfig config, Address address) throws IOException {
@@ -101,12 +128,11 @@ class NeglectedReplicaTest {
                 transport.loop(),
                 () -> {});
         nodes.add(replicas);
-        boolean spare = !config.founders().contains(address);
         calls.serve(request -> switch (request) {
             case Request.Survey survey -> replicas.survey(survey);
             case Request.SurveyNode survey -> replicas.survey(survey);
             case Request.Raft call
-            when !(spare && call.kind() == Request.Raft.Kind.APPEND && killsItsSender.getAndSet(false)) ->
+            when !(call.kind() == Request.Raft.Kind.APPEND && killItsSender.remove(call.replica())) ->
                 replicas.deliver(call);
             default -> CompletableFuture.completedFuture(new Reply.Done());
         });
@@ -117,8 +143,9 @@ class NeglectedReplicaTest {
         return nodes.stream().flatMap(node -> node.leading().stream()).findAny();
     }
 
+    /** A replica answers no survey while it starts again with longer timeouts, as it does on a starved machine. */
     private long loggedAt(VoterId replica) {
-        return nodes.getLast().survey(new Request.Survey(replica.id(), null)).join()
+        return nodes.getLast().survey(new Request.Survey(replica.id(), null)).exceptionally(_ -> new Reply.Done()).join()
                                 instanceof Reply.Surveyed(var report, var _)
                         && report != null
                 ? report.log().index()
