@@ -83,15 +83,19 @@ class NeglectedReplicaTest {
             Leading leading = awaitLeader();
             VoterId replica = VoterId.create(leading.term(), addresses.getLast(), new Random());
             nodes.getLast().take(replica).join();
-            List<VoterId> replicas = new ArrayList<>(leading.voter().configuration().replicas());
+            List<VoterId> replicas =
+                    new ArrayList<>(leading.voter().configuration().replicas());
             replicas.add(replica);
             killItsSender.add(replica.id());
             var _ = leading.voter().reconfigure(leading.term(), replicas);
-            assertThat(holdsSoon(() -> killItsSender.isEmpty() || leading.isOver())).isTrue();
+            assertThat(holdsSoon(() -> killItsSender.isEmpty() || leading.isOver()))
+                    .isTrue();
             if (!killItsSender.remove(replica.id())) {
                 return replica;
             }
-            assertThat(offers).as("terms that ended before their sender had sent anything").isLessThan(MOST_OFFERS);
+            assertThat(offers)
+                    .as("terms that ended before their sender had sent anything")
+                    .isLessThan(MOST_OFFERS);
         }
     }
 
@@ -145,7 +149,10 @@ class NeglectedReplicaTest {
 
     /** A replica answers no survey while it starts again with longer timeouts, as it does on a starved machine. */
     private long loggedAt(VoterId replica) {
-        return nodes.getLast().survey(new Request.Survey(replica.id(), null)).exceptionally(_ -> new Reply.Done()).join()
+        return nodes.getLast()
+                                        .survey(new Request.Survey(replica.id(), null))
+                                        .exceptionally(_ -> new Reply.Done())
+                                        .join()
                                 instanceof Reply.Surveyed(var report, var _)
                         && report != null
                 ? report.log().index()
