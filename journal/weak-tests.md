@@ -62,6 +62,7 @@ We slowed syncs, paused JVMs and confined them to one core, to find what fails t
 | `SweepTest`, all nodes refusing connections when a cancel gave up | Unknown. In over 25 power cuts during the cancels, most on one core and some with slow syncs, the nodes listened again in about 5 s or less. |
 | `NeglectedReplicaTest`, slow syncs | With 120 or 200 ms for a sync it found no first leader. It passes with both since slow votes were fixed. |
 | `NeglectedReplicaTest`, pauses | The test was wrong, and failed three times of three when its JVM was stopped for 1.5 s in every 2. It looked for the leader twice, and took it to be still there. It also threw if a replica was starting again with longer timeouts. It now waits through both, and offers another replica if a term ends before the sender has been killed. It then passed four times of four, with the same limits. Both cases still fail if `CheckQuorum` ignores neglected replicas. |
+| `NeglectedReplicaTest`, a large heap | **Left.** Its idle case failed under Maven, which sets no limit on the heap. The former test and runtime failed alike with 30 GiB, twice of two, and the present ones pass with 3 GiB. By reading, a large heap lengthens Ratis's timeouts, so the leader steps down before Ratis has made the replica a voter, which the case takes for granted. `scripts/test` limits the heap. |
 | `RollingUpgradeTest` | Unknown. It was waiting for the job's end after the last upgrade, and the job's code is kept from the compiler. The output does not tell a slow job from a hang. |
 | `RunsTest`, `OverwrittenFolderTest`, `FinancialModuleTest` | Not reproduced, nor tried. The first two found clusters, so slow votes could have held them up. |
 | The real clock | `RebalancerTest` does not use it. The sleeps and limits of the others are left. |
@@ -78,3 +79,5 @@ We slowed syncs, paused JVMs and confined them to one core, to find what fails t
 
 The job's 800 periods take 44 to 52 s at its best pace, and six faults need 60 s. So it passes only if they cost enough to fill the gap, and yet under 2.5 s each.
 With 1,100 periods every seed had six faults. That was not kept, since it is not plainly as strict: the first six faults of seed 1 then cost 2.82 s, and later ones lowered the mean.
+
+`HealthTest`'s two verdicts on a tenth, its count of connections and its node without judges pass for the seeds 2 to 7. The slowest verdict took 1.25 s. That is too few seeds to rule out a failure in one of forty.
