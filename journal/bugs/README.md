@@ -243,6 +243,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [older-disk-brings-a-released-hold-back](older-disk-brings-a-released-hold-back.md): An older disk brings a released hold back.
 - [one-bad-folder-stops-results-data](one-bad-folder-stops-results-data.md): One damaged folder kept `results --data` from the others.
 - [one-bad-node-stops-cluster-up](one-bad-node-stops-cluster-up.md): `cluster up` killed every node if one could not start.
+- [one-change-leaves-for-each-sync](one-change-leaves-for-each-sync.md): The log of changes let one caller go for each sync.
 - [one-dead-one-restarted-stops-cluster](one-dead-one-restarted-stops-cluster.md): With one of three dead, restarting another stopped the cluster.
 - [one-large-object-takes-node-after-node](one-large-object-takes-node-after-node.md): An object that was too large filled node after node.
 - [one-machine-holds-a-majority-of-seats](one-machine-holds-a-majority-of-seats.md): One machine of three held a majority of the seats.
@@ -385,6 +386,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [short-outage-restarts-the-whole-run](short-outage-restarts-the-whole-run.md): An outage of 31 s sent a run back to its beginning.
 - [slow-link-never-gets-results](slow-link-never-gets-results.md): A client on a slow link gave up on results that were arriving.
 - [slow-submission-is-collected](slow-submission-is-collected.md): A slow submission was accepted after its first blobs had been collected.
+- [slow-syncs-elect-nobody](slow-syncs-elect-nobody.md): Voters whose syncs were slow elected nobody.
 - [small-results-use-up-the-inodes](small-results-use-up-the-inodes.md): Small results used up the inodes, and after the next election the cluster never answered.
 - [small-shared-parts-are-copied](small-shared-parts-are-copied.md): Small parts of a shared value count as each holder's own.
 - [snapshot-takes-the-logs-room](snapshot-takes-the-logs-room.md): A snapshot that had no room took what was left for the log.

@@ -6,6 +6,7 @@ import idem.engine.wire.RecordCodec;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,14 @@ public final class ChangeLog implements AutoCloseable {
     private @Nullable ChangeIds held;
     private boolean closed;
 
+    /**
+     * All who come during one write share the next, and only the first of them waits for {@link #writing}. If each did, it would find
+     * newer records there and sync again, so that one caller would leave for each sync.
+     */
+    private CompletableFuture<Boolean> nextWrite = new CompletableFuture<>();
+
+    private int sharers;
+
     public ChangeLog(RecordLog file) {
         this.file = file;
     }
@@ -41,25 +50,21 @@ public final class ChangeLog implements AutoCloseable {
      * next call.
      */
     public boolean keep(List<Change> records) {
-        add(records);
-        synchronized (writing) {
-            // Whoever comes first writes for all who have come since the last sync.
-            List<Change> batch = unwritten();
-            if (closed || batch.isEmpty()) {
-                return batch.isEmpty();
-            }
+        CompletableFuture<Boolean> shared;
+        boolean isFirst;
+        synchronized (this) {
+            add(records);
+            shared = nextWrite;
+            isFirst = sharers++ == 0;
+        }
+        if (isFirst) {
             try {
-                for (Change one : batch) {
-                    file.append(CODEC.encode(one));
-                }
-                file.sync();
-                forgetWritten(batch.size());
-                return true;
-            } catch (IOException e) {
-                log.report("the log of changes can't be written, and is kept in memory meanwhile: " + e);
-                return false;
+                shared.complete(write());
+            } finally {
+                shared.complete(false);
             }
         }
+        return shared.join();
     }
 
     /** Returns a page of the records that another copy lacks. Any that prove damaged no longer count as held, and so come again. */
@@ -83,6 +88,26 @@ public final class ChangeLog implements AutoCloseable {
         }
     }
 
+    private boolean write() {
+        synchronized (writing) {
+            List<Change> batch = beginWrite();
+            if (closed || batch.isEmpty()) {
+                return batch.isEmpty();
+            }
+            try {
+                for (Change one : batch) {
+                    file.append(CODEC.encode(one));
+                }
+                file.sync();
+                forgetWritten(batch.size());
+                return true;
+            } catch (IOException e) {
+                log.report("the log of changes can't be written, and is kept in memory meanwhile: " + e);
+                return false;
+            }
+        }
+    }
+
     private synchronized void add(List<Change> records) {
         List<Change> news = records.stream()
                 .filter(one -> !ids().contains(one.draw(), one.number()))
@@ -91,7 +116,9 @@ public final class ChangeLog implements AutoCloseable {
         unwritten.addAll(news);
     }
 
-    private synchronized List<Change> unwritten() {
+    private synchronized List<Change> beginWrite() {
+        nextWrite = new CompletableFuture<>();
+        sharers = 0;
         return List.copyOf(unwritten);
     }
 

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -108,12 +109,16 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
             case VOTE, VOTE_FOR_ESTABLISHED -> {
                 RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(call.body());
                 require(admits(request));
+                Consumer<Address> onGranted = timerOf(request);
                 String candidate = request.getServerRequest().getRequestorId().toStringUtf8();
                 RequestVoteReplyProto answer =
                         call.kind() == Request.Raft.Kind.VOTE_FOR_ESTABLISHED && unknownCandidates.include(candidate)
                                 ? unknownCandidates.judge(request, logOf(request), server)
                                 : leaveToRatis(request, server);
                 fence.promise(vote.current().term(), own.get().log());
+                if (answer.getServerReply().getSuccess()) {
+                    onGranted.accept(replica.address());
+                }
                 yield answer;
             }
             case APPEND -> {
@@ -156,12 +161,13 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         require(admits(request) && fence.mayCampaign());
+        Consumer<Address> onAnswer = timerOf(request);
         recordVoteFor(request);
         fence.promise(vote.current().term(), own.get().log());
         Request.Raft.Kind kind = own.get().configuration().established().contains(replica)
                 ? Request.Raft.Kind.VOTE_FOR_ESTABLISHED
                 : Request.Raft.Kind.VOTE;
-        return RequestVoteReplyProto.parseFrom(call(request.getServerRequest(), kind, request));
+        return RequestVoteReplyProto.parseFrom(call(request.getServerRequest(), kind, request, onAnswer));
     }
 
     @Override
@@ -295,6 +301,11 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
         return request.hasPreviousLog() ? new LogPosition(previous.getTerm(), previous.getIndex()) : LogPosition.EMPTY;
     }
 
+    /** A pre-vote syncs nothing, and so is not timed. */
+    private Consumer<Address> timerOf(RequestVoteRequestProto request) {
+        return request.getPreVote() ? _ -> {} : calls.timeVote();
+    }
+
     private void recordVoteFor(RequestVoteRequestProto request) throws IOException {
         String candidate = request.getServerRequest().getRequestorId().toStringUtf8();
         if (!request.getPreVote() && !vote.record(request.getCandidateTerm(), candidate)) {
@@ -318,6 +329,13 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     }
 
     byte[] call(RaftRpcRequestProto header, Request.Raft.Kind kind, MessageLite body) throws IOException {
+        return call(header, kind, body, _ -> {});
+    }
+
+    /** @param onAnswer hears of an answer even if Ratis has stopped waiting for it */
+    private byte[] call(
+            RaftRpcRequestProto header, Request.Raft.Kind kind, MessageLite body, Consumer<Address> onAnswer)
+            throws IOException {
         RaftPeerId peer = RaftPeerId.valueOf(header.getReplyId());
         Address address = Optional.ofNullable(introduced.get(peer))
                 .or(() -> configured.apply(peer))
@@ -325,6 +343,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
         Set<Long> shown = body instanceof RequestVoteRequestProto || kind.isRelayed() ? draws.get() : Set.of();
         Request request = new Request.Raft(peer.toString(), kind, body.toByteArray(), shown);
         CompletableFuture<Reply> reply = calls.send(address, request, Timeouts.ANSWER);
+        var _ = reply.thenRun(() -> onAnswer.accept(address));
         try {
             // Ratis tries a snapshot again with no pause, which would spin for as long as a follower is down.
             return ((Reply.Raft) (kind.isSnapshot() ? calls.failingSlowly(reply) : reply).get()).body();
