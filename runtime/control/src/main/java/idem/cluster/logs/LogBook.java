@@ -1,6 +1,7 @@
 package idem.cluster.logs;
 
 import idem.cluster.logs.LogPage.Dated;
+import idem.cluster.logs.LogPage.Loss;
 import idem.verifier.logs.LogMessage;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.function.Predicate;
 /**
  * One node's messages of one run, each once. When it is full, whichever object has most loses its oldest. So a chatty object
  * pushes out no quiet one, and the lines just before a failure stay. An object's tasks together count as one more object.
+ * The limit applies to the node's own messages and to its copies of others' apart, so neither kind pushes out the other.
  */
 final class LogBook {
     /** What a message takes in these tables, beside its strings. */
@@ -24,7 +26,11 @@ final class LogBook {
 
     private record Entry(long serial, Dated dated, boolean isOwn) {}
 
-    private record Owner(long id, boolean isTasks) {}
+    private record Owner(long id, boolean isTasks) {
+        static Owner of(LogMessage message) {
+            return new Owner(message.author().id(), message.author().isTask());
+        }
+    }
 
     private static final class Share {
         final TreeMap<LogMessage, Entry> entries = new TreeMap<>(AS_WRITTEN);
@@ -35,10 +41,11 @@ final class LogBook {
         }
     }
 
-    private final Map<Owner, Share> shares = new HashMap<>();
+    private final Section own = new Section();
+    private final Section copies = new Section();
+    private final Map<Integer, Long> lossesByDisk = new TreeMap<>();
     private final TreeMap<Long, Entry> bySerial = new TreeMap<>();
     private long limitBytes;
-    private long bytes;
     private long serial;
     private long dropped;
 
@@ -58,49 +65,45 @@ final class LogBook {
 
     /** Takes whether the message was written on this node. */
     synchronized void add(Dated dated, boolean isOwn) {
-        LogMessage message = dated.message();
-        Share share = shares.computeIfAbsent(
-                new Owner(message.author().id(), message.author().isTask()), _ -> new Share());
-        var entry = new Entry(serial + 1, dated, isOwn);
-        if (share.entries.putIfAbsent(message, entry) == null) {
-            bySerial.put(++serial, entry);
-            share.bytes += bytesOf(message);
-            bytes += bytesOf(message);
-            trim();
-        }
+        Section section = isOwn ? own : copies;
+        section.add(dated, isOwn);
+        section.trim();
     }
 
     /** Adds what an earlier book of this node's had. */
-    synchronized void addEarlier(LogPage page) {
-        page.messages().forEach(dated -> add(dated, false));
+    synchronized void addEarlier(LogPage page, int ownDisk) {
+        page.messages().forEach(dated -> sectionOf(dated, ownDisk).add(dated, false));
+        page.losses().forEach(this::note);
         dropped += page.dropped();
+        limit(limitBytes);
     }
 
-    /**
-     * Adds another node's messages, and takes over its count of dropped ones if that is higher.
-     *
-     * @return whether there is news to pass on. A log that has overflowed has none, or its keepers would for ever send each other what they had dropped.
-     */
-    synchronized boolean merge(LogPage page) {
+    /** Adds as many of another node's messages as fit in {@code roomBytes}, the last first, and drops none. Says whether the book changed. */
+    synchronized boolean merge(LogPage page, int ownDisk, long roomBytes) {
         long before = serial;
-        long keptOrDropped = bySerial.size() + dropped;
-        page.messages().forEach(dated -> add(dated, false));
-        dropped = Math.max(keptOrDropped + (serial - before) - bySerial.size(), page.dropped());
-        return serial > before && dropped == 0;
+        for (Dated dated : page.messages().reversed()) {
+            Section section = sectionOf(dated, ownDisk);
+            if (section.bytes + bytesOf(dated.message()) <= Math.min(roomBytes, limitBytes)) {
+                section.add(dated, false);
+            }
+        }
+        Map<Integer, Long> knownLosses = Map.copyOf(lossesByDisk);
+        page.losses().forEach(this::note);
+        return serial > before || !knownLosses.equals(lossesByDisk);
+    }
+
+    synchronized boolean has(Dated dated) {
+        return own.has(dated.message()) || copies.has(dated.message());
     }
 
     synchronized void limit(long mostBytes) {
         limitBytes = mostBytes;
-        trim();
-    }
-
-    /** Returns a number that grows whenever the book changes. */
-    synchronized long changes() {
-        return serial + dropped;
+        own.trim();
+        copies.trim();
     }
 
     synchronized long bytes() {
-        return bytes;
+        return own.bytes + copies.bytes;
     }
 
     LogPage since(long cursor, Predicate<LogMessage> wanted) {
@@ -116,28 +119,63 @@ final class LogBook {
                 .filter(wanted)
                 .map(Entry::dated)
                 .toList();
-        return new LogPage(messages, dropped, serial);
+        List<Loss> losses = lossesByDisk.entrySet().stream()
+                .map(loss -> new Loss(loss.getKey(), loss.getValue()))
+                .toList();
+        return new LogPage(messages, dropped, serial, losses);
     }
 
-    /** It frees a quarter at once, so that ranking the objects costs little for each message. */
-    private void trim() {
-        if (bytes <= limitBytes) {
-            return;
+    private void note(Loss loss) {
+        lossesByDisk.merge(loss.disk(), loss.messages(), Math::max);
+    }
+
+    private Section sectionOf(Dated dated, int ownDisk) {
+        return dated.disk() == ownDisk ? own : copies;
+    }
+
+    /** Messages that share one limit. */
+    private final class Section {
+        private final Map<Owner, Share> shares = new HashMap<>();
+        long bytes;
+
+        boolean has(LogMessage message) {
+            Share share = shares.get(Owner.of(message));
+            return share != null && share.entries.containsKey(message);
         }
-        var largestFirst = new PriorityQueue<Share>(
-                Comparator.comparingLong((Share share) -> -share.bytes).thenComparingLong(Share::firstSerial));
-        largestFirst.addAll(shares.values());
-        while (bytes > limitBytes - limitBytes / 4) {
-            Share share = largestFirst.remove();
-            Entry oldest = share.entries.pollFirstEntry().getValue();
-            bySerial.remove(oldest.serial());
-            share.bytes -= bytesOf(oldest.dated().message());
-            bytes -= bytesOf(oldest.dated().message());
-            dropped += oldest.isOwn() ? 1 : 0;
-            if (!share.entries.isEmpty()) {
-                largestFirst.add(share);
+
+        void add(Dated dated, boolean isOwn) {
+            if (!LogBook.this.has(dated)) {
+                LogMessage message = dated.message();
+                Share share = shares.computeIfAbsent(Owner.of(message), _ -> new Share());
+                var entry = new Entry(++serial, dated, isOwn);
+                share.entries.put(message, entry);
+                bySerial.put(serial, entry);
+                share.bytes += bytesOf(message);
+                bytes += bytesOf(message);
             }
         }
-        shares.values().removeIf(share -> share.entries.isEmpty());
+
+        /** It frees a quarter at once, so that ranking the objects costs little for each message. */
+        void trim() {
+            if (bytes <= limitBytes) {
+                return;
+            }
+            var largestFirst = new PriorityQueue<Share>(Comparator.comparingLong((Share share) -> share.bytes)
+                    .reversed()
+                    .thenComparingLong(Share::firstSerial));
+            largestFirst.addAll(shares.values());
+            while (bytes > limitBytes - limitBytes / 4) {
+                Share share = largestFirst.remove();
+                Entry oldest = share.entries.pollFirstEntry().getValue();
+                bySerial.remove(oldest.serial());
+                share.bytes -= bytesOf(oldest.dated().message());
+                bytes -= bytesOf(oldest.dated().message());
+                dropped += this == own ? 1 : 0;
+                if (!share.entries.isEmpty()) {
+                    largestFirst.add(share);
+                }
+            }
+            shares.values().removeIf(share -> share.entries.isEmpty());
+        }
     }
 }

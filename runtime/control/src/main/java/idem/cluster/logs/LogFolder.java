@@ -3,9 +3,12 @@ package idem.cluster.logs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import idem.cluster.consensus.ratis.SealedFile;
+import idem.cluster.logs.LogPage.Dated;
+import idem.cluster.store.BlobStore;
 import idem.cluster.transport.Sha256;
 import idem.engine.wire.MalformedException;
 import idem.engine.wire.RecordCodec;
+import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,11 +17,13 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
@@ -33,12 +38,20 @@ final class LogFolder {
     private static final RecordCodec<LogPage> PAGES = RecordCodec.of(LogPage.class);
     private static final int MOST_RUNS = 1000;
 
+    enum Outcome {
+        SYNCED,
+        OVER_LIMIT,
+        FAILED
+    }
+
     private final Path folder;
+    private final LongSupplier freeBytes;
     private final long mostBytes;
     private final DiskCalls calls;
     private boolean isFailing;
 
-    LogFolder(Path folder, long mostBytes, DiskCalls calls) {
+    LogFolder(Path folder, long mostBytes, LongSupplier freeBytes, DiskCalls calls) {
+        this.freeBytes = freeBytes;
         this.calls = calls;
         this.folder = folder;
         this.mostBytes = mostBytes;
@@ -57,26 +70,47 @@ final class LogFolder {
         }
     }
 
-    /** Says whether the page is now synced. */
-    synchronized boolean write(String run, LogPage page) {
+    /** Stores what a run has just logged, at the cost of the oldest logs. Says whether the page is now synced. */
+    boolean write(String run, LogPage page) {
+        return write(run, page, false) == Outcome.SYNCED;
+    }
+
+    /** Stores a log to which repair has added. That deletes no other log, and this one stays as old as its last line. */
+    Outcome writeRepaired(String run, LogPage page) {
+        return write(run, page, true);
+    }
+
+    private synchronized Outcome write(String run, LogPage page, boolean isRepair) {
         try (var _ = calls.begin()) {
-            Path next = Files.createDirectories(folder).resolve("next");
-            try (OutputStream file = Files.newOutputStream(next);
-                    OutputStream out = new GZIPOutputStream(file, 1 << 16)) {
-                out.write(PAGES.encode(page));
+            byte[] content = gzip(page);
+            if (BlobStore.isFull(freeBytes.getAsLong() - content.length)) {
+                throw new IOException("the disk is full");
             }
-            SealedFile.sync(next);
-            Files.move(next, fileOf(run), StandardCopyOption.ATOMIC_MOVE);
+            Path next = Files.createDirectories(folder).resolve("next");
+            try {
+                if (isRepair && !fits(fileOf(run).toFile(), content.length)) {
+                    return Outcome.OVER_LIMIT;
+                }
+                Files.write(next, content);
+                if (isRepair) {
+                    backdate(next, page);
+                }
+                SealedFile.sync(next);
+                Files.move(next, fileOf(run), StandardCopyOption.ATOMIC_MOVE);
+            } finally {
+                Files.deleteIfExists(next);
+            }
             SealedFile.sync(folder);
             deleteOldest();
             isFailing = false;
+            return Outcome.SYNCED;
         } catch (IOException e) {
             if (!isFailing) {
                 LOG.warn("can't store programs' logs in {}: {}", folder, e.toString());
             }
             isFailing = true;
+            return Outcome.FAILED;
         }
-        return !isFailing;
     }
 
     /** Picks those of {@code runs} that have a file, unless they are among the {@code found}. */
@@ -106,13 +140,37 @@ final class LogFolder {
         }
     }
 
-    private void deleteOldest() throws IOException {
-        List<File> latestFirst;
+    private static byte[] gzip(LogPage page) throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        try (OutputStream out = new GZIPOutputStream(bytes, 1 << 16)) {
+            out.write(PAGES.encode(page));
+        }
+        return bytes.toByteArray();
+    }
+
+    private static void backdate(Path file, LogPage page) throws IOException {
+        long nowMs = Files.getLastModifiedTime(file).toMillis();
+        long lastMs = page.messages().stream().mapToLong(Dated::timeMs).max().orElse(nowMs);
+        Files.setLastModifiedTime(file, FileTime.fromMillis(Math.min(lastMs, nowMs)));
+    }
+
+    private boolean fits(File file, long bytes) throws IOException {
+        List<File> others =
+                latestFirst().stream().filter(other -> !other.equals(file)).toList();
+        return others.size() < MOST_RUNS
+                && others.stream().mapToLong(File::length).sum() + bytes <= mostBytes;
+    }
+
+    private List<File> latestFirst() throws IOException {
         try (Stream<Path> files = Files.list(folder)) {
-            latestFirst = files.map(Path::toFile)
+            return files.map(Path::toFile)
                     .sorted(Comparator.comparingLong(File::lastModified).reversed())
                     .toList();
         }
+    }
+
+    private void deleteOldest() throws IOException {
+        List<File> latestFirst = latestFirst();
         long bytes = 0;
         for (int i = 0; i < latestFirst.size(); i++) {
             bytes += latestFirst.get(i).length();

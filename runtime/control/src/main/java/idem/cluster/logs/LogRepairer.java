@@ -2,6 +2,7 @@ package idem.cluster.logs;
 
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.logs.LogPage.Dated;
+import idem.cluster.logs.LogPage.Loss;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
@@ -17,11 +18,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Sends this node's logs to their {@link LogKeepers}, one piece at a time, until each has said that its disk has them. */
+/** Sends this node's logs to their {@link LogKeepers}, one piece at a time, until each has said that its disk has them, or that they are past its limits. */
 final class LogRepairer {
     private static final Duration ROUND = Duration.ofMillis(500);
 
@@ -32,6 +32,8 @@ final class LogRepairer {
     private static final long PIECE_BYTES = 2 << 20;
 
     private static final int COPIES_TO_LEAVE = 2;
+
+    private static final Reply NO_ANSWER = new Reply.Refused("it did not answer");
 
     private final NodeLogs logs;
     private final Address self;
@@ -52,6 +54,12 @@ final class LogRepairer {
     private static final class Copies {
         final Set<Copy> confirmed = ConcurrentHashMap.newKeySet();
 
+        /** Those for which the keeper had no room. */
+        final Set<Copy> declined = ConcurrentHashMap.newKeySet();
+
+        /** Whether this node, as it leaves, has told its keepers what the log will lack. */
+        volatile boolean areLossesReported;
+
         /** Where its lines were written, once it has been read. */
         volatile @Nullable Set<Integer> disks;
 
@@ -64,14 +72,8 @@ final class LogRepairer {
             this.keepersChanged = keepersChanged;
         }
 
-        boolean areOn(Set<Integer> nodes, int needed) {
-            Set<Integer> writers = disks;
-            return writers != null
-                    && writers.stream()
-                            .allMatch(disk -> confirmed.stream()
-                                            .filter(copy -> copy.disk() == disk && nodes.contains(copy.node()))
-                                            .count()
-                                    >= needed);
+        boolean isAnswered(Copy copy) {
+            return confirmed.contains(copy) || declined.contains(copy);
         }
     }
 
@@ -104,9 +106,29 @@ final class LogRepairer {
         long able = staying.stream().filter(node -> !failing.contains(node)).count();
         int needed = Math.min(staying.size(), Math.clamp(able, 1, COPIES_TO_LEAVE));
         return byRun.entrySet().stream()
-                .filter(run -> !run.getValue().areOn(staying, needed))
+                .filter(run -> !isHandedOver(run.getValue(), staying, needed))
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    private boolean isHandedOver(Copies copies, Set<Integer> staying, int needed) {
+        Set<Integer> disks = copies.disks;
+        return disks != null
+                && disks.stream().allMatch(disk -> holders(copies, disk, staying) >= needed || lacksRoom(copies, disk))
+                && (logs.stays() || copies.areLossesReported);
+    }
+
+    private static long holders(Copies copies, int disk, Set<Integer> nodes) {
+        return nodes.stream()
+                .filter(node -> copies.confirmed.contains(new Copy(disk, node)))
+                .count();
+    }
+
+    /** Says whether waiting would bring no more copies, since logs are bounded. */
+    private boolean lacksRoom(Copies copies, int disk) {
+        return copies.declined.stream().anyMatch(copy -> copy.disk() == disk)
+                && lacking(Set.of(disk), copies, logs.keepers()).keySet().stream()
+                        .allMatch(keeper -> failing.contains(keeper.node()));
     }
 
     private void findStoredLogs() {
@@ -150,43 +172,82 @@ final class LogRepairer {
 
     /** A keeper that does not answer is added to {@code silent}, and not asked again in this round. */
     private CompletableFuture<?> repair(String run, Copies copies, LogKeepers keepers, Set<Integer> silent) {
+        if (copies.keepersChanged) {
+            copies.areLossesReported = false;
+            copies.declined.clear();
+        }
         copies.keepersChanged = false;
         Set<Integer> known = copies.disks;
         CompletableFuture<?> sent = CompletableFuture.completedFuture(null);
-        if (known != null && lacking(known, copies, keepers).isEmpty()) {
+        boolean stays = logs.stays();
+        if ((stays || copies.areLossesReported)
+                && known != null
+                && lacking(known, copies, keepers).isEmpty()) {
             copies.tries = 0;
             return sent;
         }
         copies.triedNs = loop.nanoTime();
         copies.tries++;
+        copies.areLossesReported = false;
         LogPage log = logs.read(new Request.ReadLog(run, "", 0));
         Set<Integer> disks = log.messages().stream().map(Dated::disk).collect(Collectors.toSet());
         copies.disks = disks;
         for (var lack : lacking(disks, copies, keepers).entrySet()) {
             NodeRecord keeper = lack.getKey();
-            sent = sent.thenCompose(_ -> silent.contains(keeper.node())
-                            ? CompletableFuture.completedFuture(false)
-                            : send(keeper, run, log, dated -> lack.getValue().contains(dated.disk())))
-                    .thenAccept(isKept -> {
-                        if (isKept) {
-                            lack.getValue().forEach(disk -> copies.confirmed.add(new Copy(disk, keeper.node())));
-                        }
-                    })
-                    .exceptionally(_ -> {
-                        silent.add(keeper.node());
-                        failing.add(keeper.node());
-                        return null;
-                    });
+            for (int disk : lack.getValue()) {
+                sent = sent.thenComposeAsync(_ -> send(keeper, run, piecesOf(log, disk), silent), this::offload)
+                        .thenAccept(reply -> {
+                            if (reply instanceof Reply.Done) {
+                                copies.confirmed.add(new Copy(disk, keeper.node()));
+                            } else if (reply instanceof Reply.LogFull) {
+                                copies.declined.add(new Copy(disk, keeper.node()));
+                            }
+                        });
+            }
         }
-        return sent;
+        return stays
+                ? sent
+                : sent.thenComposeAsync(_ -> reportLosses(run, log, copies, keepers, silent), this::offload);
     }
 
-    /** Returns, for each other keeper, the disks whose lines it has yet to confirm. */
+    private CompletableFuture<Void> reportLosses(
+            String run, LogPage log, Copies copies, LogKeepers keepers, Set<Integer> silent) {
+        Set<Integer> unplaced = copies.declined.stream()
+                .map(Copy::disk)
+                .filter(disk -> lacksRoom(copies, disk))
+                .collect(Collectors.toCollection(HashSet::new));
+        Set<Integer> staying = keepers.staying().stream().map(NodeRecord::node).collect(Collectors.toSet());
+        unplaced.removeIf(disk -> holders(copies, disk, staying) > 0);
+        long lost = log.dropped()
+                + log.messages().stream()
+                        .filter(dated -> unplaced.contains(dated.disk()))
+                        .count();
+        List<Loss> losses = new ArrayList<>(log.losses());
+        if (lost > 0) {
+            losses.add(new Loss(logs.disk(), lost));
+        }
+        CompletableFuture<?> sent = CompletableFuture.completedFuture(null);
+        if (!losses.isEmpty()) {
+            for (NodeRecord keeper : keepers.of(logs.disk(), failing)) {
+                sent = sent.thenCompose(_ -> send(keeper, run, List.of(new LogPage(List.of(), 0, 0, losses)), silent));
+            }
+        }
+        return sent.thenRun(() -> copies.areLossesReported = true);
+    }
+
+    /** Returns, for each other keeper, the disks whose lines it has yet to confirm or decline. */
     private Map<NodeRecord, Set<Integer>> lacking(Set<Integer> disks, Copies copies, LogKeepers keepers) {
         Map<NodeRecord, Set<Integer>> lacking = new HashMap<>();
         for (int disk : disks) {
-            for (NodeRecord keeper : keepers.of(disk, failing)) {
-                if (!keeper.address().equals(self) && !copies.confirmed.contains(new Copy(disk, keeper.node()))) {
+            // A full keeper has a substitute, but a full substitute has none, or a flood would be offered to every
+            // node.
+            Set<Integer> passedOver = new HashSet<>(failing);
+            keepers.of(disk, failing).stream()
+                    .map(NodeRecord::node)
+                    .filter(node -> copies.declined.contains(new Copy(disk, node)))
+                    .forEach(passedOver::add);
+            for (NodeRecord keeper : keepers.of(disk, passedOver)) {
+                if (!keeper.address().equals(self) && !copies.isAnswered(new Copy(disk, keeper.node()))) {
                     lacking.computeIfAbsent(keeper, _ -> new HashSet<>()).add(disk);
                 }
             }
@@ -194,28 +255,33 @@ final class LogRepairer {
         return lacking;
     }
 
-    private CompletableFuture<Boolean> send(NodeRecord keeper, String run, LogPage log, Predicate<Dated> wanted) {
-        long dropped = logs.stays() ? 0 : log.dropped();
-        CompletableFuture<Boolean> kept = CompletableFuture.completedFuture(true);
-        for (List<Dated> piece : cut(log.messages().stream().filter(wanted).toList())) {
-            var request = new Request.MergeLog(run, new LogPage(piece, dropped, 0));
-            kept = kept.thenComposeAsync(
-                    soFar -> soFar
-                            ? calls.send(keeper.address(), request, Timeouts.SLOW_ANSWER)
-                                    .thenApply(reply -> isKept(keeper, reply))
-                            : CompletableFuture.completedFuture(false),
+    /** Sends pieces for as long as the keeper takes them, and returns its last answer. */
+    private CompletableFuture<Reply> send(NodeRecord keeper, String run, List<LogPage> pieces, Set<Integer> silent) {
+        if (silent.contains(keeper.node())) {
+            return CompletableFuture.completedFuture(NO_ANSWER);
+        }
+        CompletableFuture<Reply> last = CompletableFuture.completedFuture(new Reply.Done());
+        for (LogPage piece : pieces) {
+            last = last.thenComposeAsync(
+                    reply -> reply instanceof Reply.Done
+                            ? calls.send(keeper.address(), new Request.MergeLog(run, piece), Timeouts.SLOW_ANSWER)
+                            : CompletableFuture.completedFuture(reply),
                     this::offload);
         }
-        return kept;
+        return last.exceptionally(_ -> {
+                    silent.add(keeper.node());
+                    return NO_ANSWER;
+                })
+                .thenApply(reply -> heard(keeper, reply));
     }
 
-    private boolean isKept(NodeRecord keeper, Reply reply) {
+    private Reply heard(NodeRecord keeper, Reply reply) {
         if (reply instanceof Reply.Refused) {
             failing.add(keeper.node());
         } else if (reply instanceof Reply.Done) {
             failing.remove(keeper.node());
         }
-        return reply instanceof Reply.Done;
+        return reply;
     }
 
     private void offload(Runnable step) {
@@ -225,7 +291,11 @@ final class LogRepairer {
         });
     }
 
-    private static List<List<Dated>> cut(List<Dated> messages) {
+    /** Cuts up one disk's lines. The latest go first, in case the keeper has no room for all. */
+    private static List<LogPage> piecesOf(LogPage log, int disk) {
+        List<Dated> messages = log.messages().reversed().stream()
+                .filter(dated -> dated.disk() == disk)
+                .toList();
         List<List<Dated>> pieces = new ArrayList<>();
         long bytes = PIECE_BYTES;
         for (Dated dated : messages) {
@@ -236,6 +306,6 @@ final class LogRepairer {
             pieces.getLast().add(dated);
             bytes += LogBook.bytesOf(dated.message());
         }
-        return pieces;
+        return pieces.stream().map(piece -> new LogPage(piece.reversed(), 0, 0)).toList();
     }
 }

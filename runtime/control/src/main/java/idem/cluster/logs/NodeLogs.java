@@ -6,6 +6,7 @@ import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
+import idem.cluster.store.FreeSpace;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
@@ -31,7 +32,7 @@ import java.util.function.Supplier;
 public final class NodeLogs {
     private static final long FOLDER_BYTES = 256 << 20;
 
-    /** All nodes together keep about this much of a run, so that one client can gather it. */
+    /** All nodes together keep about this much of a run, and as much again in copies, so that one client can gather it. */
     private static final long CLUSTER_BYTES = 128 << 20;
 
     private static final long LEAST_BOOK_BYTES = 256 << 10;
@@ -41,6 +42,9 @@ public final class NodeLogs {
     private static final long LEAST_GAP_MS = 10;
     private static final long BYTES_PER_MS = 8 << 10;
     private static final Duration KEPT_IN_MEMORY = Duration.ofSeconds(30);
+
+    /** A log that the disk refuses waits in memory for room, unless more than this many are open. */
+    private static final int MOST_WAITING_LOGS = 8;
 
     private final DiskCalls diskCalls;
     private final LogFolder folder;
@@ -71,7 +75,7 @@ public final class NodeLogs {
             Loop loop,
             LongSupplier wallClockMs) {
         diskCalls = new DiskCalls(loop::nanoTime);
-        this.folder = new LogFolder(folder, FOLDER_BYTES, diskCalls);
+        this.folder = new LogFolder(folder, FOLDER_BYTES, new FreeSpace(folder.resolveSibling(".")), diskCalls);
         this.self = self;
         this.nodes = nodes;
         this.calls = calls;
@@ -110,15 +114,24 @@ public final class NodeLogs {
         if (!knownRuns.contains(identity) && !running.containsValue(identity)) {
             return new Reply.NotYet("it does not know that run");
         }
+        RunLog log = open.get(identity);
+        if (log != null && log.isStored && log.isIdle()) {
+            // Once it is closed, it need not share its room with other runs.
+            open.remove(identity, log);
+        }
         LogBook book = bookOf(identity);
-        long before = book.changes();
-        if (book.merge(part.page())) {
+        boolean hasNews = book.merge(part.page(), disk, bookBytes(identity));
+        LogFolder.Outcome outcome = hasNews || open.containsKey(identity)
+                ? folder.writeRepaired(identity, book.since(0, _ -> true))
+                : LogFolder.Outcome.SYNCED;
+        if (hasNews && outcome == LogFolder.Outcome.SYNCED) {
             repairer.changed(identity);
         }
-        boolean isOnDisk = book.changes() == before && !open.containsKey(identity);
-        return isOnDisk || folder.write(identity, book.since(0, _ -> true))
-                ? new Reply.Done()
-                : new Reply.Refused("its disk refuses the log");
+        return switch (outcome) {
+            case SYNCED -> part.page().messages().stream().allMatch(book::has) ? new Reply.Done() : new Reply.LogFull();
+            case OVER_LIMIT -> new Reply.LogFull();
+            case FAILED -> new Reply.Refused("its disk refuses the log");
+        };
     }
 
     /** It may read the disk. */
@@ -148,6 +161,10 @@ public final class NodeLogs {
         return keepers;
     }
 
+    int disk() {
+        return disk;
+    }
+
     boolean stays() {
         return keepers.staying().stream().anyMatch(node -> node.disk() == disk);
     }
@@ -173,8 +190,7 @@ public final class NodeLogs {
         }
         LogPage stored = folder.read(identity).orElseGet(() -> new LogPage(List.of(), 0, firstSerial()));
         var book = new LogBook(Long.MAX_VALUE, stored.cursor());
-        book.addEarlier(stored);
-        book.limit(Math.max(book.bytes(), bookBytes(identity)));
+        book.addEarlier(stored, disk);
         return book;
     }
 
@@ -206,6 +222,7 @@ public final class NodeLogs {
         final Chore storing = new Chore(this::store);
         private final Chore copying = new Chore(this::copy);
         private final String identity;
+        volatile boolean isStored;
         private boolean isLoaded;
         private long copied;
 
@@ -224,7 +241,7 @@ public final class NodeLogs {
         /** The node may have been restarted during the run. The caller holds the lock of the {@link NodeLogs}. */
         LogBook loaded() {
             if (!isLoaded) {
-                folder.read(identity).ifPresent(book::addEarlier);
+                folder.read(identity).ifPresent(page -> book.addEarlier(page, disk));
                 isLoaded = true;
             }
             return book;
@@ -232,10 +249,10 @@ public final class NodeLogs {
 
         private long store() {
             synchronized (NodeLogs.this) {
-                if (open.containsKey(identity)) {
+                if (equals(open.get(identity))) {
                     book.limit(bookBytes(identity));
                     repairer.changed(identity);
-                    folder.write(identity, loaded().since(0, _ -> true));
+                    isStored = folder.write(identity, loaded().since(0, _ -> true));
                 }
                 return book.bytes();
             }
@@ -256,12 +273,19 @@ public final class NodeLogs {
             return bytes;
         }
 
+        boolean isIdle() {
+            return !running.containsValue(identity) && !storing.isBusy() && !copying.isBusy();
+        }
+
         private void closeLater() {
             loop.after(KEPT_IN_MEMORY, () -> {
-                if (running.containsValue(identity) || storing.isBusy() || copying.isBusy()) {
+                if (!isIdle()) {
+                    closeLater();
+                } else if (!isStored && equals(open.get(identity)) && open.size() <= MOST_WAITING_LOGS) {
+                    storing.request();
                     closeLater();
                 } else {
-                    open.remove(identity);
+                    open.remove(identity, this);
                 }
             });
         }

@@ -56,6 +56,9 @@ public sealed interface Reply {
 
     record Log(LogPage page) implements Reply {}
 
+    /** The node has not taken all of the lines, since they are past its limits. */
+    record LogFull() implements Reply {}
+
     record UncopiedLogs(List<String> identities) implements Reply {}
 
     record Changes(List<Change> records, ChangeIds held) implements Reply {}

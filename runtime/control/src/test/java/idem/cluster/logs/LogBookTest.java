@@ -3,7 +3,9 @@ package idem.cluster.logs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.logs.LogPage.Dated;
+import idem.engine.wire.RecordCodec;
 import idem.verifier.logs.LogMessage;
+import idem.verifier.stored.Tag;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,6 +39,15 @@ class LogBookTest {
     }
 
     @Test
+    void copiesPushOutNoneOfANodesOwnMessages() {
+        LongStream.rangeClosed(1, 100).forEach(number -> book.add(message(0, number), true));
+        LongStream.rangeClosed(1, 1000).forEach(id -> book.add(message(id, 1), false));
+        assertThat(book.ownSince(0).messages()).hasSize(100);
+        assertThat(book.since(0, _ -> true).dropped()).isZero();
+        assertThat(book.bytes()).isLessThanOrEqualTo(2 * LIMIT_BYTES);
+    }
+
+    @Test
     void aRepeatIsNotNewAndACopyIsNotPassedOn() {
         book.add(message(1, 1), false);
         long cursor = book.since(0, _ -> true).cursor();
@@ -49,15 +60,57 @@ class LogBookTest {
     @Test
     void aFolderKeepsTheLatestRunsAndPassesOverADamagedFile(@TempDir Path root) throws IOException {
         var page = new LogPage(List.of(message(1, 1)), 3, 0);
-        new LogFolder(root, 1000, new DiskCalls(() -> 0)).write("../old", page);
+        new LogFolder(root, 1000, () -> Long.MAX_VALUE, new DiskCalls(() -> 0)).write("../old", page);
         Path old = onlyFileIn(root);
         Files.setLastModifiedTime(old, FileTime.fromMillis(0));
-        var folder = new LogFolder(root, Files.size(old) + 1, new DiskCalls(() -> 0));
+        var folder = new LogFolder(root, Files.size(old) + 1, () -> Long.MAX_VALUE, new DiskCalls(() -> 0));
         folder.write("new", page);
         assertThat(folder.read("../old")).isEmpty();
         assertThat(folder.read("new")).contains(page);
         Files.writeString(onlyFileIn(root), "damaged");
         assertThat(folder.read("new")).isEmpty();
+    }
+
+    @Test
+    void aFolderLeavesTheDisksLast32MiBFree(@TempDir Path root) {
+        var page = new LogPage(List.of(message(1, 1)), 0, 0);
+        var folder = new LogFolder(root, 1000, () -> (32 << 20) + 1, new DiskCalls(() -> 0));
+        assertThat(folder.writeRepaired("copied", page)).isEqualTo(LogFolder.Outcome.FAILED);
+        assertThat(folder.write("own", page)).isFalse();
+        assertThat(root).isEmptyDirectory();
+    }
+
+    @Test
+    void aFailedWriteLeavesNoFile(@TempDir Path root) throws IOException {
+        var page = new LogPage(List.of(message(1, 1)), 0, 0);
+        var folder = new LogFolder(root, 1000, () -> Long.MAX_VALUE, new DiskCalls(() -> 0));
+        folder.write("run", page);
+        Path file = onlyFileIn(root);
+        Files.delete(file);
+        Files.createDirectory(file);
+        assertThat(folder.write("run", page)).isFalse();
+        assertThat(onlyFileIn(root)).isEqualTo(file);
+    }
+
+    @Test
+    void repairDeletesNoOtherLog(@TempDir Path root) throws IOException {
+        var page = new LogPage(List.of(message(1, 1)), 0, 0);
+        new LogFolder(root, 1000, () -> Long.MAX_VALUE, new DiskCalls(() -> 0)).write("own", page);
+        Path own = Files.setLastModifiedTime(onlyFileIn(root), FileTime.fromMillis(0));
+        var folder = new LogFolder(root, Files.size(own) + 1, () -> Long.MAX_VALUE, new DiskCalls(() -> 0));
+        assertThat(folder.writeRepaired("copied", page)).isEqualTo(LogFolder.Outcome.OVER_LIMIT);
+        assertThat(folder.read("own")).contains(page);
+    }
+
+    public record EarlierPage(
+            @Tag(1) List<Dated> messages,
+            @Tag(2) long dropped,
+            @Tag(3) long cursor) {}
+
+    @Test
+    void aPageThatAnEarlierBuildStoredHasNoLosses() {
+        byte[] stored = RecordCodec.of(EarlierPage.class).encode(new EarlierPage(List.of(message(1, 1)), 3, 7));
+        assertThat(RecordCodec.of(LogPage.class).decode(stored)).isEqualTo(new LogPage(List.of(message(1, 1)), 3, 7));
     }
 
     private static Path onlyFileIn(Path folder) throws IOException {

@@ -34,6 +34,7 @@ public final class LogReader {
     private final String object;
     private final Map<Integer, Long> cursorsByDisk = new HashMap<>();
     private final Map<Integer, Long> droppedByDisk = new HashMap<>();
+    private final Map<Integer, Long> lossesByDisk = new HashMap<>();
     private final Map<LogMessage.Author, Long> latestNumbers = new HashMap<>();
     private int silentNodes;
 
@@ -57,6 +58,7 @@ public final class LogReader {
             LogPage page = answer.page();
             cursorsByDisk.put(node.disk(), page.cursor());
             droppedByDisk.put(node.disk(), page.dropped());
+            page.losses().forEach(loss -> lossesByDisk.merge(loss.disk(), loss.messages(), Math::max));
             all.addAll(page.messages());
         });
         all.sort(BY_AUTHOR);
@@ -78,7 +80,9 @@ public final class LogReader {
 
     /** Counts the messages of all objects that the nodes have dropped to stay within their limit. It is an upper bound: a replay's count again, and a copy may remain. */
     public long dropped() {
-        return droppedByDisk.values().stream().mapToLong(Long::longValue).sum();
+        Map<Integer, Long> byDisk = new HashMap<>(lossesByDisk);
+        byDisk.putAll(droppedByDisk);
+        return byDisk.values().stream().mapToLong(Long::longValue).sum();
     }
 
     /** Counts the nodes that did not answer the last {@link #read}. */

@@ -118,7 +118,7 @@ class LogRepairTest {
         }
     }
 
-    private static String greet(InProcessCluster cluster) {
+    static String greet(InProcessCluster cluster) {
         return cluster.client
                 .await(RunsTest.submit(cluster, LeavingDisksTest.Greeting.class), _ -> {}, _ -> {})
                 .identity();
@@ -134,7 +134,7 @@ class LogRepairTest {
         return pageOn(cluster, node, run).toString().contains("hello");
     }
 
-    private static LogPage pageOn(InProcessCluster cluster, Address node, String run) {
+    static LogPage pageOn(InProcessCluster cluster, Address node, String run) {
         return ((Reply.Log) cluster.send(node, new Request.ReadLog(run, "", 0)).join()).page();
     }
 }
