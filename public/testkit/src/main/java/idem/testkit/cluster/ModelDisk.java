@@ -23,12 +23,16 @@ final class ModelDisk {
     long history;
     CommitWatermark mark = CommitWatermark.NONE;
     Set<Long> draws = Set.of();
+    Set<String> unused = Set.of();
 
     /** Whether it takes blobs, and then can't read them back. */
     boolean denying;
 
     /** Whether it takes no new checkpoint, which keeps a run from committing one. */
     boolean refusingLayers;
+
+    /** Whether it has no room for any blob. */
+    boolean full;
 
     long mostLayerBytes = Long.MAX_VALUE;
 
@@ -46,6 +50,7 @@ final class ModelDisk {
         copy.history = history;
         copy.mark = mark;
         copy.draws = draws;
+        copy.unused = unused;
         copy.remade.addAll(remade);
         copy.repairedLayers.addAll(repairedLayers);
         copy.spoilt.addAll(spoilt);

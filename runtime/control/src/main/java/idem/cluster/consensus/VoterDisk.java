@@ -1,6 +1,7 @@
 package idem.cluster.consensus;
 
 import idem.cluster.protocol.CommitWatermark;
+import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.VoterId;
 import idem.cluster.protocol.VoterReport;
 import idem.cluster.transport.Address;
@@ -30,6 +31,11 @@ public interface VoterDisk extends AutoCloseable {
 
     /** Sets aside whatever is left of a replica, and makes it again, empty. */
     void remake(String id) throws IOException;
+
+    /** See {@link UnusedReplicas}. */
+    Set<String> unused();
+
+    void keepUnused(Set<String> ids) throws IOException;
 
     /** Says what a replica holds, as {@link #open} would find it. No server is left running, and nobody is elected. */
     VoterReport read(VoterId replica, List<VoterId> first) throws IOException;
@@ -67,6 +73,11 @@ public interface VoterDisk extends AutoCloseable {
     ReconfigurationMarker growth();
 
     void keepGrowth(ReconfigurationMarker growth) throws IOException;
+
+    /** See {@link ProgressNote}. */
+    LogPosition progress();
+
+    void keepProgress(LogPosition committed) throws IOException;
 
     /** Returns what an earlier process left, if the machine has stayed up since. */
     RestartMarker memo();
