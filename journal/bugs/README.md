@@ -180,6 +180,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [log-hole-brings-a-deleted-run-back](log-hole-brings-a-deleted-run-back.md): A hole in a voter's log brought a deleted run back.
 - [log-of-changes-can-lose-records](log-of-changes-can-lose-records.md): A change is made though no disk has its record.
 - [log-pages-out-of-order](log-pages-out-of-order.md): A half-written log entry cost the seat if its later page reached the disk first.
+- [log-repair-drops-a-finished-runs-lines](log-repair-drops-a-finished-runs-lines.md): Repair destroyed lines of a finished run's log.
+- [log-repair-fills-full-disks](log-repair-fills-full-disks.md): Log repair took the last 32 MiB of full disks.
 - [lone-founder-rolled-back-simulated](lone-founder-rolled-back-simulated.md): The simulator no longer drew the fault that began a second history.
 - [lone-founder-second-history](lone-founder-second-history.md): A founder's old disk began a second history.
 - [lone-voter-waits-for-a-removed-partner](lone-voter-waits-for-a-removed-partner.md): A lone voter waited for a partner that had been removed.
