@@ -44,3 +44,18 @@ They are U11 and D79 to D107. The scenarios `programming`, `scripting`, `bundled
 D84, D98, D100, D101 and D107 need an altered client, an object store, Kubernetes, Slurm or Maven. Their rows name the tests that cover them, and they come out as "not checked". Where an audit checks only a part of a row, the row says so.
 
 Three expectations were wrong at first, where the manual says nothing, and were corrected: a wiring that never ends gives exit code 2, a refusal's JSON has `accepted` and no `exit_code`, and `rekey` takes no `--json`.
+
+## What was run
+The audits had seed 1 and shared overloaded cores, so they confirm no limit of time. The build was `6f40b962`, unless another is named.
+
+| Audits | Outcome |
+| --- | --- |
+| `chunks`, `neighbours`, `roomy_neighbours`, `dealt_to_disks`, `dealt_at_moves`, `rolling_upgrade`, `refusals`, `bare_majority`, `deleted_runs`, `unlogged_changes`, `bundled`, and a storm after an upgrade from 0.2.0 | Nothing broke. |
+| `trimmed`, `unlike_builds`, `programming`, `operating`, `scripting` | The first try met a mistake in the new check. With that mended, nothing broke. |
+| `interrupted_queue` | D41 broke, since `status` gave two runs one place, which `c1d5a0f9` fixes. Nothing broke at `d6e05f71`, which has that fix. |
+| `dealt_outages` | **P2 was flagged.** A fetch that spanned two restarts of nearly all nodes said that 12 results had no intact copy. Another had them all 2 s later, so nothing was lost. The cause is unknown, and the audit was not run again. |
+| `unlogged_changes` on 0.2.0, as a control | D76 broke, as it must. |
+
+`--plant` now also spoils each expected part of each scripted answer, and plants a restart, a shard on another build, another report and a run that an upgrade fails.
+All were noticed: 114 mistakes in `programming`, 76 in `scripting`, 144 in `bundled` and 51 in `operating`. Those are mistakes in a record, so they test the judge, and not whether a scenario provokes a bug.
+Nobody has seen the new checks of D6, of D9's chunks or of U4 fail.
