@@ -134,3 +134,13 @@ they include the new rewrites and flag against C2, five copies of each result, a
 | `medium` | `4abb8b81` | 7.4, 7.5, 7.5 | 167, 166, 168 | 843 |
 | `flood` | `0922da71` | 29.7, 28.9, 27.7 | 688, 675, 650 | 1,268 |
 | `flood` | `4abb8b81` | 28.2, 26.7, 26.6 | 652, 633, 632 | 1,225 |
+
+## From `12a9e77c` to `7fc1b9c1`
+The same method showed no cost. The fixes were not timed apart.
+
+| Workload | Commit | Seconds | Core-seconds |
+| --- | --- | --- | --- |
+| `medium` | `12a9e77c` | 9.7, 7.3, 7.2 | 205, 168, 167 |
+| `medium` | `7fc1b9c1` | 7.8, 7.4, 7.6 | 180, 168, 171 |
+| `flood` | `12a9e77c` | 28.7, 25.3, 26.9 | 683, 625, 656 |
+| `flood` | `7fc1b9c1` | 25.9, 25.2, 26.9 | 636, 619, 660 |

@@ -303,6 +303,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [reference-runs-deleted-default](reference-runs-deleted-default.md): The check deleted a default method that a reference runs.
 - [refilled-exception-crashes-the-nodes](refilled-exception-crashes-the-nodes.md): A call of `fillInStackTrace` crashed node after node.
 - [refused-submission-blocks-a-run](refused-submission-blocks-a-run.md): A refused submission's garbage kept a sound run waiting for ever.
+- [released-node-does-not-start-after-going-back](released-node-does-not-start-after-going-back.md): Version 0.2.0 did not start on its backup after an upgrade was called off.
 - [released-runs-fail-verify-after-the-upgrade](released-runs-fail-verify-after-the-upgrade.md): Sound runs of version 0.2.0 no longer verified.
 - [remove-after-a-restore-retires-an-unseen-disk](remove-after-a-restore-retires-an-unseen-disk.md): After a restore, `remove` retired a stopped disk with the only copies of a run.
 - [remove-before-the-recovery-retires-an-unseen-disk](remove-before-the-recovery-retires-an-unseen-disk.md): Between a restore and its recovery, `remove` retired the only disk with a saved run.

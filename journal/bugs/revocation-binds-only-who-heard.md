@@ -23,3 +23,5 @@ The owner's folder, and so any cluster without TLS, is not affected. The protoco
 
 **Left,** as the open bug `revoked-node-deceives-who-has-not-heard`. A certificate with the role `node` can't be held to the lease, since nodes must talk before there is a leader, and a recovery must work without one.
 By reasoning, a process that reaches only the holder of such a certificate sees the same bytes whether or not it has been revoked, and that holder may claim to lead. Only certificates that expire within moments, and so an authority that is always up, would tell the two apart.
+
+By reading, the second part of the fix widens that bug. An operator's client repeats every revocation that it has heard of, so such a holder could tell it false ones, which it would then make true. That was not tried. Repeating only what the same folder had revoked would end it.

@@ -1,10 +1,10 @@
 package idem.testkit.simulation;
 
-import idem.engine.run.ExecutionState;
 import idem.engine.ports.BlobGoneException;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Retention;
+import idem.engine.run.ExecutionState;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;

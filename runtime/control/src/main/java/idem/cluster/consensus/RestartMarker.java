@@ -23,7 +23,7 @@ public record RestartMarker(
         this(growth, null, null);
     }
 
-    RestartMarker with(ReconfigurationMarker next) {
+    public RestartMarker with(ReconfigurationMarker next) {
         return new RestartMarker(next, mark, lineage);
     }
 

@@ -3,6 +3,7 @@ package idem.verifier.rewrite;
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.Method;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
@@ -19,8 +20,10 @@ public final class Redirections {
         MethodInsnNode call = new MethodInsnNode(opcode, called.owner().name, node.name, node.desc);
         MethodNode caller = new MethodNode();
         caller.instructions.add(call);
+        // An exception that is not thrown at once is passed on afterwards, which redirects nothing.
+        caller.instructions.add(new InsnNode(Opcodes.ATHROW));
         new Calls(hierarchy, caller).rewrite(call);
-        return caller.instructions.size() > 1
+        return caller.instructions.size() > 2
                 || !call.owner.equals(called.owner().name)
                 || !call.name.equals(node.name);
     }

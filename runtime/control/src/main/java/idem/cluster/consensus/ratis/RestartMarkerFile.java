@@ -77,6 +77,7 @@ public final class RestartMarkerFile {
     public void delete() throws IOException {
         if (file != null) {
             Files.deleteIfExists(leaseBeside(file));
+            Files.deleteIfExists(markBeside(file));
             Files.deleteIfExists(file);
         }
     }
@@ -86,8 +87,13 @@ public final class RestartMarkerFile {
             return RestartMarker.NONE;
         }
         deleteLapsed(file.resolveSibling("."));
+        RestartMarker memo = read(file);
+        return memo.mark() == null ? read(markBeside(file)).with(memo.growth()) : memo;
+    }
+
+    private static RestartMarker read(Path part) {
         try {
-            return MEMOS.decode(OldRecords.memo(SealedFile.read(file)));
+            return MEMOS.decode(OldRecords.memo(SealedFile.read(part)));
         } catch (IOException missingOrDamaged) {
             return RestartMarker.NONE;
         }
@@ -95,7 +101,9 @@ public final class RestartMarkerFile {
 
     void write(RestartMarker memo) throws IOException {
         if (file != null) {
-            replace(file, MEMOS.encode(memo), "old disks are a greater risk");
+            String otherwise = "old disks are a greater risk";
+            replace(markBeside(file), MEMOS.encode(memo), otherwise);
+            replace(file, MEMOS.encode(new RestartMarker(memo.growth())), otherwise);
         }
     }
 
@@ -141,6 +149,11 @@ public final class RestartMarkerFile {
             log.report("could not write " + target + ", so " + otherwise + ": " + e);
             Files.deleteIfExists(target);
         }
+    }
+
+    /** The memo outlives a return to the backup and the build from before an upgrade, and that build can't read a mark in it. */
+    private static Path markBeside(Path memo) {
+        return memo.resolveSibling(memo.getFileName() + ".mark");
     }
 
     private static Path leaseBeside(Path memo) {

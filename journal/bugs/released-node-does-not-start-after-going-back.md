@@ -1,0 +1,15 @@
+# Version 0.2.0 did not start on its backup after an upgrade was called off
+
+**Found by** a tester of restores, before the change was released.
+
+**How it showed.** A voter was upgraded, stopped and given its backup again. Version 0.2.0 then exited with `RestartMarker has no field 2`.
+
+**Cause.** The memo in the machine's memory had gained two fields under the same name. No restore takes that file back.
+
+**Fix.** The new fields are in a file beside the memo, as the lease is.
+
+**Test.** `RestartMarkerFileTest` reads the memo as version 0.2.0 does.
+
+**Cost.** One more small file in memory.
+
+**Left.** By reading, what an abandoned upgrade left beside the memo and in the cluster's folder may make the next upgrade look like a restore, which asks for a recovery. That was not tried.
