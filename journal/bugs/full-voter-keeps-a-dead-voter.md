@@ -6,8 +6,10 @@
 
 **Cause.** The change to two voters waited until a majority of them, which is both, had every blob.
 
-**Fix.** It waits for half of them, rounded up. That is enough for every majority to have a copy.
+**Fix.** A change that adds no voter waits for half of them, rounded up. That is enough for every majority to have a copy.
 
-**Test.** `DurabilityTest.aDeadVoterIsDroppedBesideAFullOne`.
+At first half did for every change. A group then grew from one voter to two, or from three to four, onto a node that held nothing, even one that could store nothing, and saves stopped. So a change that adds a voter still waits for a majority.
+
+**Test.** `DurabilityTest.aDeadVoterIsDroppedBesideAFullOne`. For growth, `threeVotersOfWhichOneIsFullGoOnSavingBesideAFullSpare`, `aSpareThatCannotKeepItsCopiesDoesNotHoldTheGroupBack` and `everyResultOutlivesVotersThatAreLostAsFastAsTheyAreReplaced` in the same class.
 
 **Cost.** None.

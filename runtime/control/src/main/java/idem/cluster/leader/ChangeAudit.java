@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * that its results don't. Only the control thread may call it.
  *
  * <p>It first tells the policy who is to vote. Puts and repair then take the blobs there, and a first pass waits for those of that moment. Saves go on
- * as before, since that pass may never end. After it they need half of the next voters too, and a second pass finds what was saved in between.
+ * as before, since that pass may never end. After it they need the next voters' quorum too, and a second pass finds what was saved in between.
  * The holders are asked, since one on record may have lost its copy.
  */
 final class ChangeAudit {

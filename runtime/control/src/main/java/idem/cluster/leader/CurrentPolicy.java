@@ -32,7 +32,7 @@ final class CurrentPolicy {
         }
     }
 
-    /** Has every save need a majority of the next voters too. */
+    /** Has every save need the {@link ReplicationPolicy#nextQuorum} too. */
     void bind() {
         binding = true;
     }

@@ -100,8 +100,10 @@ public final class ReplicationPolicy {
         int unknownNext = nextVoters.size()
                 - count(nextVoter, site -> site.disk().address().toString());
         int nextSize = count(nextVoter, domainOf) + unknownNext;
-        nextQuorum = rule(goal(nextVoter, Math.ceilDiv(nextSize, 2), VOTER_LACK));
-        Goal nextCopies = ofLive(nextVoter, nextSize / 2 + 1, VOTER_LACK);
+        int nextMajority = nextSize / 2 + 1;
+        boolean addsVoter = known.stream().anyMatch(nextVoter.and(site -> !site.voter()));
+        nextQuorum = rule(goal(nextVoter, addsVoter ? nextMajority : Math.ceilDiv(nextSize, 2), VOTER_LACK));
+        Goal nextCopies = ofLive(nextVoter, nextMajority, VOTER_LACK);
         quorum = rule(inZones(stayingVoter, 2), voterQuorum, ofLive(stayingServer, synced, STAYING_LACK), anyQuorum);
         Goal voterCopies = ofKnown(stayingVoter, majority + 1);
         Goal outsideCopy = ofKnown(stayingServer.and(site -> !voting.contains(domainOf.apply(site))), 1);
@@ -150,7 +152,10 @@ public final class ReplicationPolicy {
         return quorum;
     }
 
-    /** Returns what must hold a durable blob before the next voters may take over: half of them, so that every majority has it. */
+    /**
+     * Returns what must hold a durable blob before the next voters may take over. If none is new, half of them do, since every majority
+     * then has it. Otherwise it takes a majority, as saves will, so that the group doesn't grow onto a node that can store nothing.
+     */
     public CopyRule nextQuorum() {
         return nextQuorum;
     }
