@@ -126,6 +126,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [input-is-not-the-one-that-was-meant](input-is-not-the-one-that-was-meant.md): A run could get an input that its submitter had not meant.
 - [input-names-follow-the-locale](input-names-follow-the-locale.md): The client's locale changed the names of input files.
 - [interrupt-leaves-half-a-result](interrupt-leaves-half-a-result.md): Ctrl-C or a kill left part of a result under its own name.
+- [interrupted-recover-opens-a-restored-cluster](interrupted-recover-opens-a-restored-cluster.md): An interrupted `recover` leaves a restored cluster serving its older state (open).
 - [jdk-blank-array-may-lose-stores](jdk-blank-array-may-lose-stores.md): A loop lost its stores beside a sine, or the text of a zero.
 - [jdk-call-keeps-the-only-thread](jdk-call-keeps-the-only-thread.md): A method of the JDK kept a node's only thread from other runs.
 - [jdk-singletons-copied](jdk-singletons-copied.md): A copy of a pattern or a date formatter gave other answers.
