@@ -275,6 +275,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [queue-over-admits-after-a-restart](queue-over-admits-after-a-restart.md): The queue let runs in while others were being recovered.
 - [queued-arrays-fill-the-heap](queued-arrays-fill-the-heap.md): Arrays in requests took several times their size.
 - [rare-count-depends-on-one-deal](rare-count-depends-on-one-deal.md): A count of rare faults depended on one deal of the schedules.
+- [readers-download-fails-without-a-leader](readers-download-fails-without-a-leader.md): A reader's download went on after an outage, and still failed for a few results.
 - [recover-after-a-restore-races-the-halt](recover-after-a-restore-races-the-halt.md): A recovery after a restore waited for a node that had halted the group.
 - [recover-counts-a-corrupt-copy-as-found](recover-counts-a-corrupt-copy-as-found.md): A recovery counted a corrupt copy as found.
 - [recover-deletes-traces](recover-deletes-traces.md): A recovery of a sound cluster deleted the traces of stopped runs.

@@ -18,7 +18,7 @@
 
 **Test.** Both cases of `MissedRevocationTest`, and `CertificatesTest.norDoesOneThatCannotWriteToItsFolder`. All failed without the fix.
 
-**Cost.** `revoke` takes a second longer for each certificate. A node that is serving such clients asks the leader once a second, and their requests wait for that round trip. Without a leader they get no blobs, so a download pauses in an election.
+**Cost.** `revoke` takes a second longer for each certificate. A node that is serving such clients asks the leader once a second, and their requests wait for that round trip. Without a leader they get no blobs, so a download pauses in an election, and [can fail](readers-download-fails-without-a-leader.md) in an outage of over a minute.
 The owner's folder, and so any cluster without TLS, is not affected. The protocol has one more request.
 
 **Left,** as the open bug `revoked-node-deceives-who-has-not-heard`. A certificate with the role `node` can't be held to the lease, since nodes must talk before there is a leader, and a recovery must work without one.

@@ -11,12 +11,14 @@ import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -32,12 +34,18 @@ final class Downloads implements AutoCloseable {
     private final ExecutorService threads =
             Executors.newFixedThreadPool(AT_ONCE, Thread.ofPlatform().daemon().factory());
     private final Map<String, CompletableFuture<?>> started = new LinkedHashMap<>();
+    private final Map<String, Runnable> restarts = new HashMap<>();
 
     /** Why a result whose holders were all down could not be fetched. The others of that kind are then not waited for in turn. */
     private volatile @Nullable ClusterException away;
 
     /** Every failure of that kind. */
     private final Set<Throwable> unreachable = ConcurrentHashMap.newKeySet();
+
+    private final AtomicLong arrivals = new AtomicLong();
+
+    /** For each fetch that gave up though a holder was live, how many blobs had arrived by then. */
+    private final Map<Throwable, Long> arrivalsAtFailure = new ConcurrentHashMap<>();
 
     Downloads(ClusterClient client) {
         this(client::fetch, client::hasLiveHolder);
@@ -54,6 +62,7 @@ final class Downloads implements AutoCloseable {
 
     /** Starts a download, in place of any that failed for that name. */
     void start(SavedResult result, OutOption out, Consumer<Throwable> onFailure) {
+        restarts.put(result.name(), () -> start(result, out, onFailure));
         CompletableFuture<?> download = CompletableFuture.runAsync(
                 () -> {
                     try {
@@ -92,6 +101,7 @@ final class Downloads implements AutoCloseable {
 
     /** Like {@link #awaitAll}, but returns a remark for each result that no live disk holds, instead of failing for it. */
     Map<String, String> awaitSurvivors() {
+        restartAfterOutage();
         CompletableFuture.allOf(started.values().toArray(CompletableFuture[]::new))
                 .exceptionally(_ -> null)
                 .join();
@@ -118,15 +128,36 @@ final class Downloads implements AutoCloseable {
         threads.shutdownNow();
     }
 
+    /** Gives a second try to each download that gave up on the cluster, if that has served a blob since. */
+    private void restartAfterOutage() {
+        Set<String> failed = awaitFailures();
+        long arrived = arrivals.get();
+        for (String name : failed) {
+            long before = Objects.requireNonNull(started.get(name))
+                    .handle((_, failure) -> arrivalsAtFailure.getOrDefault(failure.getCause(), arrived))
+                    .join();
+            if (before < arrived) {
+                Objects.requireNonNull(restarts.get(name)).run();
+            }
+        }
+    }
+
     private byte[] fetch(BlobRef blob) {
         ClusterException earlier = away;
         if (earlier != null && !hasLiveHolder.test(blob)) {
             throw earlier;
         }
         try {
-            return source.apply(blob);
+            byte[] content = source.apply(blob);
+            arrivals.incrementAndGet();
+            return content;
         } catch (ClusterException e) {
-            if (!(e.getCause() instanceof BlobGoneException) && !hasLiveHolder.test(blob)) {
+            if (e.getCause() instanceof BlobGoneException) {
+                throw e;
+            }
+            if (hasLiveHolder.test(blob)) {
+                arrivalsAtFailure.put(e, arrivals.get());
+            } else {
                 away = e;
                 unreachable.add(e);
             }

@@ -41,6 +41,29 @@ class DownloadsTest {
         assertThat(folder.resolve("r60")).hasSize(1);
     }
 
+    @Test
+    void resultsThatGaveUpInAnOutageAreFetchedOnceItIsOver(@TempDir Path folder) throws IOException {
+        OutOption out = CommandLine.populateCommand(new OutOption(), "--out", folder.toString());
+        var blob = new BlobRef("0".repeat(64), 1, List.of(0));
+        var tries = new AtomicInteger();
+        try (var downloads = new Downloads(
+                _ -> {
+                    if (tries.incrementAndGet() == 1) {
+                        throw new ClusterException("no leader answered in 60 s");
+                    }
+                    return new byte[1];
+                },
+                _ -> true)) {
+            downloads.start(new SavedResult("during", blob), out);
+            assertThat(downloads.awaitFailures()).containsExactly("during");
+            downloads.start(new SavedResult("after", blob), out);
+
+            assertThat(downloads.awaitSurvivors()).isEmpty();
+        }
+
+        assertThat(folder.resolve("during")).hasSize(1);
+    }
+
     /** Repair may have put it on disks that the listing does not name. */
     @Test
     void aResultThatIsTriedAgainLaterIsAskedForAgain(@TempDir Path folder) throws IOException {
