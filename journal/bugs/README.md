@@ -126,6 +126,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [input-is-not-the-one-that-was-meant](input-is-not-the-one-that-was-meant.md): A run could get an input that its submitter had not meant.
 - [input-names-follow-the-locale](input-names-follow-the-locale.md): The client's locale changed the names of input files.
 - [interrupt-leaves-half-a-result](interrupt-leaves-half-a-result.md): Ctrl-C or a kill left part of a result under its own name.
+- [interrupted-recover-opens-a-restored-cluster](interrupted-recover-opens-a-restored-cluster.md): An interrupted `recover` leaves a restored cluster serving its older state (open).
 - [jdk-blank-array-may-lose-stores](jdk-blank-array-may-lose-stores.md): A loop lost its stores beside a sine, or the text of a zero.
 - [jdk-call-keeps-the-only-thread](jdk-call-keeps-the-only-thread.md): A method of the JDK kept a node's only thread from other runs.
 - [jdk-singletons-copied](jdk-singletons-copied.md): A copy of a pattern or a date formatter gave other answers.
@@ -275,6 +276,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [queue-over-admits-after-a-restart](queue-over-admits-after-a-restart.md): The queue let runs in while others were being recovered.
 - [queued-arrays-fill-the-heap](queued-arrays-fill-the-heap.md): Arrays in requests took several times their size.
 - [rare-count-depends-on-one-deal](rare-count-depends-on-one-deal.md): A count of rare faults depended on one deal of the schedules.
+- [readers-download-fails-without-a-leader](readers-download-fails-without-a-leader.md): A reader's download went on after an outage, and still failed for a few results.
 - [recover-after-a-restore-races-the-halt](recover-after-a-restore-races-the-halt.md): A recovery after a restore waited for a node that had halted the group.
 - [recover-counts-a-corrupt-copy-as-found](recover-counts-a-corrupt-copy-as-found.md): A recovery counted a corrupt copy as found.
 - [recover-deletes-traces](recover-deletes-traces.md): A recovery of a sound cluster deleted the traces of stopped runs.
