@@ -36,7 +36,9 @@ class FolderFormatTest {
                 "7 7.mirror 8",
                 "7.mirror 8 8.mirror",
                 "8 8.mirror 9",
-                "8.mirror 9 9.mirror"
+                "8.mirror 9 9.mirror",
+                "9 9.mirror 10",
+                "9.mirror 10 10.mirror"
             })
     void aChangeOfMarksThatWasCutOffIsFinished(String marks) throws IOException {
         folderMarked(marks);
@@ -44,7 +46,7 @@ class FolderFormatTest {
 
         new DataFolder(root, CONFIG).close();
 
-        assertThat(marks()).containsExactly("format-9", "format-9.mirror");
+        assertThat(marks()).containsExactly("format-10", "format-10.mirror");
         assertThat(Importer.isUnfinished(root)).isFalse();
     }
 
@@ -77,7 +79,8 @@ class FolderFormatTest {
                 "5 5.mirror 6 6.mirror",
                 "6 6.mirror 7 7.mirror",
                 "7 7.mirror 8 8.mirror",
-                "8 8.mirror 9 9.mirror"
+                "8 8.mirror 9 9.mirror",
+                "9 9.mirror 10 10.mirror"
             })
     void aFolderOverWhichAnOlderBackupWasCopiedIsRefused(String marks) throws IOException {
         folderMarked(marks);
@@ -95,10 +98,10 @@ class FolderFormatTest {
 
     @Test
     void aFolderThatALaterBuildBeganToTakeOverIsRefused() throws IOException {
-        folderMarked("9 9.mirror 10");
+        folderMarked("10 10.mirror 11");
 
-        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("in format 10");
-        assertThat(marks()).containsExactly("format-10", "format-9", "format-9.mirror");
+        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("in format 11");
+        assertThat(marks()).containsExactly("format-10", "format-10.mirror", "format-11");
     }
 
     @Test
