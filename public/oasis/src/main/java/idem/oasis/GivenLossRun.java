@@ -36,7 +36,7 @@ public final class GivenLossRun {
         Items items = Items.read(folder, ModelRun.PORTFOLIO, false, _ -> true);
         List<Programme> programmes = Programme.policies(
                         folder, ModelRun.PORTFOLIO, items, true, options.allocatesByGroundUp())
-                .withReinsurance(folder, Programme.reinsuranceDirectories(folder, ModelRun.PORTFOLIO));
+                .withReinsurance(folder, Reinsurance.directories(folder));
         Map<Long, Integer> positions = Items.positions(items.ids());
         Map<Trial, Map<Integer, Double>> trials = new LinkedHashMap<>();
         Rows rows = folder.openHeaded(LOSSES, "event_id").filled();

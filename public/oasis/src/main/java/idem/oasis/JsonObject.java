@@ -4,6 +4,7 @@ import com.google.gson.Strictness;
 import com.google.gson.stream.JsonReader;
 import com.google.gson.stream.JsonToken;
 import idem.api.InvalidInputException;
+import idem.oasis.tables.Folder;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
@@ -26,11 +27,16 @@ final class JsonObject {
         this.path = path;
     }
 
-    static JsonObject empty(String file) {
+    private static JsonObject empty(String file) {
         return new JsonObject(file, "");
     }
 
-    static JsonObject parse(String file, byte[] bytes) {
+    /** {@return the object in a file, or an empty one if there is no such file} */
+    static JsonObject read(Folder folder, String file) {
+        return folder.hasFile(file) ? parse(file, folder.bytes(file)) : empty(file);
+    }
+
+    private static JsonObject parse(String file, byte[] bytes) {
         try (JsonReader reader = new JsonReader(new StringReader(new String(bytes, StandardCharsets.UTF_8)))) {
             reader.setStrictness(Strictness.STRICT);
             if (read(file, reader) instanceof JsonObject object && reader.peek() == JsonToken.END_DOCUMENT) {
@@ -80,6 +86,10 @@ final class JsonObject {
             objects.add(object);
         }
         return objects;
+    }
+
+    boolean isObject(String name) {
+        return members.get(name) instanceof JsonObject;
     }
 
     List<String> names() {

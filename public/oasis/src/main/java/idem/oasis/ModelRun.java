@@ -27,10 +27,6 @@ final class ModelRun {
     static final String RETURN_PERIODS = "return_period:i";
 
     private static final String SETTINGS = "analysis_settings.json";
-    private static final String COMMAND_LINE = "oasislmf.json";
-
-    /** Those of Oasis's own options that change the losses, as {@link #COMMAND_LINE} names them. */
-    private static final String LOSS_OPTIONS = ".*(alloc_rule|random_generator|effective_damageability|peril_filter).*";
 
     /** An event's random numbers are kept in one array. */
     private static final long MAX_RANDOM_NUMBERS = 2_000_000_000;
@@ -57,20 +53,13 @@ final class ModelRun {
         options = new Options(wiring.input(), OPTIONS);
         String file = folder.hasFile(SETTINGS) ? SETTINGS : PORTFOLIO + SETTINGS;
         streamed = !folder.hasFile(file);
-        settings = AnalysisSettings.read(
-                file, streamed ? JsonObject.empty(file) : JsonObject.parse(file, folder.bytes(file)));
+        JsonObject analysis = JsonObject.read(folder, file);
+        settings = AnalysisSettings.read(file, analysis);
         if (!streamed && settings.requests().isEmpty()) {
             throw new InvalidInputException(file, "asks for no results; set gul_output, il_output or ri_output");
         }
-        if (folder.hasFile(COMMAND_LINE)) {
-            for (String name :
-                    JsonObject.parse(COMMAND_LINE, folder.bytes(COMMAND_LINE)).names()) {
-                if (name.matches(LOSS_OPTIONS)) {
-                    throw new InvalidInputException(
-                            COMMAND_LINE,
-                            name + " is not read from this file; move it to settings.csv, as docs/oasis.md describes");
-                }
-            }
+        if (!streamed) {
+            OtherSettings.refuseDefaults(folder, wiring.input().files(), analysis);
         }
         String bins = folder.firstOf("static/damage_bin_dict", "model_data/damage_bin_dict", "model/damage_bin_dict");
         model = bins.substring(0, bins.indexOf('/') + 1);
@@ -158,7 +147,7 @@ final class ModelRun {
             directories.add(PORTFOLIO);
         }
         if (kinds.contains("ri")) {
-            directories.addAll(Programme.reinsuranceDirectories(folder, PORTFOLIO));
+            directories.addAll(Reinsurance.directories(folder));
             if (directories.size() == 1) {
                 throw new InvalidInputException(
                         settings.file(), "ri_output is true, but there is no " + PORTFOLIO + "RI_1/");

@@ -288,6 +288,24 @@ class FinancialModuleTest {
     }
 
     @Test
+    void aStepOfReinsuranceThatIsLeftFromEarlierTablesIsRefused() throws Exception {
+        reinsured();
+        String net = folder.run().rows("rils");
+        folder.text("input/ri_layers.json", "{\"1\": {}, \"2\": {}}");
+        assertThat(folder.run().rows("rils")).isEqualTo(net);
+
+        folder.text("input/ri_layers.json", "{\"1\": {}}");
+        folder.assertRefused("input/ri_layers.json: does not list input/RI_2/");
+    }
+
+    @Test
+    void anOptionInOasissOwnConfigurationIsNotPassedOver() {
+        reinsured();
+        folder.text("oasislmf.json", "{\"kernel_alloc_rule_il\": 1}");
+        folder.assertRefused("oasislmf.json: kernel_alloc_rule_il is not read from this file");
+    }
+
+    @Test
     void aLayerWithoutAnOutputIsRefused() {
         reinsured();
         folder.addRow("input/fm_policytc.csv", "1,1,2,1");

@@ -231,6 +231,48 @@ class ReportsTest {
         folder.assertRefused("oasislmf.json: kernel_alloc_rule_gul is not read from this file");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "model_settings": {"footprint_set": {"default": "f"}}    | footprint_set
+            "model_settings": {"vulnerability_set": "v"}             | vulnerability_set
+            "model_settings": {"string_parameters": [{"name": "footprint_set", "default": "f"}]} | footprint_set
+            "model_default_samples": 10                              | model_default_samples
+            "computation_settings": {"kernel_alloc_rule_gul": 2}     | kernel_alloc_rule_gul
+            "computation_settings": {"integer_parameters": [{"name": "kernel_alloc_rule_il", "default": 1}]} | kernel_alloc_rule_il
+            "computation_settings": {"model_custom_gulcalc": "own"}  | model_custom_gulcalc
+            """)
+    void aDefaultOfTheModelsIsNotPassedOver(String member, String name) {
+        folder.text(SETTINGS, folder.text(SETTINGS).replace("\"number_of_samples\": 2,", ""));
+        folder.text("meta-data/Model_Settings.json", "{" + member + "}");
+        folder.assertRefused("meta-data/Model_Settings.json: " + name + " is not read from this file");
+    }
+
+    @Test
+    void theModelsSettingsMayHaveAnyName() {
+        folder.text("oasislmf.json", "{\"model_settings_json\": \"./meta/wind.json\"}");
+        folder.text("meta/wind.json", "{\"model_settings\": {\"footprint_set\": \"f\"}}");
+        folder.assertRefused("meta/wind.json: footprint_set is not read from this file");
+    }
+
+    @Test
+    void defaultsOfTheModelsThatTheAnalysisOverridesChangeNothing() throws Exception {
+        String expected = folder.run().rows("gul_S1_palt");
+        folder.text("model_settings.json", """
+                {"model_default_samples": 10, "lookup_settings": {"supported_perils": [{"id": "WTC"}]},
+                 "model_settings": {"event_set": {"default": "h"}, "event_occurrence_id": {"default": "lt"},
+                                    "boolean_parameters": [{"name": "surge", "default": true}]},
+                 "computation_settings": {"boolean_parameters": [{"name": "gulmc_effective_damageability", "default": false}]}}
+                """);
+        assertThat(folder.run().rows("gul_S1_palt")).isEqualTo(expected);
+    }
+
+    @Test
+    void aMissingStepOfReinsuranceIsRefused() {
+        folder.text("input/ri_layers.json", "{\"1\": {}, \"2\": {}}");
+        folder.assertRefused(
+                "input/ri_layers.json: lists step 2 of reinsurance, but there is no input/RI_2/fm_programme");
+    }
+
     @Test
     void occurrencesInCsvNeedTheNumberOfYears() {
         folder.files.remove("settings.csv");

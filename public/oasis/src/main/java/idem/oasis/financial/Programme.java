@@ -28,8 +28,6 @@ public record Programme(
         boolean net,
         boolean byGroundUp,
         Optional<Tree> tree) {
-    private static final String REINSURANCE = "RI_";
-
     /**
      * Reads the policies in {@code directory}.
      *
@@ -39,15 +37,6 @@ public record Programme(
             Folder folder, String directory, Items items, boolean numbered, boolean byGroundUp) {
         return new ProgrammeReader(folder, directory, items.ids(), Optional.of(items))
                 .read(numbered, false, byGroundUp);
-    }
-
-    /** {@return the directory of each step of reinsurance, in inuring order} */
-    public static List<String> reinsuranceDirectories(Folder folder, String directory) {
-        List<String> directories = new ArrayList<>();
-        for (int step = 1; folder.has(directory + REINSURANCE + step + "/fm_programme"); step++) {
-            directories.add(directory + REINSURANCE + step + "/");
-        }
-        return directories;
     }
 
     /** {@return this programme, and then those in {@code directories}, each of which takes the outputs of the one before} */
