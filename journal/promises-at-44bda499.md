@@ -14,6 +14,6 @@ Those last three audits passed. A script lost lines of a finished run's log thro
 The commit lacks the later fixes to logs, identities, slow votes, the growth of a group, the memo and downloads, which no audit has met.
 
 ## Leads
-- **A fetch across two restarts** said that 12 results had no intact copy, in `dealt_outages` with seed 1 at `6f40b962`. Another client got them at the same time. That was before the fix of listings, and was not repeated.
+- **A fetch across two restarts** said that 12 results had no intact copy, in `dealt_outages` with seed 1 at `6f40b962`. Another client got them at the same time. It was a listing, from before the fix of those, and has [a page](bugs/fetch-across-restarts-calls-results-gone.md).
 - **A sixth copy** of a program and its input was still there after 200 s, in `trimmed` with seed 1 at the same commit. The check now bounds only results, which is what the manual promises.
 - **An erring node went unnoticed** in one of `SpotCheckTest`'s three seeds at `1eb7dc63`. A few commits later all of ten seeds found it, the slowest after 783 of 1,000 results. No code of the checks had changed, so the test probably depends on its schedule.

@@ -33,7 +33,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -103,11 +102,13 @@ final class ResultsCommand extends Subcommand {
         manifest.prepare(out);
         Map<String, String> remarks = new HashMap<>();
         status.unconfirmed().forEach(name -> remarks.put(name, ResultsReport.UNCONFIRMED));
-        Set<String> unreachable = Set.copyOf(client.unreachable(status.id()));
+        Reply.Unreachable sought = client.seekCopies(status.id());
+        List<String> unreachable = sought.names();
+        boolean isUndecided = out == null && !sought.sure();
         if (out == null) {
             unreachable.forEach(name -> remarks.put(name, ResultsReport.UNREACHABLE));
         } else {
-            if (!unreachable.isEmpty()) {
+            if (!unreachable.isEmpty() && sought.sure()) {
                 Errors.warn(
                         stderr(),
                         unreachable.size() + " of the results have no copy on a live node;"
@@ -131,7 +132,8 @@ final class ResultsCommand extends Subcommand {
                         status.error(),
                         results,
                         remarks),
-                outcomeIfAtHand(client, status),
+                isUndecided ? Optional.empty() : outcomeIfAtHand(client, status),
+                isUndecided,
                 "on the cluster's disks; start a node on any other disk that survives, or run the program again");
         if (out != null && status.phase() == Phase.RUNNING) {
             Errors.warn(
@@ -179,6 +181,7 @@ final class ResultsCommand extends Subcommand {
                 new ResultsReport(
                         found.run(), found.identity(), found.phase(), found.error(), contents.results(), remarks),
                 Optional.empty(),
+                false,
                 "in the archive; restore them from another copy, or run the program again");
     }
 
@@ -231,7 +234,7 @@ final class ResultsCommand extends Subcommand {
                 Stream.concat(listing.results().stream(), found.disputed().stream())
                         .toList(),
                 remarks);
-        return print(report, outcome, "in these folders; name more of the cluster's with --data");
+        return print(report, outcome, false, "in these folders; name more of the cluster's with --data");
     }
 
     /** The disks that hold it may be lost or down, which must not keep anyone from the results. */
@@ -280,7 +283,7 @@ final class ResultsCommand extends Subcommand {
         });
     }
 
-    private int print(ResultsReport report, Optional<Outcome> outcome, String advice) {
+    private int print(ResultsReport report, Optional<Outcome> outcome, boolean isUndecided, String advice) {
         Optional<Thrown> thrown = outcome.map(Outcome::thrown);
         thrown.flatMap(Thrown::describe).ifPresent(warning -> Errors.warn(stderr(), warning));
         json.print(
@@ -288,7 +291,7 @@ final class ResultsCommand extends Subcommand {
                 thrown.map(known -> Ending.withThrown(report.json(), known)).orElseGet(report::json));
         // A listing only reports, as status does. Whoever takes the results will go on to use them.
         Optional<String> shortfall =
-                report.shortfall(advice).or(() -> out == null ? Optional.empty() : report.failure());
+                report.shortfall(isUndecided, advice).or(() -> out == null ? Optional.empty() : report.failure());
         shortfall.ifPresent(why -> Errors.say(stderr(), why));
         return shortfall.isPresent() ? ExitCode.RUN_FAILED : ExitCode.DONE;
     }

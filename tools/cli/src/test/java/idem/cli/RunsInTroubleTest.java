@@ -110,6 +110,28 @@ class RunsInTroubleTest {
         assertThat(succeed("status", "--json").out()).contains("\"unreachable_results\":1");
     }
 
+    /** A folder among the uploads keeps the store from opening, while the node leads. */
+    @Test
+    void aLiveHolderThatSaysNothingIsNotSaidToLackItsCopy() throws Exception {
+        succeed("cluster", "up", "--nodes", 1, "--heap", "256m", "--cores", 1);
+        succeed("submit", "hello");
+        succeed("cluster", "down");
+        Path obstacle = Files.createDirectories(cluster.resolve("node-0/data/blobs/uploads/folder/obstacle"));
+        Thread up = Thread.startVirtualThread(() -> invoke("cluster", "up"));
+
+        Invocation listing = invoke("results");
+        while (listing.out().isEmpty() && up.isAlive()) {
+            Thread.sleep(200);
+            listing = invoke("results");
+        }
+        Files.delete(obstacle);
+        up.join();
+
+        assertThat(listing.exitCode()).isOne();
+        assertThat(listing.out()).contains("hello.txt  (unreachable)");
+        assertThat(listing.err()).contains("has yet to say what its disk holds").doesNotContain("no intact copy");
+    }
+
     @Test
     void aRunWhoseReceiptIsLostIsStillShown() throws IOException {
         succeed("cluster", "up", "--nodes", 1, "--heap", "256m", "--cores", 1);

@@ -42,6 +42,9 @@ public final class Leadership implements BlobCatalogue {
     /** A node that was down can join only once there is a leader. */
     private static final long TIME_TO_JOIN_MS = 3_000;
 
+    /** A node that a new leader suspects may be starting again, which takes longer than an election. */
+    private static final long TIME_TO_START_MS = 15_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
 
     private final Term term;
@@ -351,7 +354,10 @@ public final class Leadership implements BlobCatalogue {
     }
 
     private CompletableFuture<Reply> unreachable(Ledger ledger, long run) {
-        boolean sure = clock.millis() >= TIME_TO_JOIN_MS && census.hasHeardFromAllOf(ledger.roster());
+        boolean allAreLive = ledger.roster().disks().stream()
+                .allMatch(node -> node.isLive() || node.standing().isRetired());
+        boolean sure = clock.millis() >= (allAreLive ? TIME_TO_JOIN_MS : TIME_TO_START_MS)
+                && census.hasHeardFromAllOf(ledger.roster());
         return ledger.run(run)
                 .map(known -> census.unreachableResults(ledger, known, replicationCheck))
                 .orElseGet(() -> CompletableFuture.completedFuture(List.of()))

@@ -249,11 +249,16 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Lists the names of a run's results of which no live node has a sound copy, as far as the leader knows. */
     public List<String> unreachable(long run) {
+        return seekCopies(run).names();
+    }
+
+    /** Does the same, and says whether the leader had become sure of it by the end of the wait. */
+    public Reply.Unreachable seekCopies(long run) {
         var deadline = new AwakeDeadline(HOLDERS_WAIT);
         while (true) {
             Reply.Unreachable reply = line.ask(new Request.Unreachable(run), Reply.Unreachable.class);
             if (reply.sure() || deadline.hasPassed()) {
-                return reply.names();
+                return reply;
             }
             LeaderClient.pause(Timeouts.RETRY);
         }

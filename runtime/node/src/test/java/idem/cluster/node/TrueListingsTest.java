@@ -10,6 +10,7 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.time.Timeouts;
+import idem.cluster.transport.Address;
 import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
 import java.nio.file.Files;
@@ -95,6 +96,31 @@ class TrueListingsTest {
                     CompletableFuture.supplyAsync(() -> cluster.client.unreachable(1), Thread::startVirtualThread);
             Thread.sleep(Timeouts.SLOW_ANSWER.plusSeconds(1));
             Files.delete(obstacle);
+
+            assertThat(unreachable.join()).isEmpty();
+        }
+    }
+
+    /** The other two elect a leader, which soon suspects the third. */
+    @Test
+    void norIsOneThatJoinsSomeSecondsAfterAnElection() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            cluster.awaitSettled(3);
+            SavedResult result = LeavingDisksTest.squares(cluster).getFirst();
+            Address late = cluster.client.status().leader().address();
+            InProcessCluster.await(() -> Files.exists(LeavingDisksTest.copyOf(result, cluster, late)));
+            cluster.kill(List.of(late));
+            for (Address node : cluster.addresses()) {
+                if (!node.equals(late)) {
+                    Files.deleteIfExists(LeavingDisksTest.copyOf(result, cluster, node));
+                }
+            }
+            cluster.awaitStatus(status -> status.live().size() == 2);
+
+            var unreachable =
+                    CompletableFuture.supplyAsync(() -> cluster.client.unreachable(1), Thread::startVirtualThread);
+            Thread.sleep(Timeouts.SLOW_ANSWER.plusSeconds(1));
+            cluster.start(List.of(late));
 
             assertThat(unreachable.join()).isEmpty();
         }

@@ -70,11 +70,20 @@ public record ResultsReport(
                                 .toList());
     }
 
-    /** Says why some results can't be had, if any can't. The advice says where missing ones were sought, and what to do. */
-    public Optional<String> shortfall(String advice) {
+    /**
+     * Says why some results can't be had, if any can't.
+     *
+     * @param isUndecided whether a node that has not answered may yet have the unreachable ones
+     * @param advice where missing ones were sought, and what to do
+     */
+    public Optional<String> shortfall(boolean isUndecided, String advice) {
         if (remarks.containsValue(DISPUTED) && !RunState.disputesResults(error)) {
             return Optional.of("the disks give two hashes for " + count(DISPUTED)
                     + " of the names, so those are left out; suspect a machine, and run the program again");
+        }
+        if (remarks.containsValue(UNREACHABLE) && isUndecided) {
+            return Optional.of(count(UNREACHABLE) + " of the results can't be reached now, but a node has yet to say"
+                    + " what its disk holds; try again, and see the nodes' logs if this lasts");
         }
         if (remarks.containsValue(UNREACHABLE)) {
             return Optional.of(count(UNREACHABLE) + " of the results have no intact copy on a live node; start the"
