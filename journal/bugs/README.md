@@ -87,6 +87,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [fallback-names-a-lost-chunk](fallback-names-a-lost-chunk.md): A run that had lost a chunk of an open result went back to its fallback for ever.
 - [false-stall-runs-a-sound-run-out-of-memory](false-stall-runs-a-sound-run-out-of-memory.md): A stall that was none ran a sound run out of memory.
 - [faults-put-off-the-end](faults-put-off-the-end.md): Steady faults kept a run from ending after its last result.
+- [fetch-across-restarts-calls-results-gone](fetch-across-restarts-calls-results-gone.md): Across two restarts, `results` said that saved results had no intact copy.
 - [finished-run-is-not-computed-again](finished-run-is-not-computed-again.md): A restored run computed nothing again if a voter's log had it as finished.
 - [first-try-of-a-deleted-run-returns](first-try-of-a-deleted-run-returns.md): An uncommitted submission escapes its run's tombstone.
 - [forgotten-run-is-called-deleted](forgotten-run-is-called-deleted.md): A forgotten run is called deleted, if another with its number was.
