@@ -12,5 +12,15 @@
 
 **Cost.** One more sync for each rewriting. A snapshot of the ledger can still outgrow the 32 MiB; that was not looked into.
 
-**On real processes.** The bug's script gives the index 30 s to shrink, and so still exits with 1: results are collected only at the age of half an hour, and the index needs their room.
-A copy waits 2,100 s, and requires both a rewritten index and over 150 MiB free, where the original took either. It exited with 0, in one run. A tester read the change, and found it justified.
+## The blobs still stayed for half an hour
+
+**Cause.** The bug's script went on failing, since a deleted run's blobs were collected only as any garbage is. A full disk waits just a minute, but it counts as full only with at most 32 MiB free, or for a minute after it has refused a blob.
+The cancel ended the refusals and left about 40 MiB. That this is why the minute did not apply is from reading the code.
+
+**Fix.** The leader remembers for five minutes which blobs the deleted runs had (`DeletedBlobs`). Those go from any disk once they have been untouched for 15 s, which is three of a live client's holds.
+A copy that has been held or written since the deletion gets the usual half hour. A submission that is slower still is asked to store the blob again, as ever, since nothing is named before its holders have been asked.
+If the leader changes first, or a disk is away, the blobs go as other garbage, [whatever restarts come between](killed-clients-upload-blocks-a-run.md).
+
+**Tests.** `DeletedRunsTest.aDeletedRunsBytesGoSoonThoughTheyAreNewAndTheDiskHasRoom` fails without the fix. `CollectorTest.aDeletedRunsBlobGoesSoonUnlessItIsNamedOrHasBeenHeldSince` guards the other side. The bug's script exits with 0, unchanged.
+
+**Cost.** The leader keeps a deleted run's hashes for five minutes. No format or message changes.

@@ -13,8 +13,8 @@ runs that have ended. A client whose upload fails tells the leader, and its blob
 names them. Those of a client that was killed still waited for 30 minutes, which each restart of their node began again.
 
 They now wait for one minute on a disk that is full and [settled](deleted-data-stays-on-disk.md). A live client holds its blobs every 5 s.
-Keeping a blob's age through a restart was rejected. It would have left the half hour, and would have collected at once what a disk that was restored, or has missed a recovery, still holds of a forgotten run.
-`RepairerTest.aKilledClientsUploadGoesSoonFromADiskThatIsFullAndSettled` fails without this. It replaces a test that asked for that age. It costs a field in a survey's answer, and a client that stands still for a minute beside a full disk must store its blobs again.
+A settled disk also [keeps a blob's age through a restart](killed-clients-upload-blocks-a-run.md).
+`RepairerTest.aKilledClientsUploadGoesSoonFromADiskThatIsFullAndSettled` fails without the first. It costs a field in a survey's answer, and a client that stands still for a minute beside a full disk must store its blobs again.
 
 **Test.** `RepairerTest.anOrphanIsCollectedWhileARunIsRunning`, which fails without the fix. `onlyWhatNothingCanNeedIsCollected`
 demanded that any orphan stay while a run was running; it now demands that of one which is about to be named.

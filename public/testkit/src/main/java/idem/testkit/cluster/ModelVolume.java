@@ -10,6 +10,7 @@ import idem.engine.ports.Retention;
 import idem.engine.ports.SharedBytes;
 import idem.testkit.simulation.Timeline;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -129,6 +130,12 @@ final class ModelVolume implements Volume {
                 .filter(disk.repairedLayers::contains)
                 .collect(Collectors.toSet());
         return new BlobAnswer.Stock(page, Set.of(), repaired, List.copyOf(runs), nowMs(), last);
+    }
+
+    /** The model has no time of day. */
+    @Override
+    public Duration ageOfInherited(String sha256) {
+        return Duration.ZERO;
     }
 
     @Override

@@ -56,6 +56,7 @@ public final class Leadership implements BlobCatalogue {
     private final ReplicationCheck replicationCheck;
     private final CurrentPolicy policy;
     private final BlobTracker blobs = new BlobTracker();
+    private final DeletedBlobs deletedBlobs;
     private final CopyCensus census;
     private final MoveBatcher moves;
     private final SaveConfirmer confirmations;
@@ -103,6 +104,7 @@ public final class Leadership implements BlobCatalogue {
         this.clock = new AwakeClock(loop.nanoTime());
         this.policy = new CurrentPolicy(term, calls.generation().equals(ClusterGeneration.FIRST) ? firstVoters : 0);
         this.census = new CopyCensus(term, policy, blobs);
+        this.deletedBlobs = new DeletedBlobs(term.ledger());
         this.moves = new MoveBatcher(term);
 
         this.replicationCheck = new ReplicationCheck(term, holders, policy);
@@ -267,11 +269,13 @@ public final class Leadership implements BlobCatalogue {
                     new IllegalStateException(recovery.delay().why()));
         }
         return term.read()
+                .thenCompose(read -> term.loop()
+                        .offload(() -> deletedBlobs.upTo(read, term.loop().nanoTime())))
                 .thenComposeAsync(
-                        _ -> {
+                        deleted -> {
                             // Both are taken at one moment, so that no blob slips between being spared and being named.
                             Ledger ledger = term.ledger();
-                            Disposal disposal = replicationCheck.disposal(recovery.mayHaveForgotten(ledger));
+                            Disposal disposal = replicationCheck.disposal(recovery.mayHaveForgotten(ledger), deleted);
                             return term.loop()
                                     .offload(() -> new Wanted(
                                             blobs.of(ledger),

@@ -124,7 +124,7 @@ final class ReplicationCheck {
         hashes.forEach(sha256 -> givenUpNs.put(sha256, term.loop().nanoTime()));
     }
 
-    BlobCatalogue.Disposal disposal(boolean halted) {
+    BlobCatalogue.Disposal disposal(boolean halted, List<BlobCatalogue.Deletion> deletions) {
         givenUpNs.values().removeIf(sinceNs -> term.loop().nanoTime() - sinceNs > GIVEN_UP_FOR_NS);
         return new BlobCatalogue.Disposal(
                 halted,
@@ -132,7 +132,8 @@ final class ReplicationCheck {
                         .flatMap(naming -> naming.blobs.stream())
                         .map(BlobRef::sha256)
                         .collect(Collectors.toSet()),
-                Set.copyOf(givenUpNs.keySet()));
+                Set.copyOf(givenUpNs.keySet()),
+                deletions);
     }
 
     private BiPredicate<BlobRef, List<Integer>> isQuorum(Roster roster) {

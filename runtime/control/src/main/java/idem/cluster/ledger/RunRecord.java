@@ -166,7 +166,7 @@ public record RunRecord(
     }
 
     /** Lists the durable blobs that it names. */
-    Stream<BlobRef> blobs() {
+    public Stream<BlobRef> blobs() {
         return Stream.concat(state.durableBlobs().stream(), origin.blobs());
     }
 

@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -76,6 +78,24 @@ class BlobFolderTest {
 
         BlobAnswer.Stock stock = folder.stock();
         assertThat(stock.nowMs() - stock.durable().getFirst().writtenMs()).isBetween(0L, 60_000L);
+    }
+
+    /** A blob that nothing names is collected at the age of half an hour. */
+    @Test
+    void aRestartDoesNotMakeABlobYoungAgain() throws IOException {
+        Content blob = Content.of(new RetentionClass.Durable(), bytes(100));
+        folder.write(blob.writes(1).iterator().next());
+        Duration age = Duration.ofMinutes(29);
+        Files.setLastModifiedTime(
+                root.resolve("copies").resolve(blob.sha256()),
+                FileTime.from(Instant.now().minus(age)));
+
+        open();
+        assertThat(folder.ageOfInherited(blob.sha256())).isGreaterThanOrEqualTo(age);
+
+        assertThat(folder.hold(blob.sha256(), 100, 0)).isTrue();
+        open();
+        assertThat(folder.ageOfInherited(blob.sha256())).isLessThan(Duration.ofMinutes(5));
     }
 
     @Test

@@ -414,7 +414,7 @@ class RepairerTest {
                     shelves.store(0).forRun(2).putCheckpoint(1, bytes(4)).get();
             shelves.named.put(result.sha256(), result);
             shelves.running.add(2L);
-            shelves.disposal = new BlobCatalogue.Disposal(false, Set.of(orphan.sha256()), Set.of());
+            shelves.disposal = new BlobCatalogue.Disposal(false, Set.of(orphan.sha256()), Set.of(), List.of());
             try (Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop, Duration.ZERO)) {
                 eventually(() -> shelves.disksWith(ofEnded).isEmpty());
                 assertThat(List.of(orphan, ofRunning))

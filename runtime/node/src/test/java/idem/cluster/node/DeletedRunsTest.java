@@ -77,6 +77,20 @@ class DeletedRunsTest {
     }
 
     @Test
+    void aDeletedRunsBytesGoSoonThoughTheyAreNewAndTheDiskHasRoom() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Path copy = LeavingDisksTest.copyOf(
+                    LeavingDisksTest.squares(cluster).getFirst(),
+                    cluster,
+                    cluster.addresses().getFirst());
+
+            cluster.client.delete(cluster.client.status().runs().getFirst().identity());
+
+            InProcessCluster.await(() -> Files.notExists(copy));
+        }
+    }
+
+    @Test
     void theDisksKnowOfADeletionAndAHoldAsSoonAsTheClientDoes() throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
             LeavingDisksTest.squares(cluster);

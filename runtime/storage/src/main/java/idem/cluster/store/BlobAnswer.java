@@ -25,6 +25,7 @@ public sealed interface BlobAnswer {
      * @param nowMs on the clock that stamped the copies
      * @param last the hash after which the next page begins, or null if there is none
      * @param wantsRoom whether the disk is full, and can hold no run that the cluster has forgotten
+     * @param expired if it can hold no such run, the copies that its index does not name, and that are old if the time before its node began is counted
      */
     record Stock(
             List<DurableCopy> durable,
@@ -33,7 +34,8 @@ public sealed interface BlobAnswer {
             List<Long> checkpointedRuns,
             long nowMs,
             @Nullable String last,
-            boolean wantsRoom)
+            boolean wantsRoom,
+            Set<String> expired)
             implements BlobAnswer {
         public Stock(
                 List<DurableCopy> durable,
@@ -42,11 +44,11 @@ public sealed interface BlobAnswer {
                 List<Long> checkpointedRuns,
                 long nowMs,
                 @Nullable String last) {
-            this(durable, doubted, repairedLayers, checkpointedRuns, nowMs, last, false);
+            this(durable, doubted, repairedLayers, checkpointedRuns, nowMs, last, false, Set.of());
         }
 
-        Stock wantingRoom(boolean wanted) {
-            return new Stock(durable, doubted, repairedLayers, checkpointedRuns, nowMs, last, wanted);
+        Stock ofSettledDisk(boolean isFull, Set<String> old) {
+            return new Stock(durable, doubted, repairedLayers, checkpointedRuns, nowMs, last, isFull, old);
         }
     }
 

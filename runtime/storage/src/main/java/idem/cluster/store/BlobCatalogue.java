@@ -30,14 +30,24 @@ public interface BlobCatalogue {
      * @param halted whether none may go, since the control group has forgotten something
      * @param spared the hashes of those that are about to be named
      * @param givenUp the hashes of those that need not wait, since their upload has failed
+     * @param deletions the recent ones, whose blobs wait only briefly
      */
-    record Disposal(boolean halted, Set<String> spared, Set<String> givenUp) {
-        public static final Disposal USUAL = new Disposal(false, Set.of(), Set.of());
+    record Disposal(boolean halted, Set<String> spared, Set<String> givenUp, List<Deletion> deletions) {
+        public static final Disposal USUAL = new Disposal(false, Set.of(), Set.of(), List.of());
 
         boolean allows(String sha256) {
             return !halted && !spared.contains(sha256);
         }
+
+        /** A copy that has been touched since its run was deleted is somebody else's. */
+        boolean wasDeletedAfter(long touchedNs, String sha256) {
+            return deletions.stream()
+                    .anyMatch(deletion -> deletion.atNs - touchedNs > 0 && deletion.hashes.contains(sha256));
+        }
     }
+
+    /** The hashes of the blobs of some runs, and when those were seen to be deleted. Other runs may still name them. */
+    record Deletion(long atNs, Set<String> hashes) {}
 
     /** Reflects every change that was committed before the call, or fails: what it leaves out may be deleted. */
     CompletableFuture<Wanted> wanted();

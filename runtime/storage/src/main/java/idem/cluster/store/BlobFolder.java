@@ -3,6 +3,7 @@ package idem.cluster.store;
 import idem.cluster.transport.DistinctLog;
 import idem.cluster.transport.Sha256;
 import idem.engine.ports.Retention;
+import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
@@ -11,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -57,6 +59,9 @@ public final class BlobFolder implements Volume {
 
     private static final long MOST_RESERVED_BYTES = 512 << 20;
 
+    /** A hold renews a file's time only if that is further off than this. */
+    private static final long FILE_TIME_SLACK_MS = 60_000;
+
     /** A small heap means many nodes on this machine, which limits the threads of all of them together. */
     private static final int THREADS = Math.clamp(Runtime.getRuntime().maxMemory() >> 25, 2, 16);
 
@@ -81,6 +86,7 @@ public final class BlobFolder implements Volume {
 
     private final LongSupplier freeBytes;
     private final LongSupplier nanoClock;
+    private final long openedMs;
     private final DistinctLog log = new DistinctLog();
     private final AtomicLong shelved = new AtomicLong();
     private final Object syncTurn = new Object();
@@ -123,6 +129,7 @@ public final class BlobFolder implements Volume {
                                         Long.parseLong(name.group(2)), Integer.parseInt(name.group(3)))));
             }
         }
+        openedMs = nowMs();
     }
 
     /** Says whether a folder that was opened has lost a part that only opening it again makes. */
@@ -220,6 +227,7 @@ public final class BlobFolder implements Volume {
                 return false;
             }
         }
+        renewTimeOf(pathOf(copy).toFile());
         Long readMs = readBackMs.get(sha256);
         if (readMs == null || nowMs() - readMs >= readWithinMs || !Files.exists(pathOf(copy))) {
             verify(copy);
@@ -254,6 +262,15 @@ public final class BlobFolder implements Volume {
                 .collect(Collectors.toSet());
         return new BlobAnswer.Stock(
                 durable, doubted, repaired, after.isEmpty() ? checkpointedRuns() : List.of(), nowMs(), last);
+    }
+
+    @Override
+    public Duration ageOfInherited(String sha256) {
+        if (writtenMs.getOrDefault(sha256, Long.MAX_VALUE) > openedMs) {
+            return Duration.ZERO;
+        }
+        File file = pathOf(new Copy(sha256, new RetentionClass.Durable())).toFile();
+        return Duration.ofMillis(System.currentTimeMillis() - file.lastModified());
     }
 
     @Override
@@ -424,6 +441,14 @@ public final class BlobFolder implements Volume {
             throw new IllegalArgumentException("'" + copy.sha256 + "' is not a SHA-256 in hex");
         }
         return copies.resolve(name);
+    }
+
+    /** Tells the next process that the blob was in use. A disk that can't be written still holds it. */
+    private static void renewTimeOf(File file) {
+        long timeOfDayMs = System.currentTimeMillis();
+        if (Math.abs(timeOfDayMs - file.lastModified()) > FILE_TIME_SLACK_MS) {
+            var _ = file.setLastModified(timeOfDayMs);
+        }
     }
 
     private static List<Path> list(Path folder) throws IOException {

@@ -125,10 +125,7 @@ final class DiskService implements RequestHandler {
             case BlobRequest.Hold(List<BlobRef> blobs, long readWithinMs) -> onDisk(() -> holdAll(blobs, readWithinMs));
             case BlobRequest.Confirm(long run, String identity, RunSerial serial, List<SavedResult> results) ->
                 change(() -> timed(0, () -> names.confirm(run, identity, serial, results)));
-            case BlobRequest.Survey(String after) ->
-                onDisk(() -> volume.stock(after, COPIES_PER_PAGE)
-                        .wantingRoom((isUnwritable() || volume.freeBytes() <= BlobStore.HEADROOM_BYTES)
-                                && names.isSettled()));
+            case BlobRequest.Survey(String after) -> onDisk(() -> survey(after));
             case BlobRequest.Collect collect -> change(() -> collect(collect));
             case BlobRequest.Trim(List<DurableCopy> surplus) ->
                 change(() -> {
@@ -137,6 +134,21 @@ final class DiskService implements RequestHandler {
                     }
                 });
         };
+    }
+
+    /** A disk that may hold a forgotten run gives its operator the whole wait, from the start of its node. */
+    private BlobAnswer survey(String after) throws IOException {
+        BlobAnswer.Stock page = volume.stock(after, COPIES_PER_PAGE);
+        if (!names.isSettled()) {
+            return page;
+        }
+        return page.ofSettledDisk(
+                isUnwritable() || volume.freeBytes() <= BlobStore.HEADROOM_BYTES,
+                page.durable().stream()
+                        .map(DurableCopy::sha256)
+                        .filter(sha256 -> !names.names(sha256)
+                                && volume.ageOfInherited(sha256).compareTo(Collector.ORPHAN_AGE) > 0)
+                        .collect(Collectors.toSet()));
     }
 
     /** A result's name is synced beside its bytes, and not after them, so that it is saved no later. */

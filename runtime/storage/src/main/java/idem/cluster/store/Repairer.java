@@ -40,11 +40,6 @@ public final class Repairer implements AutoCloseable {
     private static final int REPAIRS_AT_ONCE = 256;
     /** A disk fetches a whole blob before it finds that it can't write it, so it is then sent none for this long. */
     private static final Duration REST = Duration.ofSeconds(5);
-    /** A blob is stored before the control state names it. Whoever takes longer than this holds it, or must store it again. */
-    private static final Duration ORPHAN_AGE = Duration.ofMinutes(30);
-
-    /** A live client holds its blobs every few seconds, so a full disk need not wait long for those of one that was killed. */
-    private static final int TIMES_SOONER_WHEN_FULL = 30;
 
     /** Stand-ins leave a quarter of a disk's room for blobs free, however large it is and whatever else it is used for. */
     private static final int HELD_PER_FREE_BYTE = 3;
@@ -54,13 +49,13 @@ public final class Repairer implements AutoCloseable {
 
     private final Disks disks;
     private final BlobCatalogue catalogue;
-    private final Duration orphanAge;
     private final Loop loop;
     /** Lasts until the repairer is closed. */
     private final Operation<Void> life;
 
     private final DistinctLog log = new DistinctLog();
     private final DiskLister surveys;
+    private final Collector collector;
     private final Trimmer trimmer;
     private final LayerRepairer layerRepairer;
     /** For each blob, the holders that a survey found without it. */
@@ -93,14 +88,14 @@ public final class Repairer implements AutoCloseable {
 
     /** Starts at once, and runs until it is closed. */
     public Repairer(Transport transport, DiskDirectory directory, BlobCatalogue catalogue, Loop loop) {
-        this(transport, directory, catalogue, loop, ORPHAN_AGE);
+        this(transport, directory, catalogue, loop, Collector.ORPHAN_AGE);
     }
 
     Repairer(Transport transport, DiskDirectory directory, BlobCatalogue catalogue, Loop loop, Duration orphanAge) {
         this.loop = loop;
         this.disks = new Disks(transport, directory, loop);
         this.catalogue = catalogue;
-        this.orphanAge = orphanAge;
+        collector = new Collector(disks, orphanAge);
         life = new Operation<>(loop);
         surveys = new DiskLister(disks, life);
         layerRepairer = new LayerRepairer(disks, catalogue, life);
@@ -140,7 +135,9 @@ public final class Repairer implements AutoCloseable {
         surveyed.forEach(survey -> note(survey, blobs));
         boolean mayLackBytes = mayLackBytes(blobs);
         for (DiskLister.Survey survey : surveyed) {
-            survey.pages().forEach(page -> collect(survey.disk(), page, isKept, wanted, mayLackBytes));
+            if (collector.collect(survey, isKept, wanted, mayLackBytes)) {
+                surveys.hurry(survey.disk());
+            }
         }
         if (!wanted.disposal().halted()) {
             for (DiskLister.Survey survey : surveyed) {
@@ -254,28 +251,6 @@ public final class Repairer implements AutoCloseable {
             marks.computeIfAbsent(sha256, _ -> new HashSet<>()).add(disk);
         } else {
             marks.computeIfPresent(sha256, (_, others) -> others.remove(disk) && others.isEmpty() ? null : others);
-        }
-    }
-
-    /** Whoever names a blob holds it first, and a disk deletes none that has been held since it was surveyed. */
-    private void collect(
-            Disk disk,
-            BlobAnswer.Stock stock,
-            Predicate<String> isKept,
-            BlobCatalogue.Wanted wanted,
-            boolean sparesStarts) {
-        List<Long> ended = stock.checkpointedRuns().stream()
-                .filter(run -> !wanted.runningRuns().contains(run))
-                .toList();
-        BlobCatalogue.Disposal disposal = wanted.disposal();
-        List<DurableCopy> orphans = stock.durable().stream()
-                .filter(copy -> !isKept.test(copy.sha256()) && disposal.allows(copy.sha256()))
-                .filter(copy -> stock.nowMs() - copy.writtenMs()
-                                > orphanAge.toMillis() / (stock.wantsRoom() ? TIMES_SOONER_WHEN_FULL : 1)
-                        || disposal.givenUp().contains(copy.sha256()))
-                .toList();
-        if (!ended.isEmpty() || !orphans.isEmpty()) {
-            var _ = disks.ask(disk, new BlobRequest.Collect(ended, orphans, sparesStarts), Disks.LONG_TIMEOUT);
         }
     }
 

@@ -2,6 +2,7 @@ package idem.cluster.store;
 
 import idem.engine.ports.Retention;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,9 @@ public interface Volume extends AutoCloseable {
     default BlobAnswer.Stock stock() throws IOException {
         return stock("", Integer.MAX_VALUE);
     }
+
+    /** Returns how long ago an earlier process last wrote or held a durable copy, by the time of day, or zero if this one has. */
+    Duration ageOfInherited(String sha256);
 
     void retainCheckpoints(long run, Retention retention) throws IOException;
 
