@@ -160,6 +160,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [key-starts-a-second-run-beside-a-forgotten-one](key-starts-a-second-run-beside-a-forgotten-one.md): A key started a second run while a live disk knew the first.
 - [key-takes-another-program-after-an-upgrade](key-takes-another-program-after-an-upgrade.md): After an upgrade, a key gave a changed program the old program's results.
 - [key-takes-one-program-for-another](key-takes-one-program-for-another.md): `--key` took one of a jar's programs for another.
+- [killed-clients-upload-blocks-a-run](killed-clients-upload-blocks-a-run.md): Each restart made garbage young again.
 - [lagging-voter-refuses-new-seats](lagging-voter-refuses-new-seats.md): A voter that had missed a change of seats refused the new ones.
 - [lagging-voter-surveys-old-seats](lagging-voter-surveys-old-seats.md): After a power cut, a voter that had missed a change of seats never reopened.
 - [large-task-holds-its-shard](large-task-holds-its-shard.md): One task with a large argument stopped every object of its shard.
