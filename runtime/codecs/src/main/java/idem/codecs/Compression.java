@@ -27,6 +27,11 @@ final class Compression {
 
     private static final int DEFLATE_LEVEL = 4;
 
+    /** A Zstandard frame begins with four bytes that are always the same, one of flags, and one for its window unless a flag says that it has none. */
+    private static final int ZSTD_FLAGS_AT = 4, ZSTD_WINDOW_AT = 5, ZSTD_NO_WINDOW = 0x20;
+
+    private static final int ZSTD_WINDOW_OF_8_MIB = 0x68;
+
     private Compression() {}
 
     /** {@return exactly {@code length} bytes, unpacked from all of {@code packed} after {@code start}} */
@@ -35,7 +40,8 @@ final class Compression {
         int size = packed.length - start;
         int unpacked = switch (codec) {
             case SNAPPY -> new SnappyDecompressor().decompress(packed, start, size, content, 0, length);
-            case ZSTD -> new ZstdDecompressor().decompress(packed, start, size, content, 0, length);
+            case ZSTD ->
+                new ZstdDecompressor().decompress(withSmallWindow(packed, start), start, size, content, 0, length);
             case LZ4_RAW -> new Lz4Decompressor().decompress(packed, start, size, content, 0, length);
             case GZIP -> gunzip(new ByteArrayInputStream(packed, start, size), content);
             default -> throw new IOException(codec.name());
@@ -67,6 +73,17 @@ final class Compression {
             packed.write(piece, 0, deflater.getNextOutIndex());
         } while (deflater.getAvailOut() == 0);
         return packed.toByteArray();
+    }
+
+    /** The library refuses a window over 8 MiB, although it keeps none: it looks back into the whole of its output. */
+    private static byte[] withSmallWindow(byte[] packed, int start) {
+        if ((packed[start + ZSTD_FLAGS_AT] & ZSTD_NO_WINDOW) != 0
+                || Byte.toUnsignedInt(packed[start + ZSTD_WINDOW_AT]) <= ZSTD_WINDOW_OF_8_MIB) {
+            return packed;
+        }
+        byte[] frame = packed.clone();
+        frame[start + ZSTD_WINDOW_AT] = ZSTD_WINDOW_OF_8_MIB;
+        return frame;
     }
 
     /** Any zlib will do for reading, since a stream has only one content. Reading past the end checks its checksum. */

@@ -16,8 +16,10 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import org.apache.parquet.bytes.BytesUtils;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
@@ -58,7 +60,7 @@ final class Footers {
     }
 
     static Footer read(InputFile file, byte[] footer) throws IOException {
-        FileMetaData metadata = Util.readFileMetaData(new ByteArrayInputStream(footer), footer.length);
+        FileMetaData metadata = parse(footer);
         if (metadata.isSetEncryption_algorithm()) {
             throw encrypted(file);
         }
@@ -99,6 +101,22 @@ final class Footers {
         return new Footer(fields, groups);
     }
 
+    /** {@return what the writer has noted, by key} */
+    static Map<String, String> notesOf(InputFile file) throws IOException {
+        byte[] footer;
+        try {
+            footer = bytesOf(file);
+        } catch (RuntimeException e) {
+            throw new FileRange.Unread(e);
+        }
+        FileMetaData metadata = parse(footer);
+        Map<String, String> notes = new HashMap<>();
+        if (metadata.isSetKey_value_metadata()) {
+            metadata.getKey_value_metadata().forEach(note -> notes.put(note.getKey(), String.valueOf(note.getValue())));
+        }
+        return notes;
+    }
+
     /** {@return a row group's part of the footer, as plain data} The library reads and writes only whole footers. */
     static byte[] describe(org.apache.parquet.format.RowGroup group) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
@@ -123,6 +141,10 @@ final class Footers {
         BytesUtils.writeIntLittleEndian(end, end.size());
         end.writeBytes(MAGIC.getBytes(US_ASCII));
         return end.toByteArray();
+    }
+
+    private static FileMetaData parse(byte[] footer) throws IOException {
+        return Util.readFileMetaData(new ByteArrayInputStream(footer), footer.length);
     }
 
     /** A footer has no checksum. But our own says each type twice, and has nothing that its reader would pass over. */

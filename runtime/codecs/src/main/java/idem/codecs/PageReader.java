@@ -108,7 +108,9 @@ final class PageReader {
         } else if (count > 0) {
             decoder.decode(encoding, content, count, values);
         }
-        return new Page(rows, values.spread(count, nulls), previous.dictionary(), end);
+        Values page = values.spread(count, nulls);
+        LegacyCalendar.refuse(file, field, page);
+        return new Page(rows, page, previous.dictionary(), end);
     }
 
     private static void lookUp(Values dictionary, int[] indexes, int count, PageArrays into) {

@@ -18,8 +18,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Reads the files that {@code peers.py} had pyarrow and DuckDB write. */
+/** Reads the files that {@code peers.py} had pyarrow and DuckDB write, and three of Spark 4.1.2. */
 class PeersFilesTest {
     static List<String> samples() {
         return List.of(
@@ -144,6 +145,24 @@ class PeersFilesTest {
         assertThat(Table.splits(file("pyarrow-empty"), 1)).isEmpty();
         assertThatThrownBy(() -> Table.open(file("pyarrow-brotli")).numbers("n"))
                 .hasMessageContaining("the column n is compressed with BROTLI");
+    }
+
+    /** At level 20, each of its frames names a window of 32 MiB. */
+    @Test
+    void readsZstandardWhateverItsWindow() throws IOException {
+        assertThat(Table.open(file("spark-zstd-20")).longIntegers("id"))
+                .isEqualTo(LongStream.range(0, 200).toArray());
+    }
+
+    /** Both files have 1 January of the years 1, 500, 1000, 1500 and 2000. They are named after Spark's modes of rebasing. */
+    @ParameterizedTest
+    @ValueSource(strings = {"day", "moment"})
+    void refusesEarlyDatesOnlyInSparksLegacyCalendar(String column) throws IOException {
+        assertThat(Table.open(file("spark-corrected")).texts(column))
+                .extracting(text -> text.substring(0, 10))
+                .containsExactly("0001-01-01", "0500-01-01", "1000-01-01", "1500-01-01", "2000-01-01");
+        assertThatThrownBy(() -> Table.open(file("spark-legacy")).texts(column))
+                .hasMessageContaining("the column " + column + " has early dates in Spark's legacy calendar");
     }
 
     @Test
