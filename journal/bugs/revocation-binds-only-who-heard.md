@@ -24,4 +24,23 @@ The owner's folder, and so any cluster without TLS, is not affected. The protoco
 **Left,** as the open bug `revoked-node-deceives-who-has-not-heard`. A certificate with the role `node` can't be held to the lease, since nodes must talk before there is a leader, and a recovery must work without one.
 By reasoning, a process that reaches only the holder of such a certificate sees the same bytes whether or not it has been revoked, and that holder may claim to lead. Only certificates that expire within moments, and so an authority that is always up, would tell the two apart.
 
-By reading, the second part of the fix widens that bug. An operator's client repeats every revocation that it has heard of, so such a holder could tell it false ones, which it would then make true. That was not tried. Repeating only what the same folder had revoked would end it.
+## The second part of the fix made false revocations true
+
+**Found by** an independent review, by reading.
+
+**How it showed.** A node that had no part in the cluster told an operator's client that a sound certificate was revoked. That client's next command had the real cluster revoke it, for good.
+A second way was older: `idem cluster issue` copied all that the owner's folder had heard into a new node's folder, and a node tells everyone.
+
+**Fix.** A folder notes what was revoked with it in `revoked-here`, once the cluster has confirmed that. Only those serials are repeated, or copied to a node's folder. A client's folder still gets all.
+
+**Test.** `MissedRevocationTest.butNotOneThatItHasOnlyHeardOf` and `norDoesTheOwnerPassThatOnToANewNode`. Both failed without the fix.
+
+**Cost.** What an earlier build revoked is not repeated after a restore, until its serial is revoked once more. A new node learns of other folders' revocations only from the first node that it meets.
+
+## Why the rest can't be closed
+
+This is reasoning. Take a process P that was away, and a node B. In one history B is revoked meanwhile, and in the other it is not, and all other nodes are lost. P has the same files in both, and B sends it the same bytes.
+In the second P must trust B, since a recovery from one surviving disk is promised. So it does in the first. A wait for other nodes only delays that, and an expiry short enough to matter needs the owner's key to be always in reach.
+
+Nor can a node sort B's false revocations out afterwards. B may revoke, and its revocations from before its own must stand, or revoking an operator would revive all whom that one had revoked. P may be the last disk that knows of one of those.
+What P was told before B's revocation and after it differs only in the time, which P has from no source that the others trust. So if a node's key has leaked, the remedy stays a new owner's key.

@@ -107,6 +107,11 @@ public final class Calls {
         return transport.rejection();
     }
 
+    /** See {@link idem.cluster.transport.Revocations#own}. */
+    public Set<String> revokedHere() {
+        return transport.revocations().own();
+    }
+
     /** Returns the serials that this process knows to be revoked. */
     public Set<String> revoked() {
         return transport.revocations().serials();

@@ -37,6 +37,7 @@ public final class AccessClient {
     /** Returns once a majority of the voters has synced the revocation. */
     public void revoke(String serial) {
         line.ask(new Request.Revoke(serial), Reply.Done.class);
+        transport.revocations().addOwn(serial);
     }
 
     /** Returns the serials that the leader knows to be revoked. It sends them before its first answer. */

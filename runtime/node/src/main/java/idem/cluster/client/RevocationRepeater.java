@@ -11,7 +11,7 @@ import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** Revokes again what an operator's folder knows to be revoked, if the cluster has forgotten it in a restore or a recovery. It is thread-safe. */
+/** Revokes again what was revoked with this folder, if the cluster has forgotten it in a restore or a recovery. It is thread-safe. */
 final class RevocationRepeater {
     private final ClusterConfig config;
     private final Calls calls;
@@ -24,7 +24,7 @@ final class RevocationRepeater {
 
     /** Does nothing once the leadership with this draw has been seen to know them all. A try that fails is left to the next call. */
     void inform(Address leader, long draw) {
-        Set<String> known = calls.revoked();
+        Set<String> known = calls.revokedHere();
         if (draw == informedDraw || known.isEmpty() || !mayRevoke()) {
             return;
         }

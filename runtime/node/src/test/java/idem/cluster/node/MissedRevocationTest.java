@@ -11,6 +11,7 @@ import idem.cluster.transport.Address;
 import idem.cluster.transport.Authority;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.FreePorts;
+import idem.cluster.transport.Revocations;
 import idem.cluster.transport.Role;
 import idem.cluster.transport.Transport;
 import java.io.IOException;
@@ -73,6 +74,40 @@ class MissedRevocationTest {
 
             InProcessCluster.await(() -> serves(voter, bob));
             assertThat(serves(voter, ann)).isFalse();
+        }
+    }
+
+    @Test
+    void butNotOneThatItHasOnlyHeardOf() throws IOException {
+        ClusterConfig sound = issue("cat", Role.OPERATOR);
+        hearFalsely(bob, sound);
+        revokeAnn();
+
+        try (var _ = NodeRunner.start(voter);
+                var client = ClusterClient.connect(bob)) {
+            var _ = client.awaitMembers(1);
+
+            InProcessCluster.await(() -> serves(voter, bob));
+            assertThat(serves(voter, sound)).isTrue();
+        }
+    }
+
+    @Test
+    void norDoesTheOwnerPassThatOnToANewNode() throws IOException {
+        hearFalsely(ClusterConfig.load(root.resolve("owner")), ann);
+
+        var _ = issue("c", Role.NODE);
+
+        assertThat(Revocations.notedIn(root.resolve("c"))).isEmpty();
+    }
+
+    /** A node's certificate, away from the cluster, tells a client that a sound one is revoked. */
+    private void hearFalsely(ClusterConfig client, ClusterConfig sound) throws IOException {
+        Files.writeString(root.resolve("b/revoked"), sound.principal().serial());
+        try (var _ = NodeRunner.start(latecomer);
+                Transport transport = Transport.client(client)) {
+            var _ = new Calls(transport).send(latecomer.address(), new Request.WhyNoLeader(), Duration.ofSeconds(60));
+            InProcessCluster.await(() -> !transport.revocations().serials().isEmpty());
         }
     }
 

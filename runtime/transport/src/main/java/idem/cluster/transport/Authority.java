@@ -119,7 +119,7 @@ public final class Authority {
                     Secrets.createPrivateFolder(copies()).resolve(holder.serial() + ".pem"), List.of(certificate));
             Credentials.in(Secrets.createPrivateFolder(target))
                     .write(keys.getPrivate(), List.of(certificate, own.authority()));
-            Revocations.copy(folder, target);
+            Revocations.copy(folder, target, role);
             ClusterConfig.copy(folder, target);
             return holder;
         } catch (GeneralSecurityException e) {

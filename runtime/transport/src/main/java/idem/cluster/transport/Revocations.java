@@ -18,12 +18,16 @@ import org.jspecify.annotations.Nullable;
  * The serials of the certificates that a process knows to be revoked. The set only grows, so any two merge, and it needs no
  * leader. A node sends its own on each connection as that opens, and again whenever it has grown. It is thread-safe.
  *
- * <p>In a message, and in the file {@code revoked} of a cluster's folder or a data folder, each serial is a line of ASCII.
+ * <p>In a message, and in the file {@code revoked} of a cluster's folder or a data folder, each serial is a line of ASCII. The file
+ * {@code revoked-here} has those that were revoked with that folder. Only they may go from a client to a node, since a client may have
+ * heard the others from a node that was itself revoked.
  */
 public final class Revocations {
     private static final String FILE = "revoked";
+    private static final String OWN_FILE = "revoked-here";
 
     private final Set<String> serials = new ConcurrentSkipListSet<>();
+    private final Set<String> own = new ConcurrentSkipListSet<>();
     private volatile Runnable onGrowth = () -> {};
     private @Nullable Path clusterFolder;
     private @Nullable Path spareFolder;
@@ -31,15 +35,20 @@ public final class Revocations {
 
     /** Reads what the processes that use a folder have noted there. */
     public static Set<String> notedIn(Path folder) throws IOException {
+        return read(folder.resolve(FILE));
+    }
+
+    /** Passes on what the holder of a new certificate with this role may be told. */
+    static void copy(Path from, Path to, Role role) throws IOException {
+        note(read(from.resolve(role == Role.NODE ? OWN_FILE : FILE)), to, FILE);
+    }
+
+    private static Set<String> read(Path file) throws IOException {
         try {
-            return decode(Files.readAllBytes(folder.resolve(FILE)));
+            return decode(Files.readAllBytes(file));
         } catch (NoSuchFileException _) {
             return Set.of();
         }
-    }
-
-    static void copy(Path from, Path to) throws IOException {
-        note(notedIn(from), to);
     }
 
     /** A torn or damaged line costs only itself, and any other node makes up for that. */
@@ -59,10 +68,16 @@ public final class Revocations {
     synchronized void useClusterFolder(Path folder, @Nullable Path spare) throws IOException {
         clusterFolder = folder;
         spareFolder = spare;
-        serials.addAll(notedIn(folder));
+        load(folder);
         if (spare != null && Files.isDirectory(spare)) {
-            serials.addAll(notedIn(spare));
+            load(spare);
         }
+    }
+
+    private void load(Path folder) throws IOException {
+        own.addAll(read(folder.resolve(OWN_FILE)));
+        serials.addAll(notedIn(folder));
+        serials.addAll(own);
     }
 
     /** Reads a node's data folder, and from now on writes there too. */
@@ -78,28 +93,49 @@ public final class Revocations {
         }
     }
 
+    /** Takes note that this process has revoked a certificate. It blocks on the disk. */
+    public void addOwn(String serial) {
+        own.add(serial);
+        add(List.of(serial));
+        saveToClusterFolder();
+    }
+
+    /** Returns the serials that were revoked with this cluster's folder. */
+    public Set<String> own() {
+        return Set.copyOf(own);
+    }
+
     /** Syncs the set to the data folder. It blocks on the disk. */
     public synchronized void save() throws IOException {
         if (serials.isEmpty()) {
             return;
         }
+        saveToClusterFolder();
+        if (dataFolder != null) {
+            note(serials, dataFolder, FILE);
+        }
+    }
+
+    private synchronized void saveToClusterFolder() {
         try {
             if (clusterFolder != null) {
-                note(serials, clusterFolder);
+                saveTo(clusterFolder);
             }
         } catch (IOException _) {
             saveToSpareFolder();
         }
-        if (dataFolder != null) {
-            note(serials, dataFolder);
-        }
+    }
+
+    private void saveTo(Path folder) throws IOException {
+        note(own, folder, OWN_FILE);
+        note(serials, folder, FILE);
     }
 
     private void saveToSpareFolder() {
         try {
             if (spareFolder != null) {
                 Secrets.createPrivateFolder(spareFolder);
-                note(serials, spareFolder);
+                saveTo(spareFolder);
             }
         } catch (IOException _) {
             // The home may be read-only too.
@@ -129,13 +165,13 @@ public final class Revocations {
     }
 
     /** Appends, since several processes may share a cluster's folder. */
-    private static void note(Set<String> all, Path folder) throws IOException {
-        Set<String> noted = notedIn(folder);
+    private static void note(Set<String> all, Path folder, String file) throws IOException {
+        Set<String> noted = read(folder.resolve(file));
         List<String> news =
                 all.stream().filter(serial -> !noted.contains(serial)).toList();
         if (!news.isEmpty()) {
             Files.write(
-                    folder.resolve(FILE),
+                    folder.resolve(file),
                     encode(news),
                     StandardOpenOption.CREATE,
                     StandardOpenOption.APPEND,
