@@ -67,6 +67,7 @@ final class RunCommand extends Subcommand {
         try (var lastWords = new LastWords(stderr(), "interrupted before the run began");
                 LocalCluster cluster = Setup.attempt(() -> start(options, forTwins));
                 ClusterClient client = ClusterClient.connect(cluster.config())) {
+            cluster.temporaryFolder().ifPresent(own -> own.keptByKilled().forEach(this::warnOfKilledRun));
             SubmissionLog submitted = new SubmissionLog(cluster.folder());
             submitted.passOverForgottenNumbers(client, stderr());
             if (checks.confirm()) {
@@ -78,7 +79,7 @@ final class RunCommand extends Subcommand {
             archiver.ifPresent(run::archiveWith);
             cluster.keepFolder(true);
             lastWords.replace(
-                    "interrupted; the results in " + out.describe() + " may be incomplete; " + wayBack(cluster));
+                    "interrupted; the results in " + out.describe() + " may be incomplete; " + wayBack(cluster.folder()));
             submitted.add(new SubmissionLog.Submission(run.id(), identity.toString()), stderr());
             if (checks.confirm()) {
                 TwinSubmitter.submitIfLacking(
@@ -89,7 +90,7 @@ final class RunCommand extends Subcommand {
             try {
                 end = run.follow(out, manifest, stderr());
             } catch (IOException | RuntimeException | VirtualMachineError e) {
-                throw CommandException.runFailed(Errors.describe(e) + "; " + wayBack(cluster), e);
+                throw CommandException.runFailed(Errors.describe(e) + "; " + wayBack(cluster.folder()), e);
             }
             printLog(client, identity);
             cluster.keepFolder(false);
@@ -123,8 +124,11 @@ final class RunCommand extends Subcommand {
         Errors.warn(stderr(), "still waiting: " + why);
     }
 
-    private static String wayBack(LocalCluster cluster) {
-        Path folder = cluster.folder();
+    private void warnOfKilledRun(Path folder) {
+        Errors.warn(stderr(), "an earlier `idem run` was killed; " + wayBack(folder));
+    }
+
+    private static String wayBack(Path folder) {
         return "the run and all that it has saved are kept in " + folder + ": start it with `idem cluster up --cluster "
                 + folder + "`, wait until `idem status --cluster " + folder
                 + "` shows that the run has ended, fetch its results with `idem results --cluster " + folder

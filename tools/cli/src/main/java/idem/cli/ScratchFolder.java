@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.cluster.local.TemporaryFolder;
 import idem.cluster.store.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,17 +9,17 @@ import java.nio.file.Path;
 
 /** A temporary folder that goes when it is closed, or when the process exits. */
 final class ScratchFolder implements AutoCloseable {
-    private final Path path;
+    private final TemporaryFolder folder;
     private final Thread atExit;
 
     ScratchFolder() throws IOException {
-        path = Files.createTempDirectory("idem-");
+        folder = TemporaryFolder.create();
         atExit = new Thread(this::delete);
         Runtime.getRuntime().addShutdownHook(atExit);
     }
 
     Path path() {
-        return path;
+        return folder.path();
     }
 
     @Override
@@ -29,7 +30,7 @@ final class ScratchFolder implements AutoCloseable {
 
     private void delete() {
         try {
-            Folders.delete(path);
+            folder.close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -18,7 +18,6 @@ class KilledRunTest {
 
     @Test
     @Timeout(240)
-    @OpenBug(name = "leftovers-of-killed-commands", symptom = "the temporary clusters")
     void itsTemporaryClusterIsGoneByTheEndOfTheNextRun() throws Exception {
         Process killed = run("first");
         try {
@@ -35,10 +34,34 @@ class KilledRunTest {
         assertThat(clusters()).as("the temporary clusters").isEmpty();
     }
 
+    @Test
+    @Timeout(240)
+    void oneWhoseRunHadBegunIsKeptAndNamedByTheNextRun() throws Exception {
+        Process killed = start("run", "tally", "--set=requests=100000000000", "--nodes", 1, "--out", folder.resolve("first"));
+        try {
+            while (clusters().isEmpty() || !Files.exists(clusters().getFirst().resolve("submitted"))) {
+                assertThat(killed.isAlive()).isTrue();
+                Thread.sleep(50);
+            }
+        } finally {
+            killed.destroyForcibly().waitFor();
+        }
+        Path kept = clusters().getFirst();
+
+        assertThat(run("second").waitFor()).isZero();
+
+        assertThat(clusters()).containsExactly(kept);
+        assertThat(folder.resolve("log")).content().contains("was killed", kept.toString());
+    }
+
     private Process run(String out) throws IOException {
+        return start("run", "hello", "--nodes", 1, "--out", folder.resolve(out));
+    }
+
+    private Process start(Object... words) throws IOException {
         List<String> options = List.of("-cp", System.getProperty("java.class.path"), "-Djava.io.tmpdir=" + folder);
         return OtherBuild.start(
-                options, folder.resolve("log"), "run", "hello", "--nodes", 1, "--out", folder.resolve(out));
+                options, folder.resolve("log"), words);
     }
 
     private List<Path> clusters() throws IOException {

@@ -217,6 +217,29 @@ class LocalFolderTest {
     }
 
     @Test
+    void soDoesOneThatIsKilled() throws Exception {
+        up(1);
+        // Nobody reads this pipe, so the command stands still just before it would start the node.
+        Path log = Files.createDirectory(cluster.resolve("node-1")).resolve("log");
+        assertThat(new ProcessBuilder("mkfifo", log.toString()).start().waitFor()).isZero();
+        List<String> options = List.of("-cp", System.getProperty("java.class.path"));
+        Process add = OtherBuild.start(options, cluster.resolveSibling("said"), "cluster", "add", "--cluster", cluster);
+        try {
+            while (add.isAlive() && !Files.exists(log.resolveSibling("data"))) {
+                Thread.sleep(20);
+            }
+        } finally {
+            add.destroyForcibly().waitFor();
+        }
+        Files.delete(log);
+        assertThat(LocalRoll.members(cluster)).hasSize(2);
+
+        succeed(cluster, "cluster", "up");
+
+        assertThat(LocalRoll.members(cluster)).hasSize(1);
+    }
+
+    @Test
     void aNodeWhoseFolderIsLostStaysRemoved() throws Exception {
         succeed(cluster, "cluster", "init", "--nodes", 4);
         Files.createFile(cluster.resolve("founded"));

@@ -70,7 +70,7 @@ public final class LocalCluster implements AutoCloseable {
     private static final int STARTS_AT_ONCE = Math.max(Runtime.getRuntime().availableProcessors(), 5);
 
     private final Path folder;
-    private final boolean temporary;
+    private final @Nullable TemporaryFolder temporary;
     private final ClusterConfig config;
     private final NodeOptions options;
     private final Lifetime lifetime;
@@ -81,10 +81,9 @@ public final class LocalCluster implements AutoCloseable {
     private final Set<LocalNode> started = new HashSet<>();
 
     private boolean stopped;
-    private boolean folderKept;
     private @Nullable String awaitedRecovery;
 
-    private LocalCluster(Path folder, boolean temporary, NodeOptions options, Lifetime lifetime) throws IOException {
+    private LocalCluster(Path folder, @Nullable TemporaryFolder temporary, NodeOptions options, Lifetime lifetime) throws IOException {
         this.folder = folder.toAbsolutePath();
         this.temporary = temporary;
         this.config = ClusterConfig.load(folder);
@@ -110,17 +109,18 @@ public final class LocalCluster implements AutoCloseable {
     public static LocalCluster start(int nodes, int forTwins, NodeOptions options, boolean tls)
             throws IOException, InterruptedException {
         List<Address> addresses = FreePorts.onLoopback(nodes + forTwins);
-        Path folder = Files.createTempDirectory("idem-");
+        TemporaryFolder temporary = TemporaryFolder.create();
+        Path folder = temporary.path();
         ClusterConfig.create(folder, addresses, tls);
         LocalRoll.reserveForTwins(folder, addresses.subList(nodes, addresses.size()));
-        return new LocalCluster(folder, true, options, Lifetime.TIED).startAll();
+        return new LocalCluster(folder, temporary, options, Lifetime.TIED).startAll();
     }
 
     /** Starts those nodes of an existing cluster folder that are not running, and waits until all have joined. */
     public static LocalCluster start(Path folder, NodeOptions options, Lifetime lifetime)
             throws IOException, InterruptedException {
         try (var _ = lockToStart(folder)) {
-            var cluster = new LocalCluster(folder, false, options, lifetime);
+            var cluster = new LocalCluster(folder, null, options, lifetime);
             if (cluster.isOnlyACopy()) {
                 throw new IOException(cluster.withoutData());
             }
@@ -137,7 +137,7 @@ public final class LocalCluster implements AutoCloseable {
     public static LocalCluster resume(Path folder, NodeOptions options, Lifetime lifetime, Consumer<String> onFailure)
             throws IOException, InterruptedException {
         try (var _ = lockToStart(folder)) {
-            var cluster = new LocalCluster(folder, false, options, lifetime);
+            var cluster = new LocalCluster(folder, null, options, lifetime);
             return hasBeenUp(folder) || cluster.isOnlyACopy() ? cluster.startAsMany(onFailure) : cluster.startAll();
         }
     }
@@ -155,6 +155,7 @@ public final class LocalCluster implements AutoCloseable {
     public static List<LocalNode> grow(Path folder, int count, NodeOptions options, boolean forTwins)
             throws IOException, InterruptedException {
         try (var _ = FolderLock.take(folder)) {
+            LocalRoll.settleAdded(folder);
             List<Address> addresses = new ArrayList<>();
             while (addresses.size() < count) {
                 addresses.add(LocalRoll.add(folder));
@@ -166,19 +167,14 @@ public final class LocalCluster implements AutoCloseable {
 
     private static List<LocalNode> startAdded(Path folder, List<Address> addresses, NodeOptions options)
             throws IOException, InterruptedException {
-        try (var cluster = new LocalCluster(folder, false, options, Lifetime.DETACHED)) {
+        try (var cluster = new LocalCluster(folder, null, options, Lifetime.DETACHED)) {
             List<LocalNode> added = addresses.stream().map(cluster::nodeAt).toList();
             List<String> failures = cluster.launchEach(added);
             // One that has opened its port may have a replica and results by now.
             cluster.leaveRunning();
-            List<LocalNode> running = new ArrayList<>();
-            for (LocalNode node : added) {
-                if (node.process().isPresent()) {
-                    running.add(node);
-                } else if (!node.hasListened()) {
-                    LocalRoll.strikeOff(folder, node.address());
-                }
-            }
+            LocalRoll.settleAdded(folder, added);
+            List<LocalNode> running = added.stream().filter(node -> node.process().isPresent()).toList();
+
             try {
                 if (failures.isEmpty()) {
                     cluster.awaitJoined(added, _ -> true);
@@ -202,7 +198,7 @@ public final class LocalCluster implements AutoCloseable {
     public static List<String> startSurvivors(Path folder, NodeOptions options)
             throws IOException, InterruptedException {
         try (var _ = lockToStart(folder);
-                var cluster = new LocalCluster(folder, false, options, Lifetime.DETACHED)) {
+                var cluster = new LocalCluster(folder, null, options, Lifetime.DETACHED)) {
             if (cluster.isOnlyACopy()) {
                 return List.of(folder + " is a copy without any founder's data, so no node was started from it");
             }
@@ -285,9 +281,16 @@ public final class LocalCluster implements AutoCloseable {
         started.clear();
     }
 
-    /** Says whether a temporary folder is to outlive the nodes, as it must while it has the only copy of something. */
-    public synchronized void keepFolder(boolean kept) {
-        folderKept = kept;
+    /** Returns its folder, if that is a temporary one. */
+    public Optional<TemporaryFolder> temporaryFolder() {
+        return Optional.ofNullable(temporary);
+    }
+
+    /** See {@link TemporaryFolder#keep}. Any other folder always stays. */
+    public synchronized void keepFolder(boolean kept) throws IOException {
+        if (temporary != null) {
+            temporary.keep(kept);
+        }
     }
 
     @Override
@@ -471,7 +474,14 @@ public final class LocalCluster implements AutoCloseable {
                 FolderFormat.require(node.data());
             }
         }
-        return FolderLock.take(folder);
+        FolderLock lock = FolderLock.take(folder);
+        try {
+            LocalRoll.settleAdded(folder);
+            return lock;
+        } catch (IOException | RuntimeException e) {
+            lock.close();
+            throw e;
+        }
     }
 
     /** The mark is outside the data folders, so that a node that has been wiped never founds the cluster again. */
@@ -579,8 +589,8 @@ public final class LocalCluster implements AutoCloseable {
         boolean interrupted = Thread.interrupted();
         try {
             kill(started);
-            if (temporary && !folderKept) {
-                Folders.delete(folder);
+            if (temporary != null) {
+                temporary.close();
             }
         } catch (InterruptedException e) {
             interrupted = true;

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  */
 public final class LocalRoll {
     private static final String ADDED = "added";
+    private static final String ADDING = "adding";
     private static final String REMOVED = "removed";
     private static final String TWINS = "twins";
 
@@ -43,15 +44,34 @@ public final class LocalRoll {
                 .toList();
     }
 
-    /** Lists one more node, at a free port. */
+    /** Lists one more node, at a free port, until {@link #settleAdded} decides whether it stays. */
     static Address add(Path folder) throws IOException {
         List<Address> taken = addresses(folder, ClusterConfig.load(folder));
         Address address = FreePorts.onLoopback(1).getFirst();
         while (taken.contains(address)) {
             address = FreePorts.onLoopback(1).getFirst();
         }
+        append(folder.resolve(ADDING), address);
         append(folder.resolve(ADDED), address);
         return address;
+    }
+
+    /** Clears up after a command that was killed while it added nodes. The caller must hold the {@link FolderLock}. */
+    static void settleAdded(Path folder) throws IOException {
+        if (Files.exists(folder.resolve(ADDING))) {
+            settleAdded(folder, nodesIn(folder, ClusterConfig.load(folder)));
+        }
+    }
+
+    /** Strikes off each new one of the {@code nodes} that is not running, and never opened its port. */
+    static void settleAdded(Path folder, List<LocalNode> nodes) throws IOException {
+        List<String> adding = Files.readAllLines(folder.resolve(ADDING));
+        for (LocalNode node : nodes) {
+            if (adding.contains(node.address().toString()) && node.process().isEmpty() && !node.hasListened()) {
+                strikeOff(folder, node.address());
+            }
+        }
+        Files.deleteIfExists(folder.resolve(ADDING));
     }
 
     /** Stops a node that has left the cluster, for good. Returns false if this folder did not start it. */
