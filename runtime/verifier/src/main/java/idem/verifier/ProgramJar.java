@@ -66,12 +66,25 @@ final class ProgramJar {
     private ProgramJar() {}
 
     static ProgramJar read(Path jar) {
+        return read(jar, true);
+    }
+
+    /** Reads a jar that has come from another machine. If it has a Class-Path, the {@code libraries} stand for that, by their paths. */
+    static ProgramJar readAlone(Path jar, Map<String, byte[]> libraries) {
+        ProgramJar contents = read(jar, false);
+        if (contents.attributes.containsKey(Attributes.Name.CLASS_PATH)) {
+            libraries.forEach(contents.classFiles::putIfAbsent);
+        }
+        return contents;
+    }
+
+    private static ProgramJar read(Path jar, boolean followsClassPath) {
         ProgramJar contents = new ProgramJar();
         if (!Files.isRegularFile(jar)) {
             throw new BadProgramException(jar + ": no such jar file");
         }
         List<Path> classPath = new ArrayList<>(List.of(jar));
-        for (int i = 0; i < classPath.size(); i++) {
+        for (int i = 0; i < (followsClassPath ? classPath.size() : 1); i++) {
             try {
                 // Like the JVM, this looks beside the program's real file, and at what a library names before the next
                 // library.

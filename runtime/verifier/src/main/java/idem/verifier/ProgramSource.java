@@ -77,6 +77,17 @@ public final class ProgramSource {
                 path -> !homeOf(path, program.getClassLoader()).equals(home));
     }
 
+    /**
+     * Reads a jar away from the libraries on its Class-Path, and takes those from what an {@code earlier} check has read.
+     *
+     * @param name as for {@link #ofJar(Path, String)}, or empty
+     */
+    public static ProgramSource ofLoneJar(Path jar, String name, Originals earlier) {
+        ProgramJar contents = ProgramJar.readAlone(jar, earlier.classFiles());
+        String entry = name.isEmpty() ? EntryPoint.find(jar, contents) : EntryPoint.named(name, jar, contents);
+        return new ProgramSource(entry, contents::classFile, contents::isLibrary);
+    }
+
     /** Takes the class files that an earlier check has read. */
     public static ProgramSource of(Originals originals) {
         return new ProgramSource(

@@ -1,5 +1,7 @@
 package idem.cli;
 
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import idem.cli.report.ResultsReport;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
@@ -29,8 +31,12 @@ import org.jspecify.annotations.Nullable;
 final class Downloads implements AutoCloseable {
     private static final int AT_ONCE = 4;
 
+    /** Each fetch waits for a minute, so this is three. */
+    private static final int MOST_FAILURES_IN_A_ROW = 3 * AT_ONCE;
+
     private final Function<BlobRef, byte[]> source;
     private final Predicate<BlobRef> hasLiveHolder;
+    private final boolean needsLeader;
     private final ExecutorService threads =
             Executors.newFixedThreadPool(AT_ONCE, Thread.ofPlatform().daemon().factory());
     private final Map<String, CompletableFuture<?>> started = new LinkedHashMap<>();
@@ -47,11 +53,15 @@ final class Downloads implements AutoCloseable {
     /** For each fetch that gave up though a holder was live, how many blobs had arrived by then. */
     private final Map<Throwable, Long> arrivalsAtFailure = new ConcurrentHashMap<>();
 
+    /** Those of them since the last arrival. */
+    private final Queue<ClusterException> failuresInARow = new ConcurrentLinkedQueue<>();
+
     Downloads(ClusterClient client) {
-        this(client::fetch, client::hasLiveHolder);
+        this(client::fetch, client::hasLiveHolder, client.needsLeaderToFetch());
     }
 
-    Downloads(Function<BlobRef, byte[]> source, Predicate<BlobRef> hasLiveHolder) {
+    Downloads(Function<BlobRef, byte[]> source, Predicate<BlobRef> hasLiveHolder, boolean needsLeader) {
+        this.needsLeader = needsLeader;
         this.source = source;
         this.hasLiveHolder = hasLiveHolder;
     }
@@ -90,6 +100,7 @@ final class Downloads implements AutoCloseable {
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
         away = null;
+        failuresInARow.clear();
         return failed;
     }
 
@@ -147,9 +158,16 @@ final class Downloads implements AutoCloseable {
         if (earlier != null && !hasLiveHolder.test(blob)) {
             throw earlier;
         }
+
+        // Any other client may yet get the rest from a node that is up.
+        ClusterException outage = failuresInARow.peek();
+        if (needsLeader && outage != null && failuresInARow.size() >= MOST_FAILURES_IN_A_ROW) {
+            throw outage;
+        }
         try {
             byte[] content = source.apply(blob);
             arrivals.incrementAndGet();
+            failuresInARow.clear();
             return content;
         } catch (ClusterException e) {
             if (e.getCause() instanceof BlobGoneException) {
@@ -157,6 +175,7 @@ final class Downloads implements AutoCloseable {
             }
             if (hasLiveHolder.test(blob)) {
                 arrivalsAtFailure.put(e, arrivals.get());
+                failuresInARow.add(e);
             } else {
                 away = e;
                 unreachable.add(e);

@@ -92,6 +92,22 @@ final class SubmitCommand extends Subcommand {
         if (cores < 0 || cores > MOST_CORES) {
             throw CommandException.badUsage("--cores must be from 0 to " + MOST_CORES + ", not " + cores);
         }
+        try (var _ = twinOf == null ? null : promiseTwinOf(RunOption.naming(twinOf))) {
+            return checkAndSubmit();
+        }
+    }
+
+    /** A run whose twin no node can wire waits only for a client that is still at work. */
+    private Background<Boolean> promiseTwinOf(RunOption run) {
+        return new Background<>("promise-twin", () -> {
+            try (ClusterClient client = cluster.connect(ClusterClient.USUAL_PATIENCE)) {
+                client.promiseTwin(run.find(client.status()).id());
+                return true;
+            }
+        });
+    }
+
+    private int checkAndSubmit() throws IOException, InterruptedException {
         RunOptions booking = options.booking();
         HashCache hashes = new HashCache(cluster.folder().resolve("input-hashes"));
         program.use(hashes);

@@ -1,5 +1,6 @@
 package idem.cli;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cli.report.ResultsReport;
@@ -29,7 +30,7 @@ class DownloadsTest {
                     waits.incrementAndGet();
                     throw new ClusterException("could not fetch it in 60 s");
                 },
-                isLive)) {
+                isLive, false)) {
             for (int i = 0; i <= 60; i++) {
                 downloads.start(new SavedResult("r" + i, new BlobRef("0".repeat(64), 1, List.of(i / 60))), out);
             }
@@ -53,7 +54,7 @@ class DownloadsTest {
                     }
                     return new byte[1];
                 },
-                _ -> true)) {
+                _ -> true, true)) {
             downloads.start(new SavedResult("during", blob), out);
             assertThat(downloads.awaitFailures()).containsExactly("during");
             downloads.start(new SavedResult("after", blob), out);
@@ -62,6 +63,26 @@ class DownloadsTest {
         }
 
         assertThat(folder.resolve("during")).hasSize(1);
+    }
+
+    @Test
+    void anOutageThatLastsEndsAReadersDownloadWithItsCause(@TempDir Path folder) {
+        OutOption out = CommandLine.populateCommand(new OutOption(), "--out", folder.toString());
+        var waits = new AtomicInteger();
+        try (var downloads = new Downloads(
+                _ -> {
+                    waits.incrementAndGet();
+                    throw new ClusterException("no leader answered in 60 s");
+                },
+                _ -> true,
+                true)) {
+            for (int i = 0; i < 200; i++) {
+                downloads.start(new SavedResult("r" + i, new BlobRef("0".repeat(64), 1, List.of(0))), out);
+            }
+
+            assertThatThrownBy(downloads::awaitSurvivors).hasMessageContaining("no leader answered");
+        }
+        assertThat(waits).hasValueBetween(12, 16);
     }
 
     /** Repair may have put it on disks that the listing does not name. */
@@ -77,7 +98,7 @@ class DownloadsTest {
                     }
                     return new byte[1];
                 },
-                _ -> false)) {
+                _ -> false, false)) {
             downloads.start(result, out);
             assertThat(downloads.awaitFailures()).containsExactly("r");
 

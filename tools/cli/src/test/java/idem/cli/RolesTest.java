@@ -110,6 +110,21 @@ class RolesTest {
     }
 
     @Test
+    void aRunThatANodeHasWiredForItsSubmitterCanBeRetriedAndVerified() throws Exception {
+        found(1);
+        issue("submitter", "ann");
+        Path out = root.resolve("out");
+
+        as("ann", 0, "submit", "hello");
+        as("ann", 0, "submit", "tally", "--set=requests=100", "--input-from=1");
+        as("ann", 0, "submit", "tally", "--set=requests=100", "--audit", "--key=k", "--out", out);
+
+        assertThat(as("ann", 0, "submit", "tally", "--set=requests=100", "--audit", "--key=k"))
+                .contains("is run 3, which had that key");
+        assertThat(Invocation.of("verify", "tally", "--out", out).exitCode()).isZero();
+    }
+
+    @Test
     void aRevocationEndsAWaitAndANewCertificateOwnsTheSameRuns() throws Exception {
         found(1);
         issue("submitter", "ann");

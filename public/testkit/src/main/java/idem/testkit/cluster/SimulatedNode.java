@@ -1,5 +1,6 @@
 package idem.testkit.cluster;
 
+import idem.cluster.ledger.ProgramDigest;
 import idem.cluster.consensus.VoterDisk;
 import idem.cluster.index.RecordLog;
 import idem.cluster.index.ResultIndex;
@@ -159,7 +160,7 @@ final class SimulatedNode implements Machine {
                         stored.getFirst(),
                         stored.subList(1, stored.size()),
                         submission.shards(),
-                        submission.line())));
+                        submission.line()), ProgramDigest.UNKNOWN));
     }
 
     @Override

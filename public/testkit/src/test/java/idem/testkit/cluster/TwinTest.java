@@ -76,10 +76,39 @@ class TwinTest {
 
     /** The run keeps none of its wiring's input, so no node can wire its twin. */
     @Test
-    @OpenBug(name = "run-waits-for-a-twin-that-never-comes", symptom = "the run without a twin has ended")
     void aRunEndsIfNeitherAClientNorANodeCanGiveItATwin() {
         boolean ended = ClusterSimulation.onOwnThread(() -> {
             ClusterSimulation simulation = cluster(SHORT, Conditions.standard(4), 1);
+            long alone = submitUnwirable(simulation);
+
+            boolean stopped = simulation.holdsWithin(
+                    120 * Timeline.SECOND, () -> !run(simulation, alone).isRunning());
+            assertThat(simulation.world.violations).isEmpty();
+            return stopped;
+        });
+
+        assertThat(ended).as("the run without a twin has ended").isTrue();
+    }
+
+    @Test
+    void butItWaitsForAClientThatIsStillWiringOne() {
+        boolean waited = ClusterSimulation.onOwnThread(() -> {
+            ClusterSimulation simulation = cluster(SHORT, Conditions.standard(4), 1);
+            long alone = submitUnwirable(simulation);
+
+            for (int times = 0; times < 10; times++) {
+                var _ = simulation.client.ask(new Request.WiringTwin(alone), Reply.Done.class);
+                if (simulation.holdsWithin(15 * Timeline.SECOND, () -> !run(simulation, alone).isRunning())) {
+                    return false;
+                }
+            }
+            return true;
+        });
+
+        assertThat(waited).isTrue();
+    }
+
+    private long submitUnwirable(ClusterSimulation simulation) {
             assertThat(simulation.start()).isTrue();
             simulation.await(
                     "the first pair did not come",
@@ -98,13 +127,7 @@ class TwinTest {
                     "it stayed queued",
                     600 * Timeline.SECOND,
                     () -> !run(simulation, alone).isQueued());
-            boolean stopped = simulation.holdsWithin(
-                    120 * Timeline.SECOND, () -> !run(simulation, alone).isRunning());
-            assertThat(simulation.world.violations).isEmpty();
-            return stopped;
-        });
-
-        assertThat(ended).as("the run without a twin has ended").isTrue();
+        return alone;
     }
 
     /** A flip may be lost with its node before anybody has seen its effect, and the run is then right. */

@@ -72,6 +72,7 @@ public record Change(
                     Request.Unanswered _,
                     Request.Listing _,
                     Request.GiveUp _,
+                    Request.WiringTwin _,
                     Request.Status _,
                     Request.ListRevoked _,
                     Request.Watch _,

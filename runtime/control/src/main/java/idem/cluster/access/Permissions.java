@@ -53,6 +53,7 @@ public final class Permissions {
             case Request.SkipRuns skip -> skip.lastRun() <= HIGHEST_NUMBER_SKIPPED ? Role.SUBMITTER : Role.NODE;
             case Request.BeginCheck _,
                     Request.GiveUp _,
+                    Request.WiringTwin _,
                     Request.Cancel _,
                     Request.Delete _,
                     Request.Archived _,

@@ -9,6 +9,7 @@ import idem.cluster.transport.Principal;
 import idem.cluster.transport.Role;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
@@ -89,10 +90,7 @@ final class AccessHandler {
     }
 
     private CompletableFuture<Reply> make(Principal who, Request.ForLeader asked) {
-        Request.ForLeader request = asked instanceof Request.Submit submit
-                ? new Request.Submit(
-                        submit.identity(), submit.origin().submittedBy(who.name()), submit.state(), submit.stamp())
-                : asked;
+        Request.ForLeader request = asked instanceof Request.Submit submit ? inNameOf(who, submit) : asked;
         if (who.role().includes(request instanceof Request.Submit ? Role.NODE : Role.OPERATOR)) {
             return handlers.apply(request);
         }
@@ -102,6 +100,14 @@ final class AccessHandler {
                         .or(() -> Permissions.objectionToIdentity(asked, ledger))
                         .map(why -> now(new Reply.Refused(why)))
                         .orElseGet(() -> handlers.apply(request)));
+    }
+
+    /** A first state can hold what no checked program could make, so only a client that could be a node may supply one. */
+    private static Request.Submit inNameOf(Principal who, Request.Submit submit) {
+        Request.Cut cut =
+                who.role().includes(Role.NODE) ? null : Objects.requireNonNullElse(submit.cut(), new Request.Cut(1, 1));
+        return new Request.Submit(
+                submit.identity(), submit.origin().submittedBy(who.name()), submit.state(), submit.stamp(), null, cut);
     }
 
     private void conclude(Asked asked, Attempt attempt, @Nullable Reply reply) {

@@ -1,6 +1,7 @@
 package idem.cluster.leader;
 
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
@@ -10,6 +11,7 @@ import idem.engine.run.RunState;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Has nodes check and wire programs, each for its own build. Only the control thread may call it. */
 record BuildCalls(Term term, Calls calls) {
@@ -26,8 +28,20 @@ record BuildCalls(Term term, Calls calls) {
 
     /** Has a {@code node} wire a run anew, and cut it for some {@code nodes}, as {@link #ask} does. */
     CompletableFuture<Reply> rewire(RunRecord run, NodeRecord node, List<NodeRecord> nodes) {
-        RunState state = run.state();
-        if (state.wiringInput().isEmpty()) {
+        var cut = new Request.Cut(
+                nodes.size(),
+                nodes.stream().mapToInt(each -> each.who().cores()).sum());
+        return wire(run.state(), run.origin().checks().audit(), null, node, cut);
+    }
+
+    /** Has a node wire a submission from the jar and the input that it names, as {@link #ask} does. */
+    CompletableFuture<Reply> wire(Request.Submit submit, NodeRecord node, Request.Cut cut) {
+        return wire(submit.state(), submit.origin().checks().audit(), submit.origin(), node, cut);
+    }
+
+    private CompletableFuture<Reply> wire(
+            RunState state, boolean isAudited, @Nullable Origin claimed, NodeRecord node, Request.Cut cut) {
+        if (state.wiringInput().isEmpty() || state.packs().isEmpty()) {
             return CompletableFuture.completedFuture(new Reply.Refused("its build kept too little to wire it anew"));
         }
         return ask(
@@ -36,9 +50,9 @@ record BuildCalls(Term term, Calls calls) {
                         node.who().build(),
                         term.ledger().locate(state.packs().getLast()),
                         term.ledger().locate(state.wiringInput().getFirst()),
-                        run.origin().checks().audit(),
-                        nodes.size(),
-                        nodes.stream().mapToInt(each -> each.who().cores()).sum()));
+                        isAudited,
+                        cut,
+                        claimed));
     }
 
     /** Picks one of those with the most cores, which probably have the most memory too. */

@@ -129,7 +129,8 @@ public final class Leadership implements BlobCatalogue {
                 rewirer,
                 replicationCheck,
                 confirmations,
-                planCheck);
+                planCheck,
+                new FirstWirings(term, clock, buildCalls));
         this.deletions = new DeletionHandler(term, indexes, ports);
         this.access = new AccessHandler(term, indexes, ports::wallClockMs, this::dispatch);
         foreignDisks.forEach(recovery::haltUnlessReconciled);
@@ -201,6 +202,8 @@ public final class Leadership implements BlobCatalogue {
                 replicationCheck.giveUp(failed.hashes());
                 yield CompletableFuture.completedFuture(new Reply.Done());
             }
+            case Request.WiringTwin(long run) ->
+                CompletableFuture.completedFuture(missingTwins.expectFromClient(run, clock.millis()));
             case Request.Watch watch -> runs.watch(watch);
             case Request.Trace trace -> runs.trace(trace.run());
             case Request.Cancel cancel -> runs.cancel(cancel.run());

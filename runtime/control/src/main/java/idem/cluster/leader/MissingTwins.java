@@ -1,5 +1,7 @@
 package idem.cluster.leader;
 
+import java.util.Optional;
+import idem.engine.run.RunCommand;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
@@ -21,11 +23,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gives a run its twin if no client does, as when the submitter has died. One of the twins' nodes wires that, so the two runs still
- * share no wiring. Only the control thread may call it.
+ * share no wiring. If that node can't, and no client is at work on the twin, the run fails. Only the control thread may call it.
  */
 final class MissingTwins {
     /** A client that is only slower than this finds the twin there, and is content. */
     private static final long PATIENCE_MS = 30_000;
+
+    /** For so long after a node's refusal, or a client's last word, a client may yet bring the twin. */
+    private static final long GRACE_MS = 60_000;
 
     private static final long LOOK_EVERY_MS = 1000;
     private static final Logger LOG = LoggerFactory.getLogger(MissingTwins.class);
@@ -34,7 +39,11 @@ final class MissingTwins {
     private final BuildCalls calls;
     private final ReplicationCheck replicationCheck;
     private final Map<Long, Long> waitingSinceMs = new HashMap<>();
-    private final Map<Long, CompletableFuture<?>> attempts = new HashMap<>();
+
+    /** Each yields why the node refused, if it did. */
+    private final Map<Long, CompletableFuture<Optional<String>>> attempts = new HashMap<>();
+
+    private final Map<Long, Long> lastHopeMs = new HashMap<>();
     private long dueMs;
 
     MissingTwins(Term term, BuildCalls calls, ReplicationCheck replicationCheck) {
@@ -52,11 +61,30 @@ final class MissingTwins {
                 ledger.running().stream().filter(run -> lacksTwin(run, ledger)).toList();
         waitingSinceMs.keySet().retainAll(waiting.stream().map(RunRecord::id).toList());
         attempts.keySet().retainAll(waitingSinceMs.keySet());
+        lastHopeMs.keySet().retainAll(waitingSinceMs.keySet());
         attempts.values().removeIf(CompletableFuture::isCompletedExceptionally);
         for (RunRecord run : waiting) {
             if (nowMs - waitingSinceMs.computeIfAbsent(run.id(), _ -> nowMs) >= PATIENCE_MS) {
-                attempts.computeIfAbsent(run.id(), _ -> wireTwinOf(run, ledger.roster()));
+                attempts.computeIfAbsent(run.id(), _ -> wireTwinOf(run, ledger.roster()))
+                        .exceptionally(_ -> Optional.empty())
+                        .getNow(Optional.empty())
+                        .ifPresentOrElse(why -> failAfterGrace(run, why, nowMs), () -> lastHopeMs.put(run.id(), nowMs));
             }
+        }
+    }
+
+    /** Answers {@link idem.cluster.protocol.Request.WiringTwin}. */
+    Reply expectFromClient(long run, long nowMs) {
+        lastHopeMs.replace(run, nowMs);
+        return new Reply.Done();
+    }
+
+    private void failAfterGrace(RunRecord run, String refusal, long nowMs) {
+        if (nowMs - lastHopeMs.computeIfAbsent(run.id(), _ -> nowMs) >= GRACE_MS) {
+            var _ = term.commit(new Entry.Advance(
+                    run.id(),
+                    new RunCommand.Fail("no client has submitted its twin, and a node could not wire that: " + refusal
+                            + "; submit it again")));
         }
     }
 
@@ -66,7 +94,7 @@ final class MissingTwins {
                 && Twins.partnerOf(run, ledger.runs()).isEmpty();
     }
 
-    private CompletableFuture<Ledger> wireTwinOf(RunRecord run, Roster roster) {
+    private CompletableFuture<Optional<String>> wireTwinOf(RunRecord run, Roster roster) {
         var sides = new Sides(roster.disks());
         List<NodeRecord> nodes = roster.disks().stream()
                 .filter(node -> node.stays() && sides.runsTwins(node))
@@ -75,11 +103,12 @@ final class MissingTwins {
             return CompletableFuture.failedFuture(new IOException("no node for twins is live"));
         }
         return calls.rewire(run, calls.chooseLargest(nodes), nodes).thenCompose(reply -> {
-            if (reply instanceof Reply.Rewired(Rewiring rewiring)) {
-                return replicationCheck.name(rewiring.blobs(), () -> submitIfLacking(run.id(), rewiring));
+            if (reply instanceof Reply.Rewired(Rewiring rewiring, _)) {
+                return replicationCheck.name(rewiring.blobs(), () -> submitIfLacking(run.id(), rewiring)).thenApply(_ -> Optional.empty());
             }
-            LOG.warn("only a client can wire the twin of run {}: {}", run.id(), ((Reply.Refused) reply).why());
-            return CompletableFuture.completedFuture(term.ledger());
+            String why = ((Reply.Refused) reply).why();
+            LOG.warn("only a client can wire the twin of run {}: {}", run.id(), why);
+            return CompletableFuture.completedFuture(Optional.of(why));
         });
     }
 
@@ -92,10 +121,7 @@ final class MissingTwins {
             return CompletableFuture.completedFuture(term.ledger());
         }
         LOG.info("no client has submitted the twin of run {}, so the cluster does", id);
-        RunState state = RunState.submitted(rewiring.plan(), rewiring.packs(), rewiring.shards())
-                .along(rewiring.line())
-                .withInput(run.state().input())
-                .withWiringInput(run.state().wiringInput());
+        RunState state = rewiring.firstState(run.state());
         var identity =
                 new UUID(term.loop().random().nextLong(), term.loop().random().nextLong());
         return term.commitLarge(new Entry.Submit(

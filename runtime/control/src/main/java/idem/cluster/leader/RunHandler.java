@@ -46,6 +46,7 @@ final class RunHandler {
     private final ReplicationCheck replicationCheck;
     private final SaveConfirmer confirmations;
     private final PlanCheck planCheck;
+    private final FirstWirings firstWirings;
     private final List<Watcher> watchers = new ArrayList<>();
 
     /** The submissions that are being looked into, by identity. A client asks again long before a large one has been. */
@@ -61,7 +62,9 @@ final class RunHandler {
             RunRewirer rewirer,
             ReplicationCheck replicationCheck,
             SaveConfirmer confirmations,
-            PlanCheck planCheck) {
+            PlanCheck planCheck,
+            FirstWirings firstWirings) {
+        this.firstWirings = firstWirings;
         this.confirmations = confirmations;
         this.planCheck = planCheck;
         this.rewirer = rewirer;
@@ -81,16 +84,15 @@ final class RunHandler {
                     new Reply.NotYet("too few of the cluster's first nodes have joined to keep a program safe"));
         }
         // A run that the ledger has stays accepted, whatever has become of its blobs.
+        // An entry could follow its deletion in the log, and so begin a run that nobody has checked.
         if (term.ledger().runFor(submit.identity(), submit.origin()).isPresent()) {
-            return accept(submit, List.of());
+            return confirm(submit, CompletableFuture.completedFuture(term.ledger()));
         }
         Optional<String> objection = Twins.objectionTo(submit.origin(), term.ledger());
         if (objection.isPresent()) {
             return CompletableFuture.completedFuture(new Reply.Refused(objection.get()));
         }
-        List<BlobRef> blobs = Stream.concat(submit.origin().blobs(), submit.state().durableBlobs().stream())
-                .filter(Origin::isKnown)
-                .toList();
+        List<BlobRef> blobs = blobsOf(submit);
         // A recovery since the upload has numbered the disks anew. Nothing would ever say that an unknown one has no
         // copy.
         int lastDisk = term.ledger().roster().disks().stream()
@@ -111,8 +113,14 @@ final class RunHandler {
                             refusal.map(CompletableFuture::completedFuture).orElseGet(afresh))
                     .exceptionallyCompose(RunHandler::explain);
         }
-        submissions.values().removeIf(CompletableFuture::isDone);
-        return submissions.computeIfAbsent(submit.identity(), _ -> accept(submit, blobs));
+        Request.Cut cut = submit.cut();
+        return cut == null ? accept(submit) : firstWirings.answer(submit, cut, this::accept);
+    }
+
+    private static List<BlobRef> blobsOf(Request.Submit submit) {
+        return Stream.concat(submit.origin().blobs(), submit.state().durableBlobs().stream())
+                .filter(Origin::isKnown)
+                .toList();
     }
 
     /** Only the list of an input's chunks may outgrow one entry of the log. */
@@ -123,10 +131,14 @@ final class RunHandler {
         return chunks <= FEW_CHUNKS ? term.commit(entry) : term.commitLarge(entry);
     }
 
-    private CompletableFuture<Reply> accept(Request.Submit submit, List<BlobRef> blobs) {
-        return replicationCheck
-                .name(blobs, () -> commit(submit))
-                .thenCompose(ledger -> ledger.runWithIdentity(submit.identity())
+    private CompletableFuture<Reply> accept(Request.Submit submit) {
+        submissions.values().removeIf(CompletableFuture::isDone);
+        return submissions.computeIfAbsent(
+                submit.identity(), _ -> confirm(submit, replicationCheck.name(blobsOf(submit), () -> commit(submit))));
+    }
+
+    private CompletableFuture<Reply> confirm(Request.Submit submit, CompletableFuture<Ledger> recorded) {
+        return recorded.thenCompose(ledger -> ledger.runWithIdentity(submit.identity())
                         .filter(RunRecord::isQueued)
                         .map(run -> indexes.sync(run.listing()).thenApply(_ -> ledger))
                         .orElseGet(() -> CompletableFuture.completedFuture(ledger)))
@@ -190,6 +202,7 @@ final class RunHandler {
     }
 
     void tick(Ledger ledger) {
+        firstWirings.tick();
         watchers.removeIf(watcher -> answer(watcher, ledger));
     }
 

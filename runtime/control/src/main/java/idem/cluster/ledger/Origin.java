@@ -160,6 +160,13 @@ public record Origin(
                 .with(digest);
     }
 
+    /** Replaces what a client has said of its wiring by what a node has found. */
+    public Origin wiredAs(Rewiring first, ProgramDigest found) {
+        return new Origin(name, jar, first.codeSha256(), inputs, first.jdk(), first.build(), submittedAtMillis, booking)
+                .submittedBy(submitter)
+                .with(found);
+    }
+
     Origin after(Rewiring next, int savedResults) {
         List<EarlierBuild> earlier = Stream.concat(earlierBuilds.stream(), Stream.of(asEarlierBuild(savedResults)))
                 .toList();

@@ -2,11 +2,12 @@ package idem.cluster.ledger;
 
 import idem.engine.partition.PlacementOrder;
 import idem.engine.ports.BlobRef;
+import idem.engine.run.RunState;
 import idem.verifier.stored.Tag;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** What a node has made of a run's program and input, for its own build. {@link Origin} and {@link idem.engine.run.RunState} explain the fields. */
+/** What a node has made of a run's program and input, for its own build. {@link Origin} and {@link RunState} explain the fields. */
 public record Rewiring(
         @Tag(1) String build,
         @Tag(2) String jdk,
@@ -15,6 +16,14 @@ public record Rewiring(
         @Tag(5) List<BlobRef> packs,
         @Tag(6) int shards,
         @Tag(7) PlacementOrder line) {
+
+    /** Returns the state of a new run that has this plan, and the input of an {@code other}. */
+    public RunState firstState(RunState other) {
+        return RunState.submitted(plan, packs, shards)
+                .along(line)
+                .withInput(other.input())
+                .withWiringInput(other.wiringInput());
+    }
 
     public List<BlobRef> blobs() {
         return Stream.concat(Stream.of(plan), packs.stream()).toList();

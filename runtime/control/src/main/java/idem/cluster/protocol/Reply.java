@@ -5,6 +5,7 @@ import idem.cluster.access.ChangeIds;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.ProgramDigest;
 import idem.cluster.ledger.Rewiring;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.Tombstones;
@@ -92,6 +93,9 @@ public sealed interface Reply {
 
     record Submitted(long run, RunSerial serial) implements Admission {}
 
+    /** A node is wiring the program, and goes on for as long as the submission is sent again and again. */
+    record StillWiring() implements Admission {}
+
     /** Too few machines hold these blobs of the submission, which may be made again once more do. */
     record StoreAgain(List<BlobRef> blobs) implements Admission {}
 
@@ -121,7 +125,7 @@ public sealed interface Reply {
 
     record Weighed(Load load) implements Reply {}
 
-    record Rewired(Rewiring rewiring) implements Reply {}
+    record Rewired(Rewiring rewiring, ProgramDigest digest) implements Reply {}
 
     /** The submission's key belongs to a run of another program or input. */
     record KeyTaken(String why) implements Admission {}

@@ -121,12 +121,21 @@ public sealed interface Request {
     record CheckPlan(String build, BlobRef plan, BlobRef originals) implements ForBuild {}
 
     /**
-     * Has a program checked and wired anew, for so many nodes and cores. That ends in {@link Reply.Rewired} or {@link Reply.Refused}.
+     * Has a program checked and wired anew. That ends in {@link Reply.Rewired} or {@link Reply.Refused}.
      *
      * @param files the first of {@link RunState#wiringInput}
+     * @param claimed the origin whose jar and hashes the wiring must bear out, if that is only a client's word so far
      */
-    record Rewire(String build, BlobRef originals, BlobRef files, boolean isAudited, int nodes, int cores)
-            implements ForBuild {}
+    record Rewire(
+            String build,
+            BlobRef originals,
+            BlobRef files,
+            boolean isAudited,
+            Cut cut,
+            @Nullable Origin claimed) implements ForBuild {}
+
+    /** For how many nodes and cores a program is cut into shards. */
+    record Cut(int nodes, int cores) {}
 
     /** A request about a node's process or its files, which no protocol of the cluster depends on. */
     sealed interface ForMachine extends Request {}
@@ -213,20 +222,26 @@ public sealed interface Request {
     record HoldsReplica(Address node, List<String> held, List<String> serving, CommitWatermark mark)
             implements ForLeader {}
 
+    /** With a {@code cut}, a node wires the program again, and the run starts from that. The leader drops it if the client has the role of a node. */
     record Submit(
             String identity,
             Origin origin,
             RunState state,
             @Nullable SubmitStamp stamp,
-            @Nullable IdentitySeed seed) implements ForLeader {
+            @Nullable IdentitySeed seed,
+            @Nullable Cut cut)
+            implements ForLeader {
         public Submit(String identity, Origin origin, RunState state, @Nullable SubmitStamp stamp) {
-            this(identity, origin, state, stamp, null);
+            this(identity, origin, state, stamp, null, null);
         }
 
         public Submit(String identity, Origin origin, RunState state) {
             this(identity, origin, state, null);
         }
     }
+
+    /** Says that a client is still wiring a run's twin. */
+    record WiringTwin(long run) implements ForLeader {}
 
     /** Says that a submission has failed, so that its blobs may go at once, unless something else needs them. */
     record GiveUp(List<String> hashes) implements ForLeader {}

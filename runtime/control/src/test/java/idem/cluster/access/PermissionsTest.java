@@ -63,7 +63,7 @@ class PermissionsTest {
         assertThat(rolesOfKinds(Request.class, SUBMIT, Permissions::neededFor))
                 .containsExactlyInAnyOrderEntriesOf(table("""
                 READER WhoLeads WhyNoLeader Status ListRevoked Watch Trace Locate Unreachable Counters Inspect ReadLog
-                SUBMITTER Submit BeginCheck GiveUp SkipRuns Cancel Delete Archived AwaitArchive
+                SUBMITTER Submit BeginCheck GiveUp WiringTwin SkipRuns Cancel Delete Archived AwaitArchive
                 OPERATOR Hold Retain Safeguard Drain Drained Remove Revoke ReadChanges
                 NODE PassOn JoinThrough SurveyNode
                 NODE Allowance Inventory ReadBack EnterGeneration AcceptRestore FoundGroup Unanswered AddTombstones Restore Listing Dispute

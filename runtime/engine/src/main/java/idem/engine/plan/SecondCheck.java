@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 
 /**
  * A cluster's own check of a plan, since a client's may have been altered. The code is checked and rewritten again, and
- * the plan must have just the classes that this gives. The wiring can't be run again without its input, so what it made is
+ * the plan must have just the classes that this gives. The wiring is not run here, and what it made is
  * held to the {@link GraphRules} where it is loaded.
  */
 public final class SecondCheck {

@@ -52,6 +52,7 @@ public final class ClusterClient implements AutoCloseable {
     public static final Duration USUAL_PATIENCE = Duration.ofSeconds(60);
 
     private static final Duration POLL = Duration.ofMillis(20);
+    private static final Duration PROMISE_EVERY = Duration.ofSeconds(5);
     private static final Duration COUNTERS_WAIT = Duration.ofSeconds(1);
 
     /** A node that stays live, and says nothing of its disk for this long, is not waited for. */
@@ -65,9 +66,11 @@ public final class ClusterClient implements AutoCloseable {
     private final Submitter submitter;
     private final RunWatcher watcher;
     private final Duration patience;
+    private final boolean needsLeaderToFetch;
     private final Map<Long, ShardMap> layouts = new ConcurrentHashMap<>();
 
     private ClusterClient(ClusterConfig config, Duration patience) throws IOException {
+        this.needsLeaderToFetch = !config.principal().isNode();
         this.transport = Transport.client(config);
         this.calls = new Calls(transport);
         this.line = new LeaderClient(config, calls, transport.loop(), patience);
@@ -134,6 +137,18 @@ public final class ClusterClient implements AutoCloseable {
     public void sendAhead(CompletableFuture<Originals> code, BlockingQueue<RunInput> files)
             throws InterruptedException {
         submitter.sendAhead(code, files);
+    }
+
+    /** Keeps telling the leader that this process is wiring a run's twin, until it is interrupted. */
+    public void promiseTwin(long run) throws InterruptedException {
+        while (true) {
+            try {
+                line.ask(new Request.WiringTwin(run), Reply.Done.class);
+            } catch (ClusterException _) {
+                // The next leader must be told too, however late it comes.
+            }
+            Thread.sleep(PROMISE_EVERY);
+        }
     }
 
     /** Returns the identity for one submission by this client. */
@@ -257,6 +272,11 @@ public final class ClusterClient implements AutoCloseable {
             }
             LeaderClient.pause(Timeouts.RETRY);
         }
+    }
+
+    /** Says whether nodes serve this client only under a {@link idem.cluster.access.RevocationLease}. */
+    public boolean needsLeaderToFetch() {
+        return needsLeaderToFetch;
     }
 
     /** Says whether any disk that a blob names was live when the cluster was last asked. */

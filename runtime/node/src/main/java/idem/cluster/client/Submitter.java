@@ -163,13 +163,18 @@ final class Submitter {
         } catch (ClusterException e) {
             throw giveUp(uploads, e);
         }
-        for (int attempt = 1; ; attempt++) {
+        for (int attempt = 1; ; ) {
             Origin origin = originOf.apply(stored.get(0), stored.get(1));
             RunState planned = RunState.submitted(stored.get(3), stored.subList(4, stored.size()), submission.shards())
                     .along(submission.line());
             RunState state =
                     wiring.nameIn(planned, stored.get(2), uploads.input().chunksByFile());
-            switch (record(new Request.Submit(identity.toString(), origin, state, stamp, seed))) {
+            var cut = new Request.Cut(cores.length, IntStream.of(cores).sum());
+            switch (record(new Request.Submit(identity.toString(), origin, state, stamp, seed, cut))) {
+                case Reply.StillWiring _ -> {
+                    uploads.holdIfDue();
+                    LeaderClient.pause(Timeouts.RETRY);
+                }
                 case Reply.Submitted submitted -> {
                     latestSerial = submitted.serial();
                     return submitted.run();
@@ -177,7 +182,7 @@ final class Submitter {
                 case Reply.KeyTaken(String why) -> throw giveUp(uploads, new KeyTakenException(why));
                 case Reply.StoreAgain(List<BlobRef> lacking) -> {
                     try {
-                        startAgain(uploads, lacking, attempt);
+                        startAgain(uploads, lacking, attempt++);
                         stored = await(uploads, contents);
                     } catch (ClusterException e) {
                         throw giveUpAfterSending(identity.toString(), uploads, e);

@@ -33,18 +33,15 @@ final class WiringUpload implements FileContent {
         RecordedInput input = program.wiringInput();
         names = input.files();
         handedOver = program.input().files().keySet();
-        SortedMap<String, FileContent> files = new TreeMap<>();
-        input.opened().stream()
-                .filter(name -> Gzip.isItsName(name) || !program.input().files().containsKey(name))
-                .forEach(name -> files.put(name, input.open(name)));
-        if (files.values().stream().mapToLong(FileContent::size).sum() <= RecordedInput.MOST_KEPT_BYTES) {
-            files.forEach((name, file) -> {
-                if (input.isKeptApart(name)) {
-                    apart.put(name, file);
-                } else {
-                    append(name, file);
-                }
-            });
+        for (String name : input.opened()) {
+            if (!Gzip.isItsName(name) && handedOver.contains(name)) {
+                continue;
+            }
+            if (input.isKeptApart(name)) {
+                apart.put(name, input.open(name));
+            } else {
+                append(name, input.open(name));
+            }
         }
     }
 

@@ -1,5 +1,7 @@
 package idem.cluster.input;
 
+import java.util.Optional;
+import idem.verifier.input.RunInput;
 import idem.api.InvalidInputException;
 import idem.api.spi.Gzip;
 import idem.engine.ports.BlobRef;
@@ -49,6 +51,20 @@ public record WiringFiles(
         };
     }
 
+    /** Says which of the files that a wiring of this input has handed over is not what its objects would read, if any. */
+    public Optional<String> objectionTo(RunInput wired, Function<BlobRef, byte[]> fetch) {
+        var fetched = new FetchedChunks(fetch);
+        return wired.files().entrySet().stream()
+                .filter(file -> !isMadeOf(handedOver.getOrDefault(file.getKey(), List.of()), file.getValue(), fetched))
+                .map(file -> "its objects would read other bytes than its wiring as " + file.getKey())
+                .findFirst();
+    }
+
+    private static boolean isMadeOf(List<BlobRef> chunks, FileContent file, FetchedChunks fetched) {
+        return (file instanceof ChunkedFile stored && stored.chunks().equals(chunks))
+                || file.sha256().equals(fileOf(chunks, fetched).sha256());
+    }
+
     private FileContent contentOf(String file, FetchedChunks fetched) {
         Range range = ranges.get(file);
         if (range != null) {
@@ -61,8 +77,7 @@ public record WiringFiles(
         if (names.contains(file)) {
             throw new UnreadableInputError(
                     file,
-                    "is not in the cluster, which keeps the files that only a wiring has read up to "
-                            + (RecordedInput.MOST_KEPT_BYTES >> 20) + " MiB in all");
+                    "is not in the cluster, since its first wiring did not read it, or its build kept only 256 MiB of such files");
         }
         throw new InvalidInputException(file, "no such file in the input");
     }

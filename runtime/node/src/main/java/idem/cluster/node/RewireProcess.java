@@ -1,5 +1,7 @@
 package idem.cluster.node;
 
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.BlobClient;
@@ -31,7 +33,7 @@ final class RewireProcess implements AutoCloseable {
     /** The future fails if the cluster can't store the plan for now. Cancelling it ends the process. */
     CompletableFuture<Reply> start(Request.Rewire request, BlobClient blobs) {
         var reply = new CompletableFuture<Reply>();
-        var _ = closed.thenRun(() -> reply.cancel(false));
+        var _ = CompletableFuture.anyOf(closed, reply).thenRun(() -> reply.cancel(false));
         var _ = reply.thenAccept(answer -> {
             if (answer instanceof Reply.NotYet(String why)) {
                 log.report(why);
@@ -52,7 +54,23 @@ final class RewireProcess implements AutoCloseable {
                 turn.unlock();
             }
         });
-        return reply;
+        return request.claimed() == null ? reply : withoutRetries(reply);
+    }
+
+    /** A client is waiting, and must hear of a failure that may last. */
+    private static CompletableFuture<Reply> withoutRetries(CompletableFuture<Reply> reply) {
+        CompletableFuture<Reply> last = reply.handle((answer, failure) -> {
+            if (failure instanceof CancellationException stopping) {
+                throw stopping;
+            }
+            return switch (answer) {
+                case null -> new Reply.Refused(String.valueOf(Objects.requireNonNullElse(failure.getCause(), failure).getMessage()));
+                case Reply.NotYet(String why) -> new Reply.Refused(why);
+                default -> answer;
+            };
+        });
+        var _ = last.whenComplete((_, _) -> reply.cancel(false));
+        return last;
     }
 
     @Override
@@ -84,14 +102,25 @@ final class RewireProcess implements AutoCloseable {
             Rewirer.send(process.getOutputStream(), answer);
             switch (nextCallOf(process)) {
                 case Rewirer.Call.Fetch(BlobRef blob) ->
-                    answer = blobs.get(blob).join();
+                    answer = await(blobs.get(blob), process);
                 case Rewirer.Call.Store(byte[] content) ->
-                    answer = Rewirer.BLOBS.encode(blobs.putDurable(content).join());
+                    answer = Rewirer.BLOBS.encode(await(blobs.putDurable(content), process));
                 case Rewirer.Call.End(Reply reply) -> {
                     return reply;
                 }
             }
         }
+    }
+
+    /** A blob whose holders are down must not hold up later wirings, once this one has been ended. */
+    private static <T> T await(CompletableFuture<T> transfer, Process process) throws IOException {
+        while (!transfer.handle((_, _) -> true).completeOnTimeout(false, 1, TimeUnit.SECONDS).join()) {
+            if (!process.isAlive()) {
+                transfer.cancel(true);
+                throw new IOException("it ended while it waited for a blob");
+            }
+        }
+        return transfer.join();
     }
 
     private static Rewirer.Call nextCallOf(Process process) throws IOException {

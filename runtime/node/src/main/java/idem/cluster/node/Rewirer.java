@@ -1,5 +1,8 @@
 package idem.cluster.node;
 
+import idem.cluster.ledger.ProgramDigest;
+import idem.cluster.ledger.StoredBlobs;
+import idem.verifier.program.Originals;
 import idem.api.InvalidInputException;
 import idem.cluster.input.WiringFiles;
 import idem.cluster.ledger.Origin;
@@ -81,7 +84,7 @@ final class Rewirer {
         return message;
     }
 
-    private Reply answer(Request.Rewire request) {
+    private Reply answer(Request.Rewire request) throws IOException {
         if (!request.build().equals(Build.id())) {
             return new Reply.NotYet(
                     "this node's JDK or Idem has been replaced while it ran, so it can wire no run anew; restart it");
@@ -95,27 +98,47 @@ final class Rewirer {
         }
     }
 
-    private Reply wire(Request.Rewire request) {
+    private Reply wire(Request.Rewire request) throws IOException {
         WiringFiles files = WiringFiles.CODEC.decode(fetch(request.files()));
-        ProgramSource source = ProgramSource.of(SecondCheck.decode(fetch(request.originals())));
+        byte[] sent = fetch(request.originals());
+        Origin origin = request.claimed();
+        ClaimedOrigin claim = origin == null
+                ? null
+                : new ClaimedOrigin(fetch(origin.jar()), StoredBlobs.inputHashes(fetch(origin.inputs())));
+
+        Originals code = SecondCheck.decode(sent);
+        ProgramSource source = claim == null ? ProgramSource.of(code) : claim.source(code);
         CheckedProgram program = Verifier.check(source, files.open(this::fetch), WIRING_LIMIT);
         if (!files.handedOver().keySet().containsAll(program.input().files().keySet())) {
             return new Reply.Refused("its wiring now hands other files to its objects");
         }
-        Submission plain = Submission.of(program, request.nodes(), request.cores(), _ -> {}, files::handedOver);
+        if (claim == null) {
+            // The first check may have read class files that this one did not, and that a third build's will need.
+            return new Reply.Rewired(cutAndStore(program, files, sent, request), ProgramDigest.UNKNOWN);
+        }
+        return claim.objectionTo(program, files)
+                .or(() -> files.objectionTo(program.input(), this::fetch))
+                .<Reply>map(Reply.Refused::new)
+                .orElseGet(() -> new Reply.Rewired(
+                        cutAndStore(program, files, SecondCheck.encode(program.originals()), request),
+                        ProgramDigest.of(program.originals(), claim.jar())));
+    }
+
+    private Rewiring cutAndStore(CheckedProgram program, WiringFiles files, byte[] originals, Request.Rewire request) {
+        Request.Cut cut = request.cut();
+        Submission plain = Submission.of(program, cut.nodes(), cut.cores(), _ -> {}, files::handedOver);
         Submission submission = request.isAudited() ? plain.audited() : plain;
-        // The first check may have read class files that this one did not, and that a third build's will need.
-        List<BlobRef> packs = Stream.concat(submission.packs().stream(), Stream.of(fetch(request.originals())))
+        List<BlobRef> packs = Stream.concat(submission.packs().stream(), Stream.of(originals))
                 .map(this::store)
                 .toList();
-        return new Reply.Rewired(new Rewiring(
+        return new Rewiring(
                 Build.describe(),
                 Runtime.version().toString(),
                 Origin.codeSha256Of(program),
                 store(submission.plan()),
                 packs,
                 submission.shards(),
-                submission.line()));
+                submission.line());
     }
 
     private byte[] fetch(BlobRef blob) {

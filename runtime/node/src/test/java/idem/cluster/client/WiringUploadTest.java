@@ -99,21 +99,10 @@ class WiringUploadTest {
                 .isSameAs(new WiringUpload(first).asInput().files().get("large.bin"));
     }
 
-    @Test
-    void unlessThatIsTooMuchToKeep() throws IOException {
-        CheckedProgram first = check(RecordedInput.MOST_KEPT_BYTES);
-
-        assertThat(new WiringUpload(first).asInput().files()).isEmpty();
-        assertThatThrownBy(() -> wireAgain(first))
-                .isInstanceOf(InvalidInputException.class)
-                .hasMessageContainingAll("is not in the cluster", "256 MiB");
-    }
-
     /** A node must wire a run again when the run moves to another build. */
     @Test
-    @OpenBug(name = "some-runs-fail-in-an-upgrade", symptom = "is not in the cluster")
     void aRunCanBeWiredAgainHoweverMuchItsWiringRead() throws IOException {
-        CheckedProgram first = check(RecordedInput.MOST_KEPT_BYTES);
+        CheckedProgram first = check(256 << 20);
 
         assertThatCode(() -> wireAgain(first)).doesNotThrowAnyException();
     }

@@ -182,7 +182,7 @@ class OddRequestsTest {
     void noClientChoosesItsRunsIdentity() {
         Request.Submit sound = submissionOf(soundState());
         var chosen =
-                new Request.Submit(UUID.randomUUID().toString(), sound.origin(), sound.state(), null, sound.seed());
+                new Request.Submit(UUID.randomUUID().toString(), sound.origin(), sound.state(), null, sound.seed(), null);
 
         assertThat(ask(Role.SUBMITTER, chosen)).isInstanceOf(Reply.Refused.class);
         assertThat(ask(Role.OPERATOR, chosen)).isInstanceOf(Reply.Refused.class);
@@ -213,7 +213,8 @@ class OddRequestsTest {
                 RunState.submitted(
                         sound.plan(), List.of(ownersResult, sound.packs().getLast()), 1),
                 sound.along(new PlacementOrder(strangers, new int[0], -1, strangers, strangers)))) {
-            assertThat(ask(Role.SUBMITTER, submissionOf(odd))).isInstanceOf(Reply.Submitted.class);
+            assertThat(ask(Role.SUBMITTER, submissionOf(odd))).isInstanceOf(Reply.Refused.class);
+            assertThat(ask(Role.NODE, submissionOf(odd))).isInstanceOf(Reply.Submitted.class);
 
             assertThat(runAsOwner().phase()).isEqualTo(Phase.FINISHED);
         }
@@ -223,7 +224,7 @@ class OddRequestsTest {
     void aSubmissionThatNamesMoreChunksThanOneEntryHoldsIsAccepted() {
         RunState state = soundState().withInput(Collections.nCopies(100_000, store(new byte[1])));
 
-        assertThat(ask(Role.SUBMITTER, submissionOf(state))).isInstanceOf(Reply.Submitted.class);
+        assertThat(ask(Role.NODE, submissionOf(state))).isInstanceOf(Reply.Submitted.class);
     }
 
     private RunStatus runAsOwner() {
@@ -241,7 +242,7 @@ class OddRequestsTest {
     private Request.Submit submissionOf(RunState state) {
         var origin = new Origin("odd", state.plan(), "", state.plan(), "", Build.describe(), 0);
         var seed = new IdentitySeed(UUID.randomUUID().toString(), owner.status().stamp());
-        return new Request.Submit(seed.identity().toString(), origin, state, null, seed);
+        return new Request.Submit(seed.identity().toString(), origin, state, null, seed, null);
     }
 
     private BlobRef store(byte[] content) {

@@ -43,6 +43,6 @@ class RewireProcessTest {
     }
 
     private static Request.Rewire requestFor(String build) {
-        return new Request.Rewire(build, BLOB, BLOB, false, 1, 1);
+        return new Request.Rewire(build, BLOB, BLOB, false, new Request.Cut(1, 1), null);
     }
 }

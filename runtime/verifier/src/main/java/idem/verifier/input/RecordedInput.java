@@ -12,16 +12,12 @@ import java.util.function.Consumer;
 
 /** An input that remembers which of its files were opened, since it takes just those to run a wiring again. It is thread-safe. */
 public final class RecordedInput implements RandomAccessInput {
-    /** A cluster keeps the files that only a wiring has read up to so many bytes in all. Every submission sends them, and few need them. */
-    public static final long MOST_KEPT_BYTES = 256 << 20;
-
     private static final long LEAST_BYTES_KEPT_APART = 1 << 20;
 
     private final Input input;
     private final Consumer<RunInput> onKeptApart;
     private final Map<String, FileContent> keptApart = new HashMap<>();
     private final Set<String> opened = new TreeSet<>();
-    private long bytesApart;
 
     /** @param onKeptApart is told of each such file when it is first opened, so that it can be stored while the wiring reads it */
     public RecordedInput(Input input, Consumer<RunInput> onKeptApart) {
@@ -42,11 +38,8 @@ public final class RecordedInput implements RandomAccessInput {
         }
         FileContent content = RandomAccessInput.open(input, file);
         opened.add(file);
-        if (!Gzip.isItsName(file)
-                && content.size() >= LEAST_BYTES_KEPT_APART
-                && bytesApart + content.size() <= MOST_KEPT_BYTES) {
+        if (!Gzip.isItsName(file) && content.size() >= LEAST_BYTES_KEPT_APART) {
             keptApart.put(file, content);
-            bytesApart += content.size();
             onKeptApart.accept(new RunInput(new TreeMap<>(Map.of(file, content))));
         }
         return content;

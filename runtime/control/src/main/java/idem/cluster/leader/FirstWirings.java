@@ -1,0 +1,101 @@
+package idem.cluster.leader;
+
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.Rewiring;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.twin.Sides;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Has a node wire each submission whose client is not trusted with a first state. The run then starts from what the node has made, and
+ * nothing of the client's wiring is ever loaded. Only the control thread may call it.
+ */
+final class FirstWirings {
+    private static final long KEPT_UNASKED_MS = 60_000;
+
+    /** The wiring is only ever used with the submission that it was made from, whatever is sent under that identity later. */
+    private record Job(Request.Submit submit, CompletableFuture<Reply> wiring, long askedMs) {}
+
+    private final Term term;
+    private final AwakeClock clock;
+    private final BuildCalls calls;
+    private final Map<String, Job> byIdentity = new HashMap<>();
+
+    FirstWirings(Term term, AwakeClock clock, BuildCalls calls) {
+        this.term = term;
+        this.clock = clock;
+        this.calls = calls;
+    }
+
+    /** Answers {@link Reply.StillWiring} until it can {@code admit} the node's version. So no run begins after its client has gone. */
+    CompletableFuture<Reply> answer(
+            Request.Submit submit, Request.Cut cut, Function<Request.Submit, CompletableFuture<Reply>> admit) {
+        Job job = byIdentity.get(submit.identity());
+        if (job == null || job.wiring().isCompletedExceptionally()) {
+            List<NodeRecord> nodes = nodesFor(submit.origin());
+            if (nodes.isEmpty()) {
+                return CompletableFuture.completedFuture(new Reply.NotYet("no node that could wire it is live"));
+            }
+            job = new Job(submit, calls.wire(submit, calls.chooseLargest(nodes), cut), clock.millis());
+        }
+        byIdentity.put(submit.identity(), new Job(job.submit(), job.wiring(), clock.millis()));
+
+        return job.wiring().isDone()
+                ? conclude(job, admit)
+                        .thenApplyAsync(
+                                reply -> {
+                                    byIdentity.remove(submit.identity());
+                                    return reply;
+                                },
+                                term.loop())
+                : CompletableFuture.completedFuture(new Reply.StillWiring());
+    }
+
+    /** Ends the wirings whose clients have stopped asking. */
+    void tick() {
+        byIdentity.values().removeIf(job -> {
+            boolean isAbandoned = clock.millis() - job.askedMs() > KEPT_UNASKED_MS;
+            if (isAbandoned) {
+                job.wiring().cancel(false);
+            }
+            return isAbandoned;
+        });
+    }
+
+    private static CompletableFuture<Reply> conclude(
+            Job job, Function<Request.Submit, CompletableFuture<Reply>> admit) {
+        Request.Submit sent = job.submit();
+        return job.wiring().thenCompose(reply -> {
+            if (reply instanceof Reply.Rewired made) {
+                Rewiring wiring = made.rewiring();
+                return admit.apply(new Request.Submit(
+                        sent.identity(),
+                        sent.origin().wiredAs(wiring, made.digest()),
+                        wiring.firstState(sent.state()),
+                        sent.stamp()));
+            }
+            return CompletableFuture.completedFuture(new Reply.Refused("a node could not wire the program: "
+                    + ((Reply.Refused) reply).why()
+                    + "; only the owner's folder, or one with the role node, may submit what it has wired itself"));
+        });
+    }
+
+    /** Prefers the run's own side, so that a run and its twin are wired on different machines. */
+    private List<NodeRecord> nodesFor(Origin origin) {
+        var sides = new Sides(term.ledger().roster().disks());
+        List<NodeRecord> able = term.ledger().roster().disks().stream()
+                .filter(node -> node.isLive() && node.who().build().equals(origin.buildId()))
+                .toList();
+        List<NodeRecord> preferred = able.stream()
+                .filter(node -> node.stays()
+                        && (origin.checks().isTwin() ? sides.runsTwins(node) : sides.runsOrdinaryRuns(node)))
+                .toList();
+        return preferred.isEmpty() ? able : preferred;
+    }
+}
