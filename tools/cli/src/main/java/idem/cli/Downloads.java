@@ -1,7 +1,5 @@
 package idem.cli;
 
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import idem.cli.report.ResultsReport;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
@@ -14,10 +12,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;

@@ -78,8 +78,8 @@ final class RunCommand extends Subcommand {
             json.nameRun(run.id(), run.identity());
             archiver.ifPresent(run::archiveWith);
             cluster.keepFolder(true);
-            lastWords.replace(
-                    "interrupted; the results in " + out.describe() + " may be incomplete; " + wayBack(cluster.folder()));
+            lastWords.replace("interrupted; the results in " + out.describe() + " may be incomplete; "
+                    + wayBack(cluster.folder()));
             submitted.add(new SubmissionLog.Submission(run.id(), identity.toString()), stderr());
             if (checks.confirm()) {
                 TwinSubmitter.submitIfLacking(

@@ -1,10 +1,8 @@
 package idem.cli;
 
 import idem.cluster.local.TemporaryFolder;
-import idem.cluster.store.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** A temporary folder that goes when it is closed, or when the process exits. */

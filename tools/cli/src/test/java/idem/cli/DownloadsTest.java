@@ -1,7 +1,7 @@
 package idem.cli;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.cli.report.ResultsReport;
 import idem.cluster.client.ClusterException;
@@ -30,7 +30,8 @@ class DownloadsTest {
                     waits.incrementAndGet();
                     throw new ClusterException("could not fetch it in 60 s");
                 },
-                isLive, false)) {
+                isLive,
+                false)) {
             for (int i = 0; i <= 60; i++) {
                 downloads.start(new SavedResult("r" + i, new BlobRef("0".repeat(64), 1, List.of(i / 60))), out);
             }
@@ -54,7 +55,8 @@ class DownloadsTest {
                     }
                     return new byte[1];
                 },
-                _ -> true, true)) {
+                _ -> true,
+                true)) {
             downloads.start(new SavedResult("during", blob), out);
             assertThat(downloads.awaitFailures()).containsExactly("during");
             downloads.start(new SavedResult("after", blob), out);
@@ -98,7 +100,8 @@ class DownloadsTest {
                     }
                     return new byte[1];
                 },
-                _ -> false, false)) {
+                _ -> false,
+                false)) {
             downloads.start(result, out);
             assertThat(downloads.awaitFailures()).containsExactly("r");
 

@@ -2,7 +2,6 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,7 +36,8 @@ class KilledRunTest {
     @Test
     @Timeout(240)
     void oneWhoseRunHadBegunIsKeptAndNamedByTheNextRun() throws Exception {
-        Process killed = start("run", "tally", "--set=requests=100000000000", "--nodes", 1, "--out", folder.resolve("first"));
+        Process killed =
+                start("run", "tally", "--set=requests=100000000000", "--nodes", 1, "--out", folder.resolve("first"));
         try {
             while (clusters().isEmpty() || !Files.exists(clusters().getFirst().resolve("submitted"))) {
                 assertThat(killed.isAlive()).isTrue();
@@ -60,8 +60,7 @@ class KilledRunTest {
 
     private Process start(Object... words) throws IOException {
         List<String> options = List.of("-cp", System.getProperty("java.class.path"), "-Djava.io.tmpdir=" + folder);
-        return OtherBuild.start(
-                options, folder.resolve("log"), words);
+        return OtherBuild.start(options, folder.resolve("log"), words);
     }
 
     private List<Path> clusters() throws IOException {

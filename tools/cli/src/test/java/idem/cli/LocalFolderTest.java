@@ -221,7 +221,8 @@ class LocalFolderTest {
         up(1);
         // Nobody reads this pipe, so the command stands still just before it would start the node.
         Path log = Files.createDirectory(cluster.resolve("node-1")).resolve("log");
-        assertThat(new ProcessBuilder("mkfifo", log.toString()).start().waitFor()).isZero();
+        assertThat(new ProcessBuilder("mkfifo", log.toString()).start().waitFor())
+                .isZero();
         List<String> options = List.of("-cp", System.getProperty("java.class.path"));
         Process add = OtherBuild.start(options, cluster.resolveSibling("said"), "cluster", "add", "--cluster", cluster);
         try {

@@ -104,7 +104,8 @@ final class Client {
                         case Reply.Submitted submitted -> accepted.accept(submitted.run());
                         case Reply.KeyTaken taken ->
                             world.breach(Promise.PROGRESS).accept(taken.why());
-                        case Reply.StoreAgain _, Reply.StillWiring _ -> core.after(REFRESH, () -> submit(identity, code, booking, accepted));
+                        case Reply.StoreAgain _, Reply.StillWiring _ ->
+                            core.after(REFRESH, () -> submit(identity, code, booking, accepted));
                     }
                 });
     }

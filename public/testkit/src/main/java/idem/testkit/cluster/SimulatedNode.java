@@ -1,10 +1,10 @@
 package idem.testkit.cluster;
 
-import idem.cluster.ledger.ProgramDigest;
 import idem.cluster.consensus.VoterDisk;
 import idem.cluster.index.RecordLog;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.NodeIdentity;
+import idem.cluster.ledger.ProgramDigest;
 import idem.cluster.ledger.Rewiring;
 import idem.cluster.node.ClusterMember;
 import idem.cluster.node.Machine;
@@ -153,14 +153,16 @@ final class SimulatedNode implements Machine {
     public CompletableFuture<Reply> rewire(Request.Rewire request, BlobClient blobs) {
         Submission submission = layout.submission();
         return Client.store(submission, blobs)
-                .thenApply(stored -> new Reply.Rewired(new Rewiring(
-                        build,
-                        "",
-                        "",
-                        stored.getFirst(),
-                        stored.subList(1, stored.size()),
-                        submission.shards(),
-                        submission.line()), ProgramDigest.UNKNOWN));
+                .thenApply(stored -> new Reply.Rewired(
+                        new Rewiring(
+                                build,
+                                "",
+                                "",
+                                stored.getFirst(),
+                                stored.subList(1, stored.size()),
+                                submission.shards(),
+                                submission.line()),
+                        ProgramDigest.UNKNOWN));
     }
 
     @Override

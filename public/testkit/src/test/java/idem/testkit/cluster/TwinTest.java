@@ -2,7 +2,6 @@ package idem.testkit.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.cluster.ledger.Checks;
 import idem.cluster.ledger.RunOptions;
 import idem.cluster.ledger.RunRecord;
@@ -98,7 +97,8 @@ class TwinTest {
 
             for (int times = 0; times < 10; times++) {
                 var _ = simulation.client.ask(new Request.WiringTwin(alone), Reply.Done.class);
-                if (simulation.holdsWithin(15 * Timeline.SECOND, () -> !run(simulation, alone).isRunning())) {
+                if (simulation.holdsWithin(
+                        15 * Timeline.SECOND, () -> !run(simulation, alone).isRunning())) {
                     return false;
                 }
             }
@@ -109,24 +109,23 @@ class TwinTest {
     }
 
     private long submitUnwirable(ClusterSimulation simulation) {
-            assertThat(simulation.start()).isTrue();
-            simulation.await(
-                    "the first pair did not come",
-                    60 * Timeline.SECOND,
-                    () -> simulation.world.history.ledger().run(2).isPresent());
-            RunRecord first = run(simulation, 1);
-            RunState state = RunState.submitted(
-                    first.state().plan(),
-                    first.state().packs(),
-                    simulation.world.layout.submission().shards());
-            var accepted =
-                    simulation.client.ask(new Request.Submit("alone", first.origin(), state), Reply.Submitted.class);
-            simulation.await("it was not accepted", 60 * Timeline.SECOND, accepted::isDone);
-            long alone = accepted.join().run();
-            simulation.await(
-                    "it stayed queued",
-                    600 * Timeline.SECOND,
-                    () -> !run(simulation, alone).isQueued());
+        assertThat(simulation.start()).isTrue();
+        simulation.await(
+                "the first pair did not come",
+                60 * Timeline.SECOND,
+                () -> simulation.world.history.ledger().run(2).isPresent());
+        RunRecord first = run(simulation, 1);
+        RunState state = RunState.submitted(
+                first.state().plan(),
+                first.state().packs(),
+                simulation.world.layout.submission().shards());
+        var accepted = simulation.client.ask(new Request.Submit("alone", first.origin(), state), Reply.Submitted.class);
+        simulation.await("it was not accepted", 60 * Timeline.SECOND, accepted::isDone);
+        long alone = accepted.join().run();
+        simulation.await(
+                "it stayed queued",
+                600 * Timeline.SECOND,
+                () -> !run(simulation, alone).isQueued());
         return alone;
     }
 

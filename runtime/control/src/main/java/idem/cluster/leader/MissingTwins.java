@@ -1,7 +1,5 @@
 package idem.cluster.leader;
 
-import java.util.Optional;
-import idem.engine.run.RunCommand;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
@@ -11,11 +9,13 @@ import idem.cluster.ledger.RunRecord;
 import idem.cluster.ledger.Twins;
 import idem.cluster.protocol.Reply;
 import idem.cluster.twin.Sides;
+import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -103,8 +103,10 @@ final class MissingTwins {
             return CompletableFuture.failedFuture(new IOException("no node for twins is live"));
         }
         return calls.rewire(run, calls.chooseLargest(nodes), nodes).thenCompose(reply -> {
-            if (reply instanceof Reply.Rewired(Rewiring rewiring, _)) {
-                return replicationCheck.name(rewiring.blobs(), () -> submitIfLacking(run.id(), rewiring)).thenApply(_ -> Optional.empty());
+            if (reply instanceof Reply.Rewired(Rewiring rewiring, var _)) {
+                return replicationCheck
+                        .name(rewiring.blobs(), () -> submitIfLacking(run.id(), rewiring))
+                        .thenApply(_ -> Optional.empty());
             }
             String why = ((Reply.Refused) reply).why();
             LOG.warn("only a client can wire the twin of run {}: {}", run.id(), why);

@@ -169,7 +169,7 @@ final class RunRewirer {
                 build,
                 node,
                 reply,
-                reply.thenCompose(answer -> answer instanceof Reply.Rewired(Rewiring rewiring, _)
+                reply.thenCompose(answer -> answer instanceof Reply.Rewired(Rewiring rewiring, var _)
                         ? commit(run, rewiring)
                         : CompletableFuture.completedFuture(term.ledger())));
     }

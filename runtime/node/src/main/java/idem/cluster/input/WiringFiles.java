@@ -1,17 +1,16 @@
 package idem.cluster.input;
 
-import java.util.Optional;
-import idem.verifier.input.RunInput;
 import idem.api.InvalidInputException;
 import idem.api.spi.Gzip;
 import idem.engine.ports.BlobRef;
 import idem.engine.wire.RecordCodec;
 import idem.verifier.input.FileContent;
 import idem.verifier.input.RandomAccessInput;
-import idem.verifier.input.RecordedInput;
+import idem.verifier.input.RunInput;
 import idem.verifier.input.UnreadableInputError;
 import idem.verifier.stored.Tag;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.Function;
 

@@ -9,7 +9,6 @@ import idem.cluster.node.FolderFormat;
 import idem.cluster.node.Node;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
-import idem.cluster.store.Folders;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.BootstrapToken;
 import idem.cluster.transport.ClusterConfig;
@@ -83,7 +82,8 @@ public final class LocalCluster implements AutoCloseable {
     private boolean stopped;
     private @Nullable String awaitedRecovery;
 
-    private LocalCluster(Path folder, @Nullable TemporaryFolder temporary, NodeOptions options, Lifetime lifetime) throws IOException {
+    private LocalCluster(Path folder, @Nullable TemporaryFolder temporary, NodeOptions options, Lifetime lifetime)
+            throws IOException {
         this.folder = folder.toAbsolutePath();
         this.temporary = temporary;
         this.config = ClusterConfig.load(folder);
@@ -173,7 +173,8 @@ public final class LocalCluster implements AutoCloseable {
             // One that has opened its port may have a replica and results by now.
             cluster.leaveRunning();
             LocalRoll.settleAdded(folder, added);
-            List<LocalNode> running = added.stream().filter(node -> node.process().isPresent()).toList();
+            List<LocalNode> running =
+                    added.stream().filter(node -> node.process().isPresent()).toList();
 
             try {
                 if (failures.isEmpty()) {

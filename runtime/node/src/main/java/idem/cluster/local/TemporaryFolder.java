@@ -34,7 +34,8 @@ public final class TemporaryFolder implements AutoCloseable {
 
     private TemporaryFolder() throws IOException {
         // A lock on a shared file system may not show on another machine.
-        String host = Files.isReadable(HOST_NAME) ? Files.readAllLines(HOST_NAME).getFirst() : "";
+        String host =
+                Files.isReadable(HOST_NAME) ? Files.readAllLines(HOST_NAME).getFirst() : "";
         disposableMark = "disposable@" + host;
         keptMark = "kept@" + host;
 

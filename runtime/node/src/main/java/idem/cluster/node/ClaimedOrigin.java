@@ -32,7 +32,10 @@ record ClaimedOrigin(byte[] jar, InputHashes inputs) {
             return Optional.of("its input has other files than were hashed");
         }
         return program.wiringInput().opened().stream()
-                .filter(name -> !program.wiringInput().open(name).sha256().equals(inputs.byName().get(name)))
+                .filter(name -> !program.wiringInput()
+                        .open(name)
+                        .sha256()
+                        .equals(inputs.byName().get(name)))
                 .map(name -> name + " does not have the hash that was given for it")
                 .findFirst();
     }

@@ -1,7 +1,5 @@
 package idem.cluster.node;
 
-import java.util.Objects;
-import java.util.concurrent.CancellationException;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.BlobClient;
@@ -11,6 +9,8 @@ import idem.engine.ports.BlobRef;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
@@ -64,7 +64,9 @@ final class RewireProcess implements AutoCloseable {
                 throw stopping;
             }
             return switch (answer) {
-                case null -> new Reply.Refused(String.valueOf(Objects.requireNonNullElse(failure.getCause(), failure).getMessage()));
+                case null ->
+                    new Reply.Refused(String.valueOf(Objects.requireNonNullElse(failure.getCause(), failure)
+                            .getMessage()));
                 case Reply.NotYet(String why) -> new Reply.Refused(why);
                 default -> answer;
             };
@@ -101,8 +103,7 @@ final class RewireProcess implements AutoCloseable {
         while (true) {
             Rewirer.send(process.getOutputStream(), answer);
             switch (nextCallOf(process)) {
-                case Rewirer.Call.Fetch(BlobRef blob) ->
-                    answer = await(blobs.get(blob), process);
+                case Rewirer.Call.Fetch(BlobRef blob) -> answer = await(blobs.get(blob), process);
                 case Rewirer.Call.Store(byte[] content) ->
                     answer = Rewirer.BLOBS.encode(await(blobs.putDurable(content), process));
                 case Rewirer.Call.End(Reply reply) -> {
@@ -114,7 +115,9 @@ final class RewireProcess implements AutoCloseable {
 
     /** A blob whose holders are down must not hold up later wirings, once this one has been ended. */
     private static <T> T await(CompletableFuture<T> transfer, Process process) throws IOException {
-        while (!transfer.handle((_, _) -> true).completeOnTimeout(false, 1, TimeUnit.SECONDS).join()) {
+        while (!transfer.handle((_, _) -> true)
+                .completeOnTimeout(false, 1, TimeUnit.SECONDS)
+                .join()) {
             if (!process.isAlive()) {
                 transfer.cancel(true);
                 throw new IOException("it ended while it waited for a blob");

@@ -1,12 +1,11 @@
 package idem.cluster.node;
 
-import idem.cluster.ledger.ProgramDigest;
-import idem.cluster.ledger.StoredBlobs;
-import idem.verifier.program.Originals;
 import idem.api.InvalidInputException;
 import idem.cluster.input.WiringFiles;
 import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.ProgramDigest;
 import idem.cluster.ledger.Rewiring;
+import idem.cluster.ledger.StoredBlobs;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.transport.Build;
@@ -20,6 +19,7 @@ import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 import idem.verifier.input.UnreadableInputError;
 import idem.verifier.program.CheckedProgram;
+import idem.verifier.program.Originals;
 import idem.verifier.refusal.RefusedException;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -84,7 +84,7 @@ final class Rewirer {
         return message;
     }
 
-    private Reply answer(Request.Rewire request) throws IOException {
+    private Reply answer(Request.Rewire request) {
         if (!request.build().equals(Build.id())) {
             return new Reply.NotYet(
                     "this node's JDK or Idem has been replaced while it ran, so it can wire no run anew; restart it");
@@ -93,6 +93,8 @@ final class Rewirer {
             return wire(request);
         } catch (RefusedException refused) {
             return new Reply.Refused("the check now refuses it, for " + SecondCheck.describe(refused));
+        } catch (IOException e) {
+            return new Reply.Refused("the node can't write the jar to its temporary folder (" + e + ")");
         } catch (BadProgramException | InvalidInputException | UnreadableInputError | MalformedException e) {
             return new Reply.Refused(String.valueOf(e.getMessage()));
         }

@@ -2,14 +2,11 @@ package idem.cluster.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.api.Input;
 import idem.api.InputFile;
-import idem.api.InvalidInputException;
 import idem.api.Program;
 import idem.api.Wiring;
-import idem.bugs.OpenBug;
 import idem.cluster.input.WiringFiles;
 import idem.cluster.transport.Sha256;
 import idem.engine.plan.SecondCheck;
@@ -20,7 +17,6 @@ import idem.verifier.FolderInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 import idem.verifier.input.FileContent;
-import idem.verifier.input.RecordedInput;
 import idem.verifier.input.RunInput;
 import idem.verifier.program.CheckedProgram;
 import java.io.IOException;

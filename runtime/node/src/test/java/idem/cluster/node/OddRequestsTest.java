@@ -181,8 +181,8 @@ class OddRequestsTest {
     @Test
     void noClientChoosesItsRunsIdentity() {
         Request.Submit sound = submissionOf(soundState());
-        var chosen =
-                new Request.Submit(UUID.randomUUID().toString(), sound.origin(), sound.state(), null, sound.seed(), null);
+        var chosen = new Request.Submit(
+                UUID.randomUUID().toString(), sound.origin(), sound.state(), null, sound.seed(), null);
 
         assertThat(ask(Role.SUBMITTER, chosen)).isInstanceOf(Reply.Refused.class);
         assertThat(ask(Role.OPERATOR, chosen)).isInstanceOf(Reply.Refused.class);

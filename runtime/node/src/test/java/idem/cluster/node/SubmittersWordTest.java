@@ -1,8 +1,5 @@
 package idem.cluster.node;
 
-import java.util.Objects;
-import idem.verifier.heap.RawFields;
-import idem.verifier.heap.Layout;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,6 +17,8 @@ import idem.cluster.transport.Role;
 import idem.cluster.transport.Sha256;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
+import idem.verifier.heap.Layout;
+import idem.verifier.heap.RawFields;
 import idem.verifier.input.FileContent;
 import idem.verifier.input.RandomAccessInput;
 import idem.verifier.program.CheckedProgram;
@@ -29,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.jar.Attributes;
 import java.util.jar.JarEntry;
@@ -121,7 +121,8 @@ class SubmittersWordTest {
     void noNodeLoadsAFieldThatNoConstructorWouldSet() throws IOException {
         CheckedProgram forged = check(Timing.class);
         Object timer = forged.objects().getFirst().state();
-        Object time = Objects.requireNonNull(RawFields.getReference(timer, Layout.of(timer.getClass()).offsetOf("time")));
+        Object time = Objects.requireNonNull(
+                RawFields.getReference(timer, Layout.of(timer.getClass()).offsetOf("time")));
         RawFields.putInt(time, Layout.of(Duration.class).offsetOf("nanos"), -1);
 
         assertThat(resultOf(Role.SUBMITTER, forged, NO_JAR, hashes())).isEqualTo("0 ns");
