@@ -10,5 +10,7 @@
 
 **Test.** `DownloadsTest.resultsThatGaveUpInAnOutageAreFetchedOnceItIsOver`, which fails without the fix. With it, the tester's case fetched all 150, in one try.
 
-**Left.** A reader still needs a leader. The command fails if the outage outlasts the wait of its last results, or if another of over a minute hits the second try. The same command then fetches the rest.
-By reading, if no leader ever returns, it fails only after a minute for every four results that are left.
+**Second fix.** If no leader returned, the command failed only after a minute for every four results that were left. A client that needs a leader now stops once twelve fetches in a row have given up, which takes three minutes, and says that no leader answered.
+A refusal never counts as a missing copy, so it calls no result lost. The same command then fetches the rest. `DownloadsTest.anOutageThatLastsEndsAReadersDownloadWithItsCause` saw 200 waits without the fix.
+
+**Cost.** A reader still needs a leader, since a node without one can't tell whether it has been revoked. `idem wait` waits through any outage.

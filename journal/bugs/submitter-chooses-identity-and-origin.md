@@ -14,4 +14,4 @@ Holders of a node's certificate are not checked, since they can write any run th
 
 **Cost.** A submission asks for the status once more, and has one more field in the protocol. That of a submitter or operator is refused if over 256 runs, a newer one among them, are deleted during its upload, or if the cluster goes back to a backup meanwhile.
 
-**Left.** What a run says of its jar and input is still its client's word, which `verify` can refute. Only wiring it again on a node would show it sooner, so this is now listed under the open bug `submitter-is-not-sandboxed`.
+**Left.** What a run said of its jar and input was still its client's word, until [a node wired it again](submitter-is-not-sandboxed.md).
