@@ -24,4 +24,4 @@ in both, and some choice of X has none of them, unless it calls every address th
 **A second reader** agrees, by reasoning, for a client that has never reached the grown cluster, as in the test. Only a scan or a broadcast could find it. The argument did not cover a client that has, but may not write to its folder.
 That one now keeps the addresses in `~/.cache/idem`, at the cost of one file outside the folders that it is given (`itIsFoundByAClientThatSawItGrownButMayNotWriteToItsFolder`, which fails without that). A node is no worse off for an old folder, if it has joined before: its neighbours keep calling it.
 
-**A third reader** agrees with the proof, and changed nothing.
+**A third reader** agrees with the proof, and found one more case that it does not cover. A folder that `idem cluster issue` wrote after the growth named only the founders. It now gets the nodes that the owner's folder knows (`itIsFoundWithAFolderThatWasIssuedAfterItGrew`, which fails without that).

@@ -3,7 +3,10 @@ package idem.cli;
 import idem.cli.report.CertificateList;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
+import idem.cluster.client.KnownNodes;
+import idem.cluster.transport.Address;
 import idem.cluster.transport.Authority;
+import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Principal;
 import idem.cluster.transport.Role;
 import java.io.IOException;
@@ -67,6 +70,7 @@ final class ClusterIssueCommand extends Subcommand {
         var list = new CertificateList(issued, Set.of());
         json.print(list.text(), list.json());
         log(issued);
+        passOnKnownNodes();
         return ExitCode.DONE;
     }
 
@@ -81,6 +85,13 @@ final class ClusterIssueCommand extends Subcommand {
             issued.add(authority.issue(name, role, Duration.ofDays(days), out.resolve(name)));
         }
         return issued;
+    }
+
+    /** The founders may all have gone. */
+    private void passOnKnownNodes() throws IOException {
+        ClusterConfig config = cluster.load();
+        List<Address> known = KnownNodes.forCommand(cluster.folder(), config).all();
+        names.forEach(name -> new KnownNodes(out.resolve(name), config).add(known));
     }
 
     private void log(List<Principal> issued) throws IOException, InterruptedException {

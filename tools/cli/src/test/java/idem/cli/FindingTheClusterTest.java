@@ -128,6 +128,21 @@ class FindingTheClusterTest {
         }
     }
 
+    @Test
+    void itIsFoundWithAFolderThatWasIssuedAfterItGrew() throws Exception {
+        List<Address> addresses = FreePorts.onLoopback(3);
+        ClusterConfig config = ClusterConfig.create(cluster(), addresses.subList(0, 1), true);
+        start(config, addresses, status -> status.settled() && status.voters().size() == 3);
+        Invocation issue =
+                Invocation.of("cluster", "issue", "--cluster", cluster(), "--role=reader", "--out", folder, "ann");
+        assertThat(issue.exitCode()).as(issue.err()).isZero();
+        nodes.get(addresses.getFirst()).close();
+
+        Invocation runs = Invocation.of("runs", "--cluster", folder.resolve("ann"));
+
+        assertThat(runs.exitCode()).as(runs.err()).isZero();
+    }
+
     /** Its copy of the folder names no address at which anybody listens. */
     @Test
     @OpenBug(name = "grown-cluster-unreachable-without-founder", symptom = "no node of the cluster answers")
