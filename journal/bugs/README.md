@@ -402,6 +402,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [small-results-use-up-the-inodes](small-results-use-up-the-inodes.md): Small results used up the inodes, and after the next election the cluster never answered.
 - [small-shared-parts-are-copied](small-shared-parts-are-copied.md): Small parts of a shared value count as each holder's own.
 - [snapshot-takes-the-logs-room](snapshot-takes-the-logs-room.md): A snapshot that had no room took what was left for the log.
+- [some-runs-fail-in-an-upgrade](some-runs-fail-in-an-upgrade.md): A run whose wiring had read over 256 MiB failed in an upgrade.
 - [spawn-rules-skipped](spawn-rules-skipped.md): The rules on a child's interface were skipped when reflection threw.
 - [spill-restart-says-null](spill-restart-says-null.md): A restart for an unreadable spill gave `null` as its reason.
 - [spilling-node-waits-for-a-commit](spilling-node-waits-for-a-commit.md): A node that spills can still stop its objects for a commit.
@@ -422,6 +423,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [stream-of-large-values-is-never-forgotten](stream-of-large-values-is-never-forgotten.md): A stream or history of large values was forgotten at one value a commit.
 - [submitted-file-is-not-synced](submitted-file-is-not-synced.md): A power cut could take a run out of the file `submitted`.
 - [submitter-chooses-identity-and-origin](submitter-chooses-identity-and-origin.md): A submitter could take a deleted run's identity.
+- [submitter-is-not-sandboxed](submitter-is-not-sandboxed.md): Nodes ran whatever first state a submitter sent.
 - [substitute-skips-an-override](substitute-skips-an-override.md): A rewrite skipped the program's own override of a JDK method.
 - [successor-and-founder-evict-each-other](successor-and-founder-evict-each-other.md): Two nodes under one host name replaced each other without end.
 - [successor-loses-its-seat-at-a-drain](successor-loses-its-seat-at-a-drain.md): A node at a removed one's address lost its replica at a mere drain.

@@ -2,14 +2,11 @@ package idem.cluster.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.api.Input;
 import idem.api.InputFile;
-import idem.api.InvalidInputException;
 import idem.api.Program;
 import idem.api.Wiring;
-import idem.bugs.OpenBug;
 import idem.cluster.input.WiringFiles;
 import idem.cluster.transport.Sha256;
 import idem.engine.plan.SecondCheck;
@@ -20,7 +17,6 @@ import idem.verifier.FolderInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 import idem.verifier.input.FileContent;
-import idem.verifier.input.RecordedInput;
 import idem.verifier.input.RunInput;
 import idem.verifier.program.CheckedProgram;
 import java.io.IOException;
@@ -99,21 +95,10 @@ class WiringUploadTest {
                 .isSameAs(new WiringUpload(first).asInput().files().get("large.bin"));
     }
 
-    @Test
-    void unlessThatIsTooMuchToKeep() throws IOException {
-        CheckedProgram first = check(RecordedInput.MOST_KEPT_BYTES);
-
-        assertThat(new WiringUpload(first).asInput().files()).isEmpty();
-        assertThatThrownBy(() -> wireAgain(first))
-                .isInstanceOf(InvalidInputException.class)
-                .hasMessageContainingAll("is not in the cluster", "256 MiB");
-    }
-
     /** A node must wire a run again when the run moves to another build. */
     @Test
-    @OpenBug(name = "some-runs-fail-in-an-upgrade", symptom = "is not in the cluster")
     void aRunCanBeWiredAgainHoweverMuchItsWiringRead() throws IOException {
-        CheckedProgram first = check(RecordedInput.MOST_KEPT_BYTES);
+        CheckedProgram first = check(256 << 20);
 
         assertThatCode(() -> wireAgain(first)).doesNotThrowAnyException();
     }
