@@ -31,6 +31,9 @@ final class ModelDisk {
     /** Whether it takes no new checkpoint, which keeps a run from committing one. */
     boolean refusingLayers;
 
+    /** Whether it can make no new replica. */
+    boolean refusingReplicas;
+
     /** Whether it has no room for any blob. */
     boolean full;
 

@@ -169,7 +169,10 @@ final class ModelReplicas implements VoterDisk {
     }
 
     @Override
-    public Replica create(VoterId replica, List<VoterId> first, Fence fence, Runnable onChange) {
+    public Replica create(VoterId replica, List<VoterId> first, Fence fence, Runnable onChange) throws IOException {
+        if (disk.refusingReplicas) {
+            throw new IOException("the disk fails");
+        }
         disk.replicas.put(replica.id(), ReplicaState.BLANK);
         return open(replica, first, fence, onChange);
     }

@@ -24,7 +24,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,7 @@ final class VoterReconfigurer {
 
     private static final long FIRST_BACK_OFF_MS = 20_000;
     private static final int MOST_DOUBLINGS = 5;
+    private static final int FAILURES_BY_CHANCE = 1;
 
     private static final Logger LOG = LoggerFactory.getLogger(VoterReconfigurer.class);
 
@@ -74,6 +77,9 @@ final class VoterReconfigurer {
 
     /** The replicas that are not on their nodes' disks. */
     private final Set<VoterId> gone = new HashSet<>();
+
+    /** How many times in a row each node has failed to take a replica, or to catch up with it. */
+    private final Map<Address, Integer> failedOffers = new HashMap<>();
 
     private final DistinctLog log = new DistinctLog();
     private final Set<Address> leaving = new HashSet<>();
@@ -184,7 +190,10 @@ final class VoterReconfigurer {
                 && serving.stream().anyMatch(replica -> !isDraining(replica, roster));
         return hasHeir
                 || (addresses().contains(node)
-                        && (changing || spares(serving, roster).anyMatch(this::hasWaited)));
+                        && (changing
+                                || spares(serving, roster, this::hasWaited)
+                                        .findAny()
+                                        .isPresent()));
     }
 
     boolean isSettled(Roster roster) {
@@ -192,10 +201,10 @@ final class VoterReconfigurer {
                 && term.voter().committedConfiguration().isPresent()
                 && replicas.stream().allMatch(replica -> serves.containsKey(replica) && !isLost(replica, roster))
                 && replicas.stream()
-                        .noneMatch(replica ->
-                                isSurplus(replica, replicas, roster) || isInCrowdedZone(replica, replicas, roster))
+                        .noneMatch(replica -> isSurplus(replica, replicas, roster)
+                                || isInCrowdedZone(replica, replicas, roster, _ -> true))
                 && (replicas.size() >= VoterId.MOST
-                        || spares(replicas, roster).findAny().isEmpty());
+                        || spares(replicas, roster, _ -> true).findAny().isEmpty());
     }
 
     /**
@@ -240,9 +249,7 @@ final class VoterReconfigurer {
         List<VoterId> serving =
                 replicas.stream().filter(replica -> !lost.contains(replica)).toList();
         VoterId own = term.voter().replica();
-        List<VoterId> others =
-                serving.stream().filter(replica -> !replica.equals(own)).toList();
-        Optional<VoterId> heir = others.stream()
+        Optional<VoterId> heir = othersOf(serving)
                 .filter(replica -> serves.containsKey(replica) && !isDraining(replica, roster))
                 .findAny();
         if (isDraining(own, roster) && heir.isPresent()) {
@@ -250,40 +257,60 @@ final class VoterReconfigurer {
             var _ = term.voter().handOver(heir.get()).whenCompleteAsync((_, _) -> pause(), term.loop());
             return false;
         }
+        // A node that keeps failing to take a replica is asked only when nothing else can be done.
+        Optional<Boolean> change = seat(lost, serving, roster, FAILURES_BY_CHANCE)
+                .or(() -> Optional.of(drop(lost, serving, roster)).filter(drops -> drops))
+                .or(() -> failedOffers.values().stream()
+                        .distinct()
+                        .sorted()
+                        .flatMap(failures -> seat(lost, serving, roster, failures).stream())
+                        .findFirst());
+        if (change.isEmpty() && replicas.size() == 1) {
+            forgetPartner();
+        }
+        return change.orElse(false);
+    }
+
+    /** Works towards a new replica on a node that has failed at most so often. It says whether that can be, if there is such a node. */
+    private Optional<Boolean> seat(List<VoterId> lost, List<VoterId> serving, Roster roster, int mostFailures) {
+        Predicate<NodeRecord> fit =
+                node -> hasWaited(node) && failedOffers.getOrDefault(node.address(), 0) <= mostFailures;
         VoterId out = Stream.concat(
-                        lost.stream(), others.stream().filter(replica -> isMisplaced(replica, serving, roster)))
+                        lost.stream(), othersOf(serving).filter(replica -> isMisplaced(replica, serving, roster, fit)))
                 .findFirst()
                 .orElse(null);
         Optional<NodeRecord> spare =
-                out != null || replicas.size() < VoterId.MOST ? spare(serving, roster) : Optional.empty();
+                out != null || replicas.size() < VoterId.MOST ? spare(serving, roster, fit) : Optional.empty();
         // With no spare, a draining node has a new replica in place of one that has closed.
         Optional<NodeRecord> taker = spare.or(() -> lost.stream()
                 .filter(replica -> !isLeaving(replica, roster) && !isSurplus(replica, serving, roster))
                 .flatMap(replica -> roster.serverAt(replica.address()).stream())
-                .filter(node -> node.isLive() && hasWaited(node))
+                .filter(fit.and(NodeRecord::isLive))
                 .findFirst());
-        if (taker.isPresent()) {
+        // An even group is the better for one more replica, and a silent one may yet wake.
+        boolean grows = replicas.size() % 2 == 0 && out != null && lost.contains(out) && !isLeaving(out, roster);
+        return taker.map(NodeRecord::address).map(address -> {
             // A node that has lost a replica takes the new one in that replica's place, not beside it.
-            Address address = taker.get().address();
-            // An even group is the better for one more replica, and a silent one may yet wake.
-            boolean grows = replicas.size() % 2 == 0 && out != null && lost.contains(out) && !isLeaving(out, roster);
             VoterId replaced = lost.stream()
                     .filter(replica -> replica.address().equals(address))
                     .findAny()
                     .orElse(grows ? null : out);
             return change(replaced, address, serving, roster);
-        }
-        if (replicas.size() == 1) {
-            forgetPartner();
-            return false;
-        }
-        return Stream.concat(lost.stream(), others.stream())
+        });
+    }
+
+    private boolean drop(List<VoterId> lost, List<VoterId> serving, Roster roster) {
+        return Stream.concat(lost.stream(), othersOf(serving))
                 .filter(replica -> isLeaving(replica, roster)
                         || isSurplus(replica, serving, roster)
                         || (replicas.size() % 2 == 1 && isDead(replica)))
                 .findFirst()
                 .map(replica -> change(replica, null, serving, roster))
                 .orElse(false);
+    }
+
+    private Stream<VoterId> othersOf(List<VoterId> serving) {
+        return serving.stream().filter(replica -> !replica.equals(term.voter().replica()));
     }
 
     /**
@@ -333,15 +360,16 @@ final class VoterReconfigurer {
         return sinceMs != null && (refusing.contains(replica.address()) || clock.millis() - sinceMs > DEAD_AFTER_MS);
     }
 
-    private boolean isMisplaced(VoterId replica, List<VoterId> serving, Roster roster) {
+    private boolean isMisplaced(VoterId replica, List<VoterId> serving, Roster roster, Predicate<NodeRecord> fit) {
         return isDraining(replica, roster)
                 || isSurplus(replica, serving, roster)
-                || isInCrowdedZone(replica, serving, roster);
+                || isInCrowdedZone(replica, serving, roster, fit);
     }
 
-    private boolean isInCrowdedZone(VoterId replica, List<VoterId> serving, Roster roster) {
+    private boolean isInCrowdedZone(VoterId replica, List<VoterId> serving, Roster roster, Predicate<NodeRecord> fit) {
         return roster.serverAt(replica.address())
-                .filter(node -> policy.of(roster).isInCrowdedZone(node.disk(), disksOf(serving, roster)))
+                .filter(node ->
+                        policy.of(roster).isInCrowdedZone(node.disk(), disksOf(serving, roster), byDisk(fit, roster)))
                 .isPresent();
     }
 
@@ -369,10 +397,9 @@ final class VoterReconfigurer {
                 || roster.disks().stream().anyMatch(node -> node.address().equals(replica.address()));
     }
 
-    /** Draws at random, so that one node that can't take a replica does not hold the group up. It keeps to one that is getting its copies. */
-    private Optional<NodeRecord> spare(List<VoterId> serving, Roster roster) {
-        List<NodeRecord> spares =
-                spares(serving, roster).filter(this::hasWaited).toList();
+    /** Draws at random, but keeps to one that is getting its copies. */
+    private Optional<NodeRecord> spare(List<VoterId> serving, Roster roster, Predicate<NodeRecord> fit) {
+        List<NodeRecord> spares = spares(serving, roster, fit).toList();
         Optional<NodeRecord> drawn = spares.stream()
                 .filter(node -> audit.isAdvancing() && node.address().equals(nominee))
                 .findAny();
@@ -381,10 +408,14 @@ final class VoterReconfigurer {
                 : Optional.of(spares.get(term.loop().random().nextInt(spares.size())));
     }
 
-    private Stream<NodeRecord> spares(List<VoterId> serving, Roster roster) {
+    private Stream<NodeRecord> spares(List<VoterId> serving, Roster roster, Predicate<NodeRecord> fit) {
         return policy.of(roster)
-                .spares(disksOf(serving, roster), replicas.size())
+                .spares(disksOf(serving, roster), replicas.size(), byDisk(fit, roster))
                 .map(spare -> roster.disk(spare.id()).orElseThrow());
+    }
+
+    private static IntPredicate byDisk(Predicate<NodeRecord> fit, Roster roster) {
+        return disk -> roster.disk(disk).filter(fit).isPresent();
     }
 
     /** A forfeit ends a term, so the wait is counted from the start of this one. */
@@ -487,20 +518,23 @@ final class VoterReconfigurer {
     private void changed(List<VoterId> next, @Nullable Throwable failure) {
         if (failure == null && offered != null) {
             var _ = countForfeits(offered, term.ledger().roster(), _ -> 0);
+            failedOffers.remove(offered.address());
         }
-        changing = false;
-        offered = null;
         if (failure == null) {
             audit.end();
         } else {
             // A lone voter that could not note its partner would do no better with another.
             if (replicas.size() > 1 || disk.partner().isPresent()) {
                 nominee = null;
+                Optional.ofNullable(offered)
+                        .ifPresent(replica -> failedOffers.merge(replica.address(), 1, Integer::sum));
             }
             pause();
             List<Address> addresses = next.stream().map(VoterId::address).toList();
             log.report("could not make " + addresses + " the voters: " + failure);
         }
+        changing = false;
+        offered = null;
     }
 
     private long stretched(long usualMs, VoterId awaited) {

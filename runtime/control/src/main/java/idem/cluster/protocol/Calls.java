@@ -50,7 +50,9 @@ public final class Calls {
 
     /** Makes another node's call, by no further detour. */
     public CompletableFuture<Reply> passOn(Request.PassOn call) {
-        return sendDirectly(call.node(), call.request(), Timeouts.ANSWER);
+        boolean isVote = call.request() instanceof Request.Raft raft
+                && (raft.kind() == Request.Raft.Kind.VOTE || raft.kind() == Request.Raft.Kind.VOTE_FOR_ESTABLISHED);
+        return sendDirectly(call.node(), call.request(), isVote ? Timeouts.VOTE : Timeouts.ANSWER);
     }
 
     public RaftRelays raftRelays() {

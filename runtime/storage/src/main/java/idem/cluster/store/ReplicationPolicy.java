@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -201,14 +202,17 @@ public final class ReplicationPolicy {
     }
 
     /**
-     * Lists the disks whose nodes may take a replica beside some that are serving. A group that was founded with several replicas on
+     * Lists the {@code fit} disks whose nodes may take a replica beside some that are serving. A group that was founded with several replicas on
      * one machine is kept up there, for as long as there is no other. Only the zones with the fewest replicas are listed.
      */
-    public Stream<Disk> spares(Collection<Integer> serving, int replicas) {
+    public Stream<Disk> spares(Collection<Integer> serving, int replicas, IntPredicate fit) {
         Set<String> taken = machinesOf(serving);
         boolean crowded = replicas > 1 && machines == 1;
         List<Site> spares = sites.values().stream()
-                .filter(site -> site.server() && site.live() && site.stays())
+                .filter(site -> site.server()
+                        && site.live()
+                        && site.stays()
+                        && fit.test(site.disk().id()))
                 .filter(site -> crowded ? !serving.contains(site.disk().id()) : !taken.contains(site.machine()))
                 .toList();
         long fewest = bearsOneReplicaPerZone(zonesOf(serving, Site::stays), site -> site.live() && site.stays())
@@ -221,9 +225,9 @@ public final class ReplicationPolicy {
     }
 
     /** Says whether the {@code serving} replicas would be spread more evenly over the zones if one of them passed to a spare. */
-    public boolean isInCrowdedZone(int disk, Collection<Integer> serving) {
+    public boolean isInCrowdedZone(int disk, Collection<Integer> serving, IntPredicate fit) {
         return zones > 1
-                && spares(serving, serving.size())
+                && spares(serving, serving.size(), fit)
                         .anyMatch(spare -> replicasBeside(spare.id(), serving) + 1 < replicasBeside(disk, serving));
     }
 

@@ -43,7 +43,7 @@ class ReplicationPolicyTest {
 
         assertThat(subsets(3)).allMatch(some -> policy.quorum().isMetBy(some) == some.size() >= 2);
         assertThat(policy.target(DURABLE).additions(List.of(), disks)).isEqualTo(disks);
-        assertThat(policy.spares(List.of(0, 1), 3)).containsExactly(disks.getLast());
+        assertThat(policy.spares(List.of(0, 1), 3, _ -> true)).containsExactly(disks.getLast());
     }
 
     @Test

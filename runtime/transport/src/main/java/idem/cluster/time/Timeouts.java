@@ -13,6 +13,9 @@ public final class Timeouts {
     /** For one that may first have to load code, open files or greet many others. */
     public static final Duration SLOW_ANSWER = Duration.ofSeconds(10);
 
+    /** For a vote, which takes three syncs. A disk counts as hung only when one takes 5 s. */
+    public static final Duration VOTE = Duration.ofSeconds(16);
+
     /** The pause before something that failed at once is tried again. */
     public static final Duration RETRY = Duration.ofMillis(100);
 

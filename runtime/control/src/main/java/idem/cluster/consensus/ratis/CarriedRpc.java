@@ -342,7 +342,8 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
                 .orElseThrow(() -> new IOException("replica " + peer + " has left the group"));
         Set<Long> shown = body instanceof RequestVoteRequestProto || kind.isRelayed() ? draws.get() : Set.of();
         Request request = new Request.Raft(peer.toString(), kind, body.toByteArray(), shown);
-        CompletableFuture<Reply> reply = calls.send(address, request, Timeouts.ANSWER);
+        boolean isVote = body instanceof RequestVoteRequestProto ballot && !ballot.getPreVote();
+        CompletableFuture<Reply> reply = calls.send(address, request, isVote ? Timeouts.VOTE : Timeouts.ANSWER);
         var _ = reply.thenRun(() -> onAnswer.accept(address));
         try {
             // Ratis tries a snapshot again with no pause, which would spin for as long as a follower is down.
