@@ -14,4 +14,9 @@ At first only candidates did. With 300 ms for a sync, an election then took abou
 
 **Cost.** After two slow votes, a replica that has no leader starts again with longer timeouts. Ratis is then slower to replace a silent leader. The failure detectors wait no longer than before. No format or message changes.
 
-**Left.** Slower disks were not tried. A candidate does not time a vote whose call runs out. The failed test's disk was not measured, so that this was its cause is an inference.
+**Left.** The failed test's disk was not measured, so that this was its cause is an inference.
+
+## Slower still
+A tester of the promises slowed each sync by 700 ms, and killed the leader. There was none for over 240 s. A voter's three syncs outlasted the 2 s of the call, however long Ratis would have waited.
+A call for a vote now has 16 s, also by a detour. `SlowVotesTest.soIsOneWhoseVotesTakeLongerThanAnyOtherCallMay` fails without that.
+On a busy machine, the tester's script then had a leader after 53 s, and after 115 s with 1.5 s for a sync, in one run each. Slower disks were not tried.
