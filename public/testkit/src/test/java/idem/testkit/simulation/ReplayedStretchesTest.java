@@ -21,7 +21,10 @@ class ReplayedStretchesTest {
                 .boxed()
                 .flatMap(
                         seed -> Stream.of(Workload.tangle(seed), Workload.tangleWithTasks(seed), Workload.braid(seed)));
-        return Stream.of(Workload.examples().stream(), Stream.of(Workload.laggingCatLoss()), random)
+        return Stream.of(
+                        Workload.examples().stream(),
+                        Stream.of(Workload.laggingCatLoss(), Workload.strangers()),
+                        random)
                 .flatMap(some -> some);
     }
 

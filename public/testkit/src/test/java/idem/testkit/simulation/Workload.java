@@ -52,6 +52,10 @@ public record Workload(Class<? extends Program> program, Input input, String opt
         return sized(Tangle.class, "seed=" + seed);
     }
 
+    static Workload strangers() {
+        return sized(Strangers.class);
+    }
+
     static Workload braid(long seed) {
         return sized(Braid.class, "seed=" + seed);
     }

@@ -196,14 +196,18 @@ final class ObjectReplay extends WiredActivity implements Externals {
     public void serve(Sender sender) {
         if (hasServed) {
             hasServed = false;
+            return;
         } else if (protocol.merged()) {
             throw Misuse.serveWhileMerged();
-        } else if (tapeAt == stretch.requests().length) {
+        }
+        // A null throws into the program, which then has not waited.
+        long awaited = sender.id();
+        if (tapeAt == stretch.requests().length) {
             throw new ReplayEnd(compare());
-        } else if (isNextFrom(sender.id())) {
+        } else if (isNextFrom(awaited)) {
             context.interpose(this::serveNext);
         } else {
-            throw new ReplayEnd(Finding.different("only the replay served a request of object " + sender.id()));
+            throw new ReplayEnd(Finding.different("only the replay served a request of object " + awaited));
         }
     }
 
