@@ -7,7 +7,7 @@ import idem.cluster.consensus.Replica;
 import idem.cluster.consensus.RestartMarker;
 import idem.cluster.consensus.VoterDisk;
 import idem.cluster.protocol.CommitWatermark;
-import idem.cluster.protocol.LogPosition;
+import idem.cluster.protocol.NotedProgress;
 import idem.cluster.protocol.VoterConfiguration;
 import idem.cluster.protocol.VoterId;
 import idem.cluster.protocol.VoterReport;
@@ -134,13 +134,13 @@ final class ModelReplicas implements VoterDisk {
     }
 
     @Override
-    public LogPosition progress() {
+    public NotedProgress progress() {
         return server.progress;
     }
 
     @Override
-    public void keepProgress(LogPosition committed) {
-        server.progress = committed;
+    public void keepProgress(NotedProgress note) {
+        server.progress = note;
     }
 
     @Override

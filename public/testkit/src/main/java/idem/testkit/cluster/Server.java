@@ -3,7 +3,7 @@ package idem.testkit.cluster;
 import idem.cluster.consensus.CachedHardState;
 import idem.cluster.consensus.ReconfigurationMarker;
 import idem.cluster.consensus.RestartMarker;
-import idem.cluster.protocol.LogPosition;
+import idem.cluster.protocol.NotedProgress;
 import idem.cluster.transport.Address;
 import idem.engine.plan.LoadedProgram;
 import java.util.HashMap;
@@ -23,7 +23,7 @@ final class Server {
     Address partner;
 
     ReconfigurationMarker growth = ReconfigurationMarker.NONE;
-    LogPosition progress = LogPosition.EMPTY;
+    NotedProgress progress = NotedProgress.NONE;
 
     /** Outlives the disk and the process, but not a loss of power. */
     RestartMarker memo = RestartMarker.NONE;

@@ -10,6 +10,7 @@ import idem.cluster.consensus.ReconfigurationMarker;
 import idem.cluster.consensus.RestartMarker;
 import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.LogPosition;
+import idem.cluster.protocol.NotedProgress;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.VoterConfiguration;
@@ -151,14 +152,13 @@ class OpenGroupBugsTest {
     }
 
     @Test
-    @OpenBug(name = "too-many-stale-disks", symptom = "was committed, and the leader of term")
     void evenIfTheyStoppedJustAfterTheOnlyLaterCommit() {
         restoreEveryVoter(0, _ -> {});
     }
 
     private static void takeBackTheClustersFolder(Server server) {
         server.growth = ReconfigurationMarker.NONE;
-        server.progress = LogPosition.EMPTY;
+        server.progress = NotedProgress.NONE;
     }
 
     /** The simulator fails any second history. */

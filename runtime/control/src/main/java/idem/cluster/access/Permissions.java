@@ -88,6 +88,8 @@ public final class Permissions {
                     Request.Join _,
                     Request.HoldsReplica _,
                     Request.Leave _,
+                    Request.ReadProgress _,
+                    Request.NoteProgress _,
                     Request.SyncIndex _,
                     Request.UpdateIndex _,
                     Request.KeepLog _,

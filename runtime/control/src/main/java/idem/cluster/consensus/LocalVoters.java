@@ -132,11 +132,6 @@ public final class LocalVoters implements AutoCloseable {
         return noLeaderReporter.explanation();
     }
 
-    /** Lets the group open on data folders that have gone back. */
-    public void acceptRestore() {
-        mark.progress().waive();
-    }
-
     /** Returns the most that the timeouts of this node's replicas allow for a delay, or for a starved machine. */
     public Duration allowance() {
         return voters().map(Replica::allowance).max(Comparator.naturalOrder()).orElse(Duration.ZERO);
@@ -375,7 +370,7 @@ public final class LocalVoters implements AutoCloseable {
                 mark.position(),
                 mark.drawsUpTo(now),
                 unusedIds,
-                mark.progress().inherited());
+                mark.progress().required());
     }
 
     private CompletableFuture<Void> conclude(HandshakeReplies survey, Map<LocalVoter, Fence> fences) {

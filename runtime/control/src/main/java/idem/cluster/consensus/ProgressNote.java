@@ -1,53 +1,111 @@
 package idem.cluster.consensus;
 
+import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.LogPosition;
+import idem.cluster.protocol.NotedProgress;
+import idem.cluster.protocol.Reply;
+import idem.cluster.time.RoundBatcher;
+import idem.cluster.time.Tasks;
 import idem.cluster.transport.DistinctLog;
 import java.io.IOException;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A copy of a voter's watermark, kept apart from its data folder. It shows that the data has gone back even if every voter's has, and then
- * keeps the group closed until a recovery accepts the loss. It is thread-safe.
+ * A voter's note of how far the group has committed, kept apart from its data folder. It shows that the data has gone back even if every
+ * voter's has, and then keeps the cluster closed until a recovery has accepted the loss. It is thread-safe, and never blocks, since the
+ * folder may be a shared one that hangs.
  */
-final class ProgressNote {
+public final class ProgressNote {
     private final VoterDisk disk;
+    private final Supplier<Set<Long>> draws;
+    private final RoundBatcher writes;
     private final DistinctLog log = new DistinctLog();
-    private volatile LogPosition inherited;
-    private volatile boolean hasVoted;
-    private LogPosition written;
 
-    ProgressNote(VoterDisk disk) {
+    /** What an earlier process noted, until a leader has had the chance to hear of it. */
+    private @Nullable NotedProgress inherited;
+
+    private boolean accepted;
+    private boolean hasVoted;
+    private CommitWatermark wanted = CommitWatermark.NONE;
+    private volatile CommitWatermark written = CommitWatermark.NONE;
+
+    /** @param draws gives those of all the leaders up to the disk's watermark, or none */
+    ProgressNote(VoterDisk disk, Supplier<Set<Long>> draws) {
         this.disk = disk;
-        written = disk.progress();
-        inherited = written;
-        hasVoted = !written.equals(LogPosition.EMPTY);
+        this.draws = draws;
+        writes = new RoundBatcher(() -> Tasks.call(this::write, disk.io()));
+        inherited = disk.progress();
+        hasVoted = !inherited.equals(NotedProgress.NONE);
     }
 
-    /** Returns how far an earlier process knew the group to have committed, unless that no longer matters. */
-    LogPosition inherited() {
-        return inherited;
+    public synchronized Reply.Inherited inherited() {
+        return inherited == null
+                ? new Reply.Inherited(NotedProgress.NONE, false)
+                : new Reply.Inherited(inherited, accepted);
     }
 
-    /** The file stays until the disk's next mark, so a restart before then brings the note back. */
-    void waive() {
-        inherited = LogPosition.EMPTY;
+    /** Returns the position that some voter's log must have reached, for the group to elect a leader. */
+    synchronized LogPosition required() {
+        return inherited == null || accepted
+                ? LogPosition.EMPTY
+                : inherited.mark().log();
+    }
+
+    /** Lets the group elect a leader on data folders that have gone back. That one serves only the recovery. */
+    public synchronized void acceptRestore() {
+        accepted = true;
+    }
+
+    /** Completes once the note is at a leader's mark, or past it. */
+    public synchronized CompletableFuture<?> raiseTo(CommitWatermark mark) {
+        if (inherited != null && mark.log().isBefore(inherited.mark().log())) {
+            return CompletableFuture.failedFuture(new IOException("this node has noted more, and has yet to join"));
+        }
+        inherited = null;
+        wanted = wanted.max(mark);
+        return written.max(mark).equals(written) ? CompletableFuture.completedFuture(null) : writes.next();
+    }
+
+    synchronized void joined(CommitWatermark mark) {
+        inherited = null;
+        follow(mark);
     }
 
     /** Hears that the node votes. A thousand others may share the folder, and write nothing there. */
-    void begin() {
+    synchronized void begin() {
         hasVoted = true;
     }
 
-    /** Takes a mark that the data folder has just synced. It blocks. */
-    synchronized void follow(LogPosition synced) {
-        if (hasVoted && !synced.equals(written)) {
-            try {
-                disk.keepProgress(synced);
-                written = synced;
-            } catch (IOException e) {
-                log.report(
-                        "could not note this voter's progress in the cluster's folder, so a restore may go unnoticed;"
-                                + " let it write there, or give it --state: " + e);
-            }
+    /** Takes a mark that the data folder has just synced. */
+    synchronized void follow(CommitWatermark synced) {
+        if (hasVoted && inherited == null) {
+            var _ = raiseTo(synced);
         }
+    }
+
+    private CommitWatermark write() throws IOException {
+        CommitWatermark mark;
+        synchronized (this) {
+            mark = wanted;
+        }
+        if (!mark.equals(written)) {
+            Set<Long> leaders = new TreeSet<>(draws.get());
+            if (!leaders.isEmpty()) {
+                leaders.add(mark.draw());
+            }
+            try {
+                disk.keepProgress(new NotedProgress(mark, leaders));
+            } catch (IOException e) {
+                log.report("could not note this voter's progress outside its data folder, and clients are answered"
+                        + " only while most voters can: " + e);
+                throw e;
+            }
+            written = mark;
+        }
+        return mark;
     }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 
 /** Asks the other replicas what they hold, to find whether a majority agree with this one. */
 public final class Quorum {
@@ -72,23 +73,31 @@ public final class Quorum {
             VoterConfiguration configuration,
             Calls calls,
             BiPredicate<VoterReport, CommitWatermark> agrees) {
+        return among(
+                configuration,
+                replica -> replica.equals(own)
+                        ? CompletableFuture.completedFuture(true)
+                        : calls.send(replica.address(), new Request.Survey(replica.id(), own), Timeouts.ANSWER)
+                                .thenApply(reply ->
+                                        reply instanceof Reply.Surveyed(VoterReport report, CommitWatermark mark)
+                                                && report != null
+                                                && report.current()
+                                                && agrees.test(report, mark)));
+    }
+
+    /** Asks something of every replica's node, and completes as soon as a majority has agreed. */
+    public static CompletableFuture<?> among(
+            VoterConfiguration configuration, Function<VoterId, CompletableFuture<Boolean>> agrees) {
         Quorum quorum = new Quorum(configuration);
-        quorum.count(own);
         CompletableFuture<?>[] answers = configuration.all().stream()
-                .filter(replica -> !replica.equals(own))
-                .map(replica -> calls.send(replica.address(), new Request.Survey(replica.id(), own), Timeouts.ANSWER)
-                        .thenAccept(reply -> {
-                            if (reply instanceof Reply.Surveyed(VoterReport report, CommitWatermark mark)
-                                    && report != null
-                                    && report.current()
-                                    && agrees.test(report, mark)) {
-                                quorum.count(replica);
-                            }
-                        }))
+                .map(replica -> agrees.apply(replica).thenAccept(agreed -> {
+                    if (agreed) {
+                        quorum.count(replica);
+                    }
+                }))
                 .toArray(CompletableFuture<?>[]::new);
         var _ = CompletableFuture.allOf(answers)
-                .whenComplete((_, _) -> quorum.reached.completeExceptionally(
-                        new IOException("too few voters agreed with replica " + own.id())));
+                .whenComplete((_, _) -> quorum.reached.completeExceptionally(new IOException("too few voters agreed")));
         return quorum.reached;
     }
 

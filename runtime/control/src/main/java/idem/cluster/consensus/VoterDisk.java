@@ -1,7 +1,7 @@
 package idem.cluster.consensus;
 
 import idem.cluster.protocol.CommitWatermark;
-import idem.cluster.protocol.LogPosition;
+import idem.cluster.protocol.NotedProgress;
 import idem.cluster.protocol.VoterId;
 import idem.cluster.protocol.VoterReport;
 import idem.cluster.transport.Address;
@@ -75,9 +75,10 @@ public interface VoterDisk extends AutoCloseable {
     void keepGrowth(ReconfigurationMarker growth) throws IOException;
 
     /** See {@link ProgressNote}. */
-    LogPosition progress();
+    NotedProgress progress();
 
-    void keepProgress(LogPosition committed) throws IOException;
+    /** If it hangs, it holds up nothing else. */
+    void keepProgress(NotedProgress note) throws IOException;
 
     /** Returns what an earlier process left, if the machine has stayed up since. */
     RestartMarker memo();

@@ -53,7 +53,7 @@ public final class WatermarkStore {
         ReconfigurationMarker remembered = memo.growth();
         this.disk = disk;
         this.loop = loop;
-        progress = new ProgressNote(disk);
+
         synced = disk.mark();
         syncedDraws = disk.draws();
         draws = new AtomicReference<>(syncedDraws);
@@ -62,6 +62,7 @@ public final class WatermarkStore {
         retryAtNs = loop.nanoTime();
         memoDueNs = retryAtNs;
         latest = new AtomicReference<>(synced);
+        progress = new ProgressNote(disk, () -> drawsUpTo(get()));
     }
 
     public CommitWatermark get() {
@@ -72,7 +73,7 @@ public final class WatermarkStore {
         return synced;
     }
 
-    ProgressNote progress() {
+    public ProgressNote progress() {
         return progress;
     }
 
@@ -132,8 +133,7 @@ public final class WatermarkStore {
             forgetGrowthBeyond(told.log());
         }
         latest.accumulateAndGet(told, CommitWatermark::max);
-        sync();
-        progress.waive();
+        progress.joined(sync());
     }
 
     /** Returns the latest position that this node knows to be committed, though its data folder may have forgotten it. */
@@ -213,7 +213,7 @@ public final class WatermarkStore {
             disk.keepMark(now);
             synced = now;
             afterSync.run();
-            progress.follow(now.log());
+            progress.follow(now);
         }
         keepDraws();
         return now;

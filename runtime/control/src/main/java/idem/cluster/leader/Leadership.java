@@ -21,6 +21,7 @@ import idem.cluster.protocol.Request;
 import idem.cluster.store.BlobCatalogue;
 import idem.cluster.store.Holders;
 import idem.cluster.time.Loop;
+import idem.cluster.time.RoundBatcher;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.Principal;
@@ -67,6 +68,7 @@ public final class Leadership implements BlobCatalogue {
     private final DrainAudit audit;
     private final NodeHandler nodes;
     private final RecoveryHandler recovery;
+    private final VoterNotes notes;
     private final LateNodeNotifier lateNodes;
     private final NodeReaper reaper;
     private final FallbackKeeper fallbacks;
@@ -90,7 +92,7 @@ public final class Leadership implements BlobCatalogue {
                 self,
                 loop.random().nextLong() | 1,
                 voter,
-                new ReadBatcher(() -> Quorum.confirmsLedger(voter, self.term(), calls)),
+                new RoundBatcher(() -> Quorum.confirmsLedger(voter, self.term(), calls)),
                 loop);
         var _ = term.commit(new Entry.TermBegun(term.draw())).whenComplete((_, failure) -> {
             if (failure != null && !isOver()) {
@@ -104,6 +106,7 @@ public final class Leadership implements BlobCatalogue {
 
         this.replicationCheck = new ReplicationCheck(term, holders, policy);
         this.recovery = new RecoveryHandler(term, calls.generation());
+        this.notes = new VoterNotes(term, calls, recovery);
         var changeAudit = new ChangeAudit(term, policy, blobs, census, replicationCheck, recovery);
         this.replicas = new VoterReconfigurer(term, policy, changeAudit, disk, calls, clock);
         this.confirmations = new SaveConfirmer(term, holders, policy, replicas, calls);
@@ -131,7 +134,8 @@ public final class Leadership implements BlobCatalogue {
                 confirmations,
                 planCheck);
         this.deletions = new DeletionHandler(term, indexes, ports);
-        this.access = new AccessHandler(term, indexes, ports::wallClockMs, this::dispatch);
+        this.access = new AccessHandler(
+                term, indexes, ports::wallClockMs, request -> notes.cover(request, dispatch(request)));
         foreignDisks.forEach(recovery::haltUnlessReconciled);
         this.audit = new DrainAudit(term, holders, policy, replicationCheck, recovery);
         this.nodes = new NodeHandler(term, replicas, audit, policy, layers, indexes, calls);
@@ -157,7 +161,8 @@ public final class Leadership implements BlobCatalogue {
         registrar.tick(ledger);
         coordinators.tick(ledger, replicas.addresses(), clock.millis());
         confirmations.tick(ledger);
-        if (!recovery.isUnderWay()) {
+        var _ = notes.read();
+        if (notes.areRead() && !recovery.isUnderWay()) {
             queue.tick(ledger);
             oldOutcomes.tick(ledger, clock.millis());
             rewirer.tick(ledger, clock.millis());
@@ -171,9 +176,15 @@ public final class Leadership implements BlobCatalogue {
     }
 
     public CompletableFuture<Reply> answer(Principal who, Request.ForLeader request) {
-        return recovery.holdsBack(request)
-                ? CompletableFuture.completedFuture(recovery.excuse(request))
-                : access.answer(who, request);
+        return notes.read()
+                .thenCompose(_ -> recovery.holdsBack(request)
+                        ? CompletableFuture.completedFuture(recovery.excuse(request))
+                        : access.answer(who, request));
+    }
+
+    /** See {@link RecoveryHandler#isRestored}. */
+    public boolean isRestored() {
+        return recovery.isRestored();
     }
 
     /** The group may have halted since the request came. */
@@ -259,6 +270,9 @@ public final class Leadership implements BlobCatalogue {
 
     @Override
     public CompletableFuture<Wanted> wanted() {
+        if (!notes.areRead()) {
+            return CompletableFuture.failedFuture(new IllegalStateException("the voters' notes have yet to be read"));
+        }
         if (recovery.isUnderWay()) {
             return CompletableFuture.failedFuture(
                     new IllegalStateException(recovery.delay().why()));

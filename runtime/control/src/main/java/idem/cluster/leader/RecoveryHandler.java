@@ -46,6 +46,9 @@ final class RecoveryHandler {
     /** The node for which a halt is on its way into the ledger. */
     private volatile @Nullable Address halting;
 
+    /** Whether an {@link Entry.WentBack} is on its way there. */
+    private volatile boolean closing;
+
     RecoveryHandler(Term term, ClusterGeneration generation) {
         this.term = term;
         this.generation = generation;
@@ -71,6 +74,25 @@ final class RecoveryHandler {
         }
     }
 
+    /** Holds clients back from this moment, and under any later leader, until a recovery has ended. */
+    void wentBack() {
+        if (!hasGoneBack()) {
+            closing = true;
+            var _ = term.commit(new Entry.WentBack()).whenComplete((_, failure) -> {
+                if (failure == null) {
+                    closing = false;
+                } else {
+                    var _ = term.voter().handOver(null);
+                }
+            });
+        }
+    }
+
+    /** Says whether the group only awaits a recovery that keeps it. May be called from any thread. */
+    boolean isRestored() {
+        return hasGoneBack() && !isUnusable();
+    }
+
     /** A halted group will never serve a run again, so its clients are not left waiting for one. */
     Reply excuse(Request.ForLeader heldBack) {
         boolean halted = forkedAt() != null;
@@ -82,12 +104,15 @@ final class RecoveryHandler {
     /** Says why requests are held back. May be called from any thread. */
     Reply.NotYet delay() {
         Address forkedAt = forkedAt();
-        return forkedAt == null ? UNFINISHED : haltedBy(forkedAt);
+        if (forkedAt != null) {
+            return haltedBy(forkedAt);
+        }
+        return isRestored() ? Reply.NotYet.RESTORED : UNFINISHED;
     }
 
     /** Says whether the ledger may still lack runs that the disks hold. May be called from any thread. */
     boolean isUnderWay() {
-        return generation.isAfter(term.ledger().generation()) || forkedAt() != null;
+        return isUnusable() || hasGoneBack();
     }
 
     boolean holdsBack(Request.ForLeader request) {
@@ -95,6 +120,8 @@ final class RecoveryHandler {
                 && switch (request) {
                     case Request.Submit _,
                             Request.Watch _,
+                            Request.Trace _,
+                            Request.Drain _,
                             Request.Cancel _,
                             Request.Delete _,
                             Request.Hold _,
@@ -304,6 +331,14 @@ final class RecoveryHandler {
 
     private @Nullable IndexSummary reportOf(NodeRecord node) {
         return reportsByNode.getOrDefault(node.node(), reportsByNode.get(node.former()));
+    }
+
+    private boolean isUnusable() {
+        return generation.isAfter(term.ledger().generation()) || forkedAt() != null;
+    }
+
+    private boolean hasGoneBack() {
+        return closing || term.ledger().roster().restored();
     }
 
     private @Nullable Address forkedAt() {

@@ -8,6 +8,7 @@ import idem.cluster.ledger.PartialEntries;
 import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.Leader;
 import idem.cluster.time.Loop;
+import idem.cluster.time.RoundBatcher;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -16,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
  * @param draw see {@link idem.cluster.ledger.LeaderHistory}
  * @param loop the node's control thread
  */
-record Term(Leader leader, long draw, Replica voter, ReadBatcher reads, Loop loop) {
+record Term(Leader leader, long draw, Replica voter, RoundBatcher reads, Loop loop) {
     Ledger ledger() {
         return voter.ledger();
     }
@@ -40,7 +41,7 @@ record Term(Leader leader, long draw, Replica voter, ReadBatcher reads, Loop loo
 
     /** Completes on the control thread, with a ledger that holds everything committed before the call. */
     CompletableFuture<Ledger> read() {
-        return onThread(reads.confirm());
+        return onThread(reads.next());
     }
 
     /** One at a time, so that other entries pass between them. */

@@ -132,6 +132,10 @@ public sealed interface Entry {
     @Tag(16)
     record TwoHistories(@Tag(1) Address node) implements Entry {}
 
+    /** Closes the group to clients until a recovery has ended, since its voters have come back with older data. */
+    @Tag(57)
+    record WentBack() implements Entry {}
+
     /** Names the nodes that did not answer a recovery. */
     @Tag(17)
     record Unanswered(@Tag(1) List<Address> nodes) implements Entry {}

@@ -79,6 +79,7 @@ public record Ledger(
             case Entry.Accounted found -> with(roster.account(found.node(), found.account(), next));
             case Entry.TermBegun term -> with(roster.with(roster.lineage().begin(term.draw(), next)));
             case Entry.TwoHistories met -> with(roster.with(roster.lineage().fork(met.node())));
+            case Entry.WentBack _ -> with(roster.withRestored(true));
             case Entry.Unanswered silent -> with(roster.missing(silent.nodes()));
             case Entry.Submit submit -> submit(submit);
             case Entry.Advance advance -> advance(advance);

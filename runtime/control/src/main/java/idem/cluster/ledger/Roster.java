@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  * @param lives how many processes have joined, which is the next one's number
  * @param missed where nodes were that did not answer a recovery, and may yet return in an earlier generation
  * @param erasedAt the ledger's version when records were last erased, or 0
+ * @param restored whether the ledger has gone back to a backup, and no recovery has ended since
  */
 public record Roster(
         @Tag(1) long history,
@@ -29,11 +30,12 @@ public record Roster(
         @Tag(3) int lives,
         @Tag(4) List<NodeRecord> disks,
         @Tag(5) List<Address> missed,
-        @Tag(6) long erasedAt) {
+        @Tag(6) long erasedAt,
+        @Tag(7) boolean restored) {
     /** Every node is sent the whole roster after an erasure, so records are erased many at a time. */
     private static final int ERASED_AT_ONCE = 64;
 
-    static final Roster EMPTY = new Roster(0, LeaderHistory.EMPTY, 0, List.of(), List.of(), 0);
+    static final Roster EMPTY = new Roster(0, LeaderHistory.EMPTY, 0, List.of(), List.of(), 0, false);
 
     public Optional<NodeRecord> disk(int number) {
         // A record is at the place of its number, or before it.
@@ -137,7 +139,7 @@ public record Roster(
                                     : DiskReconciliation.OPEN,
                             version));
         }
-        return new Roster(lives == 0 ? who.life() : history, lineage, lives + 1, next, missed, erasedAt);
+        return new Roster(lives == 0 ? who.life() : history, lineage, lives + 1, next, missed, erasedAt, restored);
     }
 
     Roster joinAhead(NodeIdentity who, long version) {
@@ -146,7 +148,11 @@ public record Roster(
     }
 
     Roster with(LeaderHistory next) {
-        return new Roster(history, next, lives, disks, missed, erasedAt);
+        return new Roster(history, next, lives, disks, missed, erasedAt, restored);
+    }
+
+    Roster withRestored(boolean now) {
+        return new Roster(history, lineage, lives, disks, missed, erasedAt, now);
     }
 
     Roster missing(List<Address> nodes) {
@@ -156,7 +162,8 @@ public record Roster(
                 lives,
                 disks,
                 Stream.concat(missed.stream(), nodes.stream()).distinct().toList(),
-                erasedAt);
+                erasedAt,
+                restored);
     }
 
     Roster move(List<Integer> nodes, NodeState from, NodeState to, long version) {
@@ -174,7 +181,7 @@ public record Roster(
                 .toList();
         Roster rest = disks.size() - kept.size() < ERASED_AT_ONCE
                 ? this
-                : new Roster(history, lineage, lives, kept, missed, version);
+                : new Roster(history, lineage, lives, kept, missed, version, restored);
         return rest.move(nodes, NodeState.SUSPECTED, NodeState.FORGOTTEN, version);
     }
 
@@ -201,6 +208,7 @@ public record Roster(
     /** The ledger may have been restored from before a settled disk saved more. */
     Roster recover(long version) {
         return with(lineage.recover(version))
+                .withRestored(false)
                 .change(
                         disk -> disk.account() == DiskReconciliation.SETTLED,
                         disk -> disk.with(DiskReconciliation.OPEN, version));
@@ -215,7 +223,8 @@ public record Roster(
                         .map(disk -> which.test(disk) ? how.apply(disk) : disk)
                         .toList(),
                 missed,
-                erasedAt);
+                erasedAt,
+                restored);
     }
 
     /** Names the machine of a node's process, for an operator who is to look into it. */

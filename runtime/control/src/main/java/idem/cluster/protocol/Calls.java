@@ -40,6 +40,8 @@ public final class Calls {
         boolean betweenReplicas = request instanceof Request.Raft
                 || request instanceof Request.Survey
                 || request instanceof Request.SurveyNode
+                || request instanceof Request.ReadProgress
+                || request instanceof Request.NoteProgress
                 || request instanceof Request.KeepChanges
                 || request instanceof Request.SyncRevocation;
         Optional<Address> goBetween = betweenReplicas ? raftRelays().to(to) : Optional.empty();
@@ -156,7 +158,7 @@ public final class Calls {
         return found;
     }
 
-    /** Asks some nodes whether their group awaits a {@link Request.AcceptRestore}, and returns the words of one that says so. It blocks. */
+    /** Asks some nodes whether their group has been restored, and awaits a recovery, and returns the words of one that says so. It blocks. */
     public Optional<String> findRestore(Collection<Address> nodes) {
         List<CompletableFuture<Reply>> replies = nodes.stream()
                 .map(node ->
@@ -181,6 +183,7 @@ public final class Calls {
                     Request.WhoLeads _,
                     Request.WhyNoLeader _,
                     Request.Allowance _,
+                    Request.ReadProgress _,
                     Request.Identify _ -> Service.MEMBERSHIP;
             case Request.Locate _, Request.UpdateIndex _, Request.ReadChanges _, Request.Weigh _ -> Service.LOOKUPS;
             case Request.ForLeader _,
@@ -188,6 +191,7 @@ public final class Calls {
                     Request.ForBuild _,
                     Request.FoundGroup _,
                     Request.AcceptRestore _,
+                    Request.NoteProgress _,
                     Request.SyncIndex _,
                     Request.KeepChanges _,
                     Request.SyncRevocation _ -> Service.CLIENT;

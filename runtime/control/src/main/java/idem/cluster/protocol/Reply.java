@@ -33,7 +33,17 @@ public sealed interface Reply {
     }
 
     /** The request should be sent again soon. */
-    record NotYet(String why) implements Reply {}
+    record NotYet(String why) implements Reply {
+        /** A recovery knows a restored group by these words, so they are part of the protocol. */
+        public static final NotYet RESTORED =
+                new NotYet("the cluster lacks some of what it had saved, as after a restore from a backup,"
+                        + " so it serves nobody until `idem cluster recover` has run to its end");
+
+        /** So are these. */
+        public static final NotYet UNNOTED = new NotYet(
+                "too few of the voters can note their progress in the cluster's folder,"
+                        + " or in that of --state; see their logs, and check that the folder answers, has room and is writable");
+    }
 
     /** Names the leader, if the node is in touch with one. */
     record Redirect(@Nullable Leader leader) implements Reply {}
@@ -44,6 +54,9 @@ public sealed interface Reply {
     record Surveyed(@Nullable VoterReport report, CommitWatermark mark) implements Reply {}
 
     record NodeSurveyed(NodeReport report) implements Reply {}
+
+    /** Also says whether a recovery has {@code accepted} that the group has gone back. A node that has joined shows neither. */
+    record Inherited(NotedProgress note, boolean accepted) implements Reply {}
 
     record Counters(Map<String, Long> counters) implements Reply {}
 

@@ -87,7 +87,7 @@ public sealed interface Request {
         }
     }
 
-    /** Is answered with {@link Reply.NotYet} by a node that knows what the control group is waiting for. A refusal means that it has been restored, and awaits an {@link AcceptRestore}. */
+    /** Is answered with {@link Reply.NotYet} by a node that knows what the control group is waiting for. A refusal means that it has been restored, and awaits a recovery. */
     record WhyNoLeader() implements Request {}
 
     /** Asks how much longer than usual a node's replicas wait before they stand for election. */
@@ -183,6 +183,12 @@ public sealed interface Request {
 
     /** Lets a voter's replica open, though its node knows that the group had got further than any data folder shows. */
     record AcceptRestore() implements Request {}
+
+    /** Asks a voter what an earlier process noted apart from its data folder. */
+    record ReadProgress() implements Request {}
+
+    /** Has a voter sync, apart from its data folder, how far the group has committed. */
+    record NoteProgress(CommitWatermark mark) implements Request {}
 
     /** Has a node of a new generation begin its control group. */
     record FoundGroup(ClusterGeneration generation) implements Request {}

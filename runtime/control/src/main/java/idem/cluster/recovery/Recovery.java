@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>The disks are read, and their runs are added to the ledger. Until then the group serves no client.
  * </ol>
  *
- * A group that still works is kept, and is only given the runs, results and ends that it lacks. No step deletes anything
+ * A group that still works is kept, and is only given the runs, results and ends that it lacks. One that was restored serves no client until then. No step deletes anything
  * but what had been deleted before, so a recovery that is cut short at any point can be made again.
  */
 public final class Recovery implements AutoCloseable {
@@ -107,10 +107,23 @@ public final class Recovery implements AutoCloseable {
     private @Nullable Leader awaitLeader() throws InterruptedException {
         return poll(
                         electionPatience(),
-                        () -> status(survivors.nodes())
-                                .filter(status -> status.generation().equals(latestGeneration)))
-                .map(ClusterStatus::leader)
+                        () -> calls.findLeader(survivors.nodes(), TIMEOUT)
+                                .join()
+                                .filter(this::canBeKept))
                 .orElse(null);
+    }
+
+    private boolean canBeKept(Leader leader) {
+        Reply reply = send(leader.address(), new Request.Status()).join();
+        return reply instanceof Reply.Status(ClusterStatus status)
+                ? status.generation().equals(latestGeneration)
+                : isOfSoundGroup(reply)
+                        && latestGeneration.equals(survivors.generations().get(leader.address()));
+    }
+
+    /** Says whether a leader withholds its status for a reason that no new group is needed for. */
+    private static boolean isOfSoundGroup(Reply reply) {
+        return reply.equals(Reply.NotYet.RESTORED) || reply.equals(Reply.NotYet.UNNOTED);
     }
 
     /** Finds out what survives, starting from the founders and {@code others}. It changes nothing. */
@@ -180,7 +193,7 @@ public final class Recovery implements AutoCloseable {
                 && calls.findLeader(survivors.nodes(), TIMEOUT)
                         .join()
                         .map(leader -> calls.send(leader.address(), new Request.Status(), TIMEOUT)
-                                .handle((reply, _) -> reply instanceof Reply.NotYet)
+                                .handle((reply, _) -> reply instanceof Reply.NotYet && !isOfSoundGroup(reply))
                                 .join())
                         .orElse(false);
     }

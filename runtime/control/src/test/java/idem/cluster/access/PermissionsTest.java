@@ -66,7 +66,7 @@ class PermissionsTest {
                 SUBMITTER Submit BeginCheck GiveUp SkipRuns Cancel Delete Archived AwaitArchive
                 OPERATOR Hold Retain Safeguard Drain Drained Remove Revoke ReadChanges
                 NODE PassOn JoinThrough SurveyNode
-                NODE Allowance Inventory ReadBack EnterGeneration AcceptRestore FoundGroup Unanswered AddTombstones Restore Listing Dispute
+                NODE Allowance Inventory ReadBack EnterGeneration AcceptRestore ReadProgress NoteProgress FoundGroup Unanswered AddTombstones Restore Listing Dispute
                 NODE EndRecovery Raft Survey TakeReplica Announce Identify Join HoldsReplica Leave SyncIndex UpdateIndex
                 NODE MergeLog UncopiedLogs
                 NODE KeepLog CheckPlan Rewire Weigh KeepChanges SyncRevocation NoteIssued

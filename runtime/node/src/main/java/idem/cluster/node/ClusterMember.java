@@ -193,11 +193,16 @@ public final class ClusterMember implements AutoCloseable {
             case Request.ForLeader asked when leadership != null -> control.answer(leadership, caller, asked);
             case Request.ForLeader _, Request.WhoLeads _ ->
                 now(new Reply.Redirect(leadership != null ? leadership.leader() : membership.currentLeader()));
+            case Request.WhyNoLeader _
+            when leadership != null && leadership.isRestored() -> now(new Reply.Refused(Reply.NotYet.RESTORED.why()));
             case Request.WhyNoLeader _ -> now(replicas().stalemate());
             case Request.AcceptRestore _ -> {
-                replicas().acceptRestore();
+                replicas().mark().progress().acceptRestore();
                 yield now(new Reply.Done());
             }
+            case Request.ReadProgress _ -> now(replicas().mark().progress().inherited());
+            case Request.NoteProgress note ->
+                replicas().mark().progress().raiseTo(note.mark()).thenApply(_ -> new Reply.Done());
             case Request.Allowance _ ->
                 now(new Reply.Allowance(replicas().allowance().toMillis()));
             case Request.JoinThrough through -> calls.send(through.leader(), through.join(), Timeouts.ANSWER);

@@ -2,9 +2,12 @@ package idem.cluster.node;
 
 import idem.cluster.client.KnownNodes;
 import idem.cluster.consensus.ratis.MirroredFile;
+import idem.cluster.consensus.ratis.ProgressFile;
 import idem.cluster.consensus.ratis.SealedFile;
+import idem.cluster.consensus.ratis.VoterFolders;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
+import idem.cluster.transport.BadSetupException;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.DistinctLog;
@@ -56,6 +59,19 @@ final class ClusterNotes {
     /** Says whether a founder is noted, outside its data folder, to have joined this cluster. */
     static boolean hasBegun(NodeSettings settings) {
         return Files.exists(begunIn(settings.stateFolder(), settings.config()));
+    }
+
+    /** Fails for a server that could not note its progress, since it could never tell that its data folder has been restored. */
+    static void prepareProgress(NodeSettings settings, DataFolder data) throws IOException {
+        ProgressFile progress = settings.notesIn(data.generation()).progress();
+        if (!settings.worker() && !progress.isPermitted()) {
+            throw new BadSetupException(
+                    "a server notes its progress outside its data folder, to notice if that is restored, and may not write to "
+                            + settings.stateFolder() + "; allow that, or name another folder with --state");
+        }
+        if (data.wasImported()) {
+            progress.deleteIfAbandoned(VoterFolders.markIn(data.mark()));
+        }
     }
 
     /** A folder for a node's state may outlast its cluster. */

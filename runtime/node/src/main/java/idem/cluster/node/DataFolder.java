@@ -81,6 +81,7 @@ final class DataFolder implements AutoCloseable {
 
     private final Path root;
     private final FileChannel lock;
+    private final boolean imported;
     private volatile boolean blobsOpened;
     private volatile Identity identity;
 
@@ -93,7 +94,7 @@ final class DataFolder implements AutoCloseable {
                 throw new BadSetupException(
                         root + " is in use by another node; stop that one, or choose another folder");
             }
-            FolderFormat.upgrade(root, config.id().hashCode());
+            imported = FolderFormat.upgrade(root, config.id().hashCode());
             this.identity = identify(config.id().hashCode());
             keepRoomForGeneration();
             // Without its watermark, a disk is admitted to any history.
@@ -108,6 +109,11 @@ final class DataFolder implements AutoCloseable {
 
     Identity identity() {
         return identity;
+    }
+
+    /** Says whether it was in an earlier format until it was opened just now. */
+    boolean wasImported() {
+        return imported;
     }
 
     static boolean hasBeenUsed(Path root) {

@@ -54,11 +54,11 @@ public final class FolderFormat {
     }
 
     /**
-     * Brings a locked folder into the current format, or finishes doing so.
+     * Brings a locked folder into the current format, or finishes doing so, and says whether there was need to.
      *
      * @param cluster the hash of the id of the node's cluster
      */
-    static void upgrade(Path root, int cluster) throws IOException {
+    static boolean upgrade(Path root, int cluster) throws IOException {
         int format = of(root);
         if (format < Importer.TAGGED) {
             Importer old = Importer.read(root);
@@ -78,7 +78,8 @@ public final class FolderFormat {
             keepOldReleases(root);
             Importer.prepareOnlyMarks(root);
         }
-        if (Importer.isUnfinished(root)) {
+        boolean importing = Importer.isUnfinished(root);
+        if (importing) {
             mark(root);
             Importer.finish(root, marksBelow(CURRENT, root));
             LOG.info(
@@ -87,6 +88,7 @@ public final class FolderFormat {
                     CURRENT,
                     root.resolve(Importer.REPLACED));
         }
+        return importing;
     }
 
     /** A disk that is too full for them must still start, and gets them from any other that has them. */

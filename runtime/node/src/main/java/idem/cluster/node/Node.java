@@ -110,7 +110,7 @@ public final class Node implements AutoCloseable {
         Address address = settings.address();
         try (DataFolder folder = new DataFolder(settings.data(), config)) {
             if (folder.identity().history() == 0 && folder.generation().equals(ClusterGeneration.FIRST)) {
-                new ReconfigurationMarkerFile(settings.stateFolder(), address, ClusterGeneration.FIRST).delete();
+                settings.notesIn(ClusterGeneration.FIRST).delete();
                 new RestartMarkerFile(RestartMarkerFile.usualFolder(), config, address, ClusterGeneration.FIRST)
                         .delete();
                 VoterFolders.format(folder.control(), config, address);
@@ -136,6 +136,7 @@ public final class Node implements AutoCloseable {
                         .delete();
                 data.enter(noted);
             }
+            ClusterNotes.prepareProgress(settings, data);
             // A virtual machine may spend several ns on each byte, so a fast link needs many cores.
             int threads = settings.cores() < 8 ? 1 : Math.min(settings.cores() / 2, 8);
             transport = Transport.listen(
@@ -177,9 +178,8 @@ public final class Node implements AutoCloseable {
                 settings.zone(),
                 TwinJvm.isThisOne(),
                 Build.id());
-        Path apart = settings.stateFolder();
-        var partner = new PartnerFile(apart, settings.address(), transport.generation());
-        var growth = new ReconfigurationMarkerFile(apart, settings.address(), transport.generation());
+        var partner = new PartnerFile(settings.stateFolder(), settings.address(), transport.generation());
+        ReconfigurationMarkerFile growth = settings.notesIn(transport.generation());
         var memo =
                 new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), transport.generation());
         var machine = new RealMachine(new VoterFolders(

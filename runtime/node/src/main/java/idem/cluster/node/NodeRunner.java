@@ -1,6 +1,5 @@
 package idem.cluster.node;
 
-import idem.cluster.consensus.ratis.ReconfigurationMarkerFile;
 import idem.cluster.consensus.ratis.RestartMarkerFile;
 import idem.cluster.protocol.ProcessMetrics;
 import idem.cluster.transport.ClusterGeneration;
@@ -136,7 +135,7 @@ public final class NodeRunner implements NodeCondition, AutoCloseable {
 
     private void enter(ClusterGeneration generation, DataFolder data) throws IOException {
         // The generation may be the one that it was in, if the recovery kept a group that had been restored.
-        new ReconfigurationMarkerFile(settings.stateFolder(), settings.address(), generation).delete();
+        settings.notesIn(generation).delete();
         new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), data.generation()).delete();
         new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), generation).delete();
         data.enter(generation);

@@ -1,8 +1,11 @@
 package idem.cluster.node;
 
+import idem.cluster.consensus.ratis.ReconfigurationMarkerFile;
 import idem.cluster.consensus.ratis.RestartMarkerFile;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.ClusterGeneration;
+import idem.cluster.transport.HomeNotes;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +98,11 @@ public record NodeSettings(
     public NodeSettings withState(@Nullable Path folder) {
         return new NodeSettings(
                 config, address, machine, data, cores, allowFaults, ownsProcess, memory, local, worker, zone, folder);
+    }
+
+    ReconfigurationMarkerFile notesIn(ClusterGeneration generation) {
+        return new ReconfigurationMarkerFile(
+                stateFolder(), state == null ? HomeNotes.pathOf("state", config) : null, address, generation);
     }
 
     /** Returns where the node keeps what must not go back with its data. A cluster that has no folder uses the one above. */

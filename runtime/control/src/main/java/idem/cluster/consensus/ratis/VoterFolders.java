@@ -9,6 +9,7 @@ import idem.cluster.consensus.VoterDisk;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.LogPosition;
+import idem.cluster.protocol.NotedProgress;
 import idem.cluster.protocol.VoterConfiguration;
 import idem.cluster.protocol.VoterId;
 import idem.cluster.protocol.VoterReport;
@@ -59,6 +60,7 @@ public final class VoterFolders implements VoterDisk {
     private final Path markFile;
     private final PartnerFile partner;
     private final ReconfigurationMarkerFile growth;
+    private final ProgressFile progress;
     private final RestartMarkerFile memo;
     private final int founders;
     private final Calls calls;
@@ -81,6 +83,7 @@ public final class VoterFolders implements VoterDisk {
         this.markFile = markFile;
         this.partner = partner;
         this.growth = growth;
+        this.progress = growth.progress();
         this.memo = memo;
         this.root = Files.createDirectories(root);
         this.founders = config.founders().size();
@@ -105,6 +108,10 @@ public final class VoterFolders implements VoterDisk {
     /** Frees the room that is held for the replicas in a folder, which are never to open again. */
     public static void giveUpReserve(Path root) {
         new DiskBallast(root).giveUp();
+    }
+
+    public static CommitWatermark markIn(Path markFile) {
+        return MirroredFile.readAndMend(markFile).map(MARKS::decode).orElse(CommitWatermark.NONE);
     }
 
     /** The files stay, since a node must write them before it joins, and its disk may be too full for new ones. */
@@ -220,7 +227,7 @@ public final class VoterFolders implements VoterDisk {
 
     @Override
     public CommitWatermark mark() {
-        return MirroredFile.readAndMend(markFile).map(MARKS::decode).orElse(CommitWatermark.NONE);
+        return markIn(markFile);
     }
 
     @Override
@@ -266,14 +273,16 @@ public final class VoterFolders implements VoterDisk {
     }
 
     @Override
-    public LogPosition progress() {
-        return growth.readProgress();
+    public NotedProgress progress() {
+        return progress.read();
     }
 
     @Override
-    public synchronized void keepProgress(LogPosition committed) throws IOException {
-        requireOpen();
-        growth.writeProgress(committed);
+    public void keepProgress(NotedProgress note) throws IOException {
+        synchronized (progress) {
+            requireOpen();
+            progress.write(note);
+        }
     }
 
     @Override
@@ -325,8 +334,10 @@ public final class VoterFolders implements VoterDisk {
 
     @Override
     public synchronized void close() {
-        synchronized (memo) {
-            threads.shutdown();
+        synchronized (progress) {
+            synchronized (memo) {
+                threads.shutdown();
+            }
         }
     }
 

@@ -1,4 +1,4 @@
-package idem.cluster.leader;
+package idem.cluster.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,18 +8,18 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-class ReadBatcherTest {
+class RoundBatcherTest {
     private final List<CompletableFuture<Boolean>> confirmations = new ArrayList<>();
-    private final ReadBatcher reads = new ReadBatcher(() -> {
+    private final RoundBatcher reads = new RoundBatcher(() -> {
         confirmations.add(new CompletableFuture<>());
         return confirmations.getLast();
     });
 
     @Test
     void readsShareOnlyAConfirmationThatBeganAfterThem() {
-        var first = reads.confirm();
-        var second = reads.confirm();
-        var third = reads.confirm();
+        var first = reads.next();
+        var second = reads.next();
+        var third = reads.next();
         confirmations.getFirst().complete(true);
         assertThat(first).isCompleted();
         assertThat(second).isNotDone();
@@ -29,7 +29,7 @@ class ReadBatcherTest {
         assertThat(third).isCompletedExceptionally();
         assertThat(confirmations).hasSize(2);
 
-        assertThat(reads.confirm()).isNotDone();
+        assertThat(reads.next()).isNotDone();
         assertThat(confirmations).hasSize(3);
     }
 }

@@ -1,0 +1,86 @@
+package idem.cluster.consensus.ratis;
+
+import idem.cluster.ledger.LeaderHistory;
+import idem.cluster.protocol.CommitWatermark;
+import idem.cluster.protocol.LogPosition;
+import idem.cluster.protocol.NotedProgress;
+import idem.cluster.transport.Secrets;
+import idem.engine.wire.RecordCodec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a voter's {@link NotedProgress}, as a {@link MirroredFile} in the cluster's folder, or in a spare one if that is read-only. */
+public final class ProgressFile {
+    private static final RecordCodec<NotedProgress> NOTES = RecordCodec.of(NotedProgress.class);
+    private static final RecordCodec<LogPosition> POSITIONS = RecordCodec.of(LogPosition.class);
+
+    private final Path usual;
+
+    /** Builds of format 9 noted only a position, and must find nothing else there after an upgrade is called off. */
+    private final Path ofFormat9;
+
+    private final Path folder;
+    private final Path file;
+
+    ProgressFile(Path usualFolder, @Nullable Path spare, String suffix) {
+        String name = "progress-mark-" + suffix;
+        usual = usualFolder.resolve(name);
+        ofFormat9 = usualFolder.resolve("progress-" + suffix);
+        folder = spare != null && (!Files.isWritable(usualFolder) || MirroredFile.exists(spare.resolve(name)))
+                ? spare
+                : usualFolder;
+        file = folder.resolve(name);
+    }
+
+    /** Says whether the node has the right to keep a note. The disk may be too full for one all the same. */
+    public boolean isPermitted() {
+        return Stream.iterate(file.toAbsolutePath(), Objects::nonNull, Path::getParent)
+                .filter(Files::exists)
+                .limit(1)
+                .anyMatch(nearest -> Files.isWritable(nearest) && (Files.isDirectory(nearest) || Files.exists(file)));
+    }
+
+    /**
+     * Is for a data folder that an earlier version has left. If that has had a leader which the note does not know, it went on from its
+     * backup after an upgrade was called off, and the note is of the history that was given up then.
+     */
+    public void deleteIfAbandoned(CommitWatermark imported) throws IOException {
+        if (CommitWatermark.isLacking(imported.draw(), read().draws())) {
+            delete();
+        }
+    }
+
+    NotedProgress read() {
+        NotedProgress note = MirroredFile.readAndMend(file)
+                .or(() -> MirroredFile.read(usual))
+                .map(NOTES::decode)
+                .orElse(null);
+        if (note != null) {
+            return note;
+        }
+        LogPosition position =
+                MirroredFile.read(ofFormat9).map(POSITIONS::decode).orElse(LogPosition.EMPTY);
+        return new NotedProgress(new CommitWatermark(position, 0, 0, LeaderHistory.Point.START), Set.of());
+    }
+
+    void write(NotedProgress note) throws IOException {
+        if (!Files.isDirectory(folder)) {
+            Secrets.createPrivateFolder(folder);
+        }
+        MirroredFile.write(file, NOTES.encode(note));
+    }
+
+    void delete() throws IOException {
+        for (Path note : List.of(ofFormat9, usual, file)) {
+            if (MirroredFile.exists(note)) {
+                MirroredFile.delete(note);
+            }
+        }
+    }
+}
