@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A model of the folders of one process's replicas. Their logs are never trimmed, and their disk never fills. */
@@ -166,6 +167,11 @@ final class ModelReplicas implements VoterDisk {
     @Override
     public long uptimeNs() {
         return world.timeline.nowNs();
+    }
+
+    @Override
+    public long wallClockMs() {
+        return TimeUnit.NANOSECONDS.toMillis(uptimeNs()) + server.suspendedMs;
     }
 
     @Override

@@ -58,6 +58,9 @@ final class Server {
     /** How long its node expects soon to stand still. */
     long comingPauseMs;
 
+    /** For how long the whole machine has been suspended, which only its wall clock shows. */
+    long suspendedMs;
+
     @Nullable
     SimulatedNode node;
 

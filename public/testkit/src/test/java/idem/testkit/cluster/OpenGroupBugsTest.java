@@ -322,6 +322,52 @@ class OpenGroupBugsTest {
         assertCommits(scene);
     }
 
+    /** No recovery is quicker than the pause. For all that the two can tell, the third has been through one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soDoesAMajorityThatWasPausedForAsLong(boolean withLeader) {
+        Scene scene = idle(3);
+        Server third = withLeader ? scene.followers().getFirst() : scene.world.leader();
+        scene.world.others(List.of(third)).forEach(voter -> scene.world.pause(voter, seconds(16)));
+        scene.world.kill(third, false);
+        assertWaitsFor(third, scene);
+    }
+
+    @Test
+    void orWhoseMachinesWereSuspended() {
+        Scene scene = idle(3);
+        Server third = scene.followers().getFirst();
+        scene.world.kill(third, false);
+        scene.world.others(List.of(third)).forEach(voter -> voter.suspendedMs += 16_000);
+        assertWaitsFor(third, scene);
+    }
+
+    @Test
+    void aMajorityGoesOnByItselfAfterAShorterPause() {
+        Scene scene = idle(3);
+        Server third = scene.followers().getFirst();
+        scene.world.others(List.of(third)).forEach(voter -> scene.world.pause(voter, seconds(14)));
+        scene.world.kill(third, false);
+        assertCommits(scene);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 5})
+    void allTheVotersGoOnAfterAPauseOfAnyLength(int voters) {
+        Scene scene = idle(voters);
+        scene.voters().forEach(voter -> scene.world.pause(voter, seconds(60)));
+        scene.pass(1);
+        assertCommits(scene);
+    }
+
+    private static void assertWaitsFor(Server silent, Scene scene) {
+        var answered = scene.simulation.client.ask(new Request.Status(), Reply.Status.class);
+        scene.pass(50);
+        assertThat(answered).isNotDone();
+        scene.world.boot(silent);
+        assertCommits(scene);
+    }
+
     @Test
     void fourOfFiveVotersGoOnIfTheirMachinesStayedUp() {
         Scene scene = idle(5);

@@ -1,5 +1,6 @@
 package idem.cluster.consensus;
 
+import java.util.function.BooleanSupplier;
 import idem.cluster.protocol.LogPosition;
 import java.io.IOException;
 import java.time.Duration;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides what a replica may say to its peers. A replica that was made in this process may say anything. One that was found
  * on disk may have forgotten votes and entries, so it is silent until a survey or a {@link CachedHardState} gives it a floor: a term and a log
- * position that are at least as high as anything it could have promised.
+ * position that are at least as high as anything it could have promised. A fence closes for good when the lease lapses in a pause.
  */
 public final class Fence {
     /**
@@ -24,7 +25,7 @@ public final class Fence {
         }
     }
 
-    /** Keeps a floor for the replica's next process, when it promises something in a term. */
+    /** Keeps a floor for the replica's next process, when it promises something in a term. It fails once the fence has lapsed. */
     interface Keeper {
         void keep(long term, Floor floor) throws IOException;
     }
@@ -37,9 +38,11 @@ public final class Fence {
     private volatile @Nullable Floor floor;
     private final LongSupplier nanoClock;
     private final Keeper keeper;
+    private final BooleanSupplier lapsed;
     private volatile long openedAtNs;
 
-    Fence(@Nullable Floor floor, LongSupplier nanoClock, Keeper keeper) {
+    Fence(@Nullable Floor floor, LongSupplier nanoClock, Keeper keeper, BooleanSupplier lapsed) {
+        this.lapsed = lapsed;
         this.keeper = keeper;
         this.floor = floor;
         this.nanoClock = nanoClock;
@@ -47,11 +50,11 @@ public final class Fence {
     }
 
     public static Fence open(LongSupplier nanoClock) {
-        return new Fence(NONE, nanoClock, (_, _) -> {});
+        return new Fence(NONE, nanoClock, (_, _) -> {}, () -> false);
     }
 
     public static Fence closed(LongSupplier nanoClock) {
-        return new Fence(null, nanoClock, (_, _) -> {});
+        return new Fence(null, nanoClock, (_, _) -> {}, () -> false);
     }
 
     /** Every survey's floor is safe by itself, so the lowest is kept: a higher one may name a log that has since died. */
@@ -67,7 +70,7 @@ public final class Fence {
 
     /** Takes over from the replica's last server in this process. The disk must still hold all that that one promised. */
     void inherit(Fence earlier) {
-        Floor old = earlier.floor;
+        Floor old = earlier.floor();
         if (old != null) {
             lowerTo(old);
         }
@@ -83,7 +86,7 @@ public final class Fence {
 
     /** A pre-vote promises nothing and carries the term before the election's, so only its log is judged. */
     public boolean admitsCandidate(long term, LogPosition log, boolean preVote) {
-        Floor now = floor;
+        Floor now = floor();
         return now != null && (preVote || term > now.term()) && log.compareTo(now.log()) >= 0;
     }
 
@@ -93,7 +96,11 @@ public final class Fence {
     }
 
     public boolean isOpen() {
-        return floor != null;
+        return floor() != null;
+    }
+
+    boolean hasLapsed() {
+        return lapsed.getAsBoolean();
     }
 
     public boolean mayCampaign() {
@@ -101,13 +108,17 @@ public final class Fence {
     }
 
     public boolean admitsLeader(long term) {
-        Floor now = floor;
+        Floor now = floor();
         return now != null && term > now.term();
     }
 
     /** Says whether a replica with this log has forgotten nothing. A leader that the fence admitted has then written to it. */
     public boolean isCurrent(LogPosition log) {
-        Floor now = floor;
+        Floor now = floor();
         return now != null && (now.equals(NONE) || log.term() > now.term());
+    }
+
+    private @Nullable Floor floor() {
+        return hasLapsed() ? null : floor;
     }
 }

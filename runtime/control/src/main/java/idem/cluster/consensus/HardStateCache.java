@@ -3,6 +3,7 @@ package idem.cluster.consensus;
 import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.LogPosition;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -20,11 +21,14 @@ final class HardStateCache {
 
     private final long inheritedDraw;
     private final Map<String, Fence.Floor> own = new TreeMap<>();
+    private final PauseDetector pauses;
+    private int lapses;
     private @Nullable CachedHardState written;
 
     HardStateCache(VoterDisk disk, WatermarkStore mark) {
         this.disk = disk;
         this.mark = mark;
+        pauses = new PauseDetector(disk);
         CachedHardState found = disk.lease();
         inheritedDraw = found.draw();
         if (found.holdsAt(disk.uptimeNs())) {
@@ -47,12 +51,30 @@ final class HardStateCache {
         }
     }
 
+    /**
+     * Counts the pauses that have ended the lease. The cluster may have been recovered in any of them, so the process is then
+     * like a new one that has none. This must be called every few seconds.
+     */
+    synchronized int lapses() {
+        if (pauses.hasJustWoken()) {
+            lapses++;
+            List.of(unclaimed, inherited, own).forEach(Map::clear);
+            if (written != null) {
+                tryToKeep(CachedHardState.NONE);
+            }
+        }
+        return lapses;
+    }
+
     synchronized Optional<Fence.Floor> floorOf(String replica) {
         return Optional.ofNullable(own.getOrDefault(replica, inherited.get(replica)));
     }
 
-    /** Renews the lease, even if the replica had promised as much before. */
-    synchronized void promised(String replica, Fence.Floor floor) throws IOException {
+    /** Renews the lease, even if the replica had promised as much before. It fails unless there have been just so many {@link #lapses}. */
+    synchronized void promised(String replica, Fence.Floor floor, int knownLapses) throws IOException {
+        if (lapses() != knownLapses) {
+            throw new IOException("replica " + replica + " has stood still for too long");
+        }
         own.merge(replica, floor, Fence.Floor::max);
         Map<String, Fence.Floor> floors = new TreeMap<>(inherited);
         floors.putAll(own);
@@ -79,11 +101,15 @@ final class HardStateCache {
     private synchronized void nameFirstLeader() {
         long draw = mark.synced().draw();
         if (written != null && written.draw() == 0 && draw != 0) {
-            try {
-                keep(new CachedHardState(written.floors(), draw, written.renewedNs()));
-            } catch (IOException _) {
-                // The next promise names the leader too, or fails.
-            }
+            tryToKeep(new CachedHardState(written.floors(), draw, written.renewedNs()));
+        }
+    }
+
+    private void tryToKeep(CachedHardState lease) {
+        try {
+            keep(lease);
+        } catch (IOException _) {
+            // The next promise replaces the lease, or fails.
         }
     }
 

@@ -205,6 +205,19 @@ final class LocalVoter {
         }
     }
 
+    /** The cluster may have been recovered meanwhile, so the replica asks the others first, as after a restart. */
+    synchronized void closeIfPaused() {
+        if (fence.hasLapsed()) {
+            LOG.info(
+                    "{}: replica {} closes as for a restart, since this node has stood still for {} s or more",
+                    replica.address(),
+                    id(),
+                    CachedHardState.LENGTH.toSeconds());
+            stop();
+            fence = newFence(null);
+        }
+    }
+
     /** Ratis reads its timeouts once. The new server takes over the old one's fence, as after any stop in this process. */
     synchronized void restartIfMistimed() {
         Replica open = voter;
@@ -242,14 +255,16 @@ final class LocalVoter {
     }
 
     private Fence newFence(Fence.@Nullable Floor floor) {
-        return new Fence(floor, loop::nanoTime, (term, covering) -> {
+        int lapses = lease.lapses();
+        Fence.Keeper keeper = (term, covering) -> {
             voter().ifPresent(beforePromise);
             // Before the first term there are only pre-votes.
             if (term > 0) {
                 unused.use(id());
             }
-            lease.promised(id(), covering);
-        });
+            lease.promised(id(), covering, lapses);
+        };
+        return new Fence(floor, loop::nanoTime, keeper, () -> lease.lapses() != lapses);
     }
 
     private synchronized void load() {

@@ -76,6 +76,7 @@ public final class LocalVoters implements AutoCloseable {
 
     private volatile long ledAtNs;
     private volatile boolean everLed;
+    private volatile boolean reopenedSinceLed;
     private volatile boolean closed;
 
     /** @param onChange called, on any thread, when a ledger changes or a replica comes to lead */
@@ -127,6 +128,16 @@ public final class LocalVoters implements AutoCloseable {
         return new LinkedHashMap<>(foreignDisks);
     }
 
+    /** Says whether the group may have been down for long enough to be recovered without its voters. */
+    public boolean mayHaveMissedARecovery() {
+        return reopenedSinceLed || isLeaderlessFor(CachedHardState.LENGTH);
+    }
+
+    /** Must be called every few seconds, or the replicas take the process to have been paused. */
+    public void stayAwake() {
+        var _ = lease.lapses();
+    }
+
     /** Says why the group has no leader, if this node's surveys have shown that. */
     public Reply stalemate() {
         return noLeaderReporter.explanation();
@@ -173,6 +184,7 @@ public final class LocalVoters implements AutoCloseable {
         foreignDisks.clear();
         ledAtNs = loop.nanoTime();
         everLed = true;
+        reopenedSinceLed = false;
         retired.stream().map(held::get).filter(Objects::nonNull).forEach(LocalVoter::retire);
     }
 
@@ -287,6 +299,7 @@ public final class LocalVoters implements AutoCloseable {
     }
 
     private CompletableFuture<?> review(LocalVoter replica, CheckQuorum checkQuorum) {
+        replica.closeIfPaused();
         replica.closeIfStopped();
         replica.voter().ifPresent(this::noteGrowth);
         replica.restartIfMistimed();
@@ -375,6 +388,9 @@ public final class LocalVoters implements AutoCloseable {
 
     private CompletableFuture<Void> conclude(HandshakeReplies survey, Map<LocalVoter, Fence> fences) {
         foreignDisks.putAll(survey.foreignDisks());
+        if (!fences.values().stream().allMatch(Fence::isOpen)) {
+            reopenedSinceLed = true;
+        }
         Optional<Fence.Floor> found = survey.floor();
         if (found.isPresent() && survey.awaitsFounders()) {
             unused.are(ownAmong(survey.electorate()).collect(Collectors.toSet()));

@@ -95,6 +95,8 @@ public interface VoterDisk extends AutoCloseable {
     /** Reads a clock that all of the machine's processes share, and that nobody sets. */
     long uptimeNs();
 
+    long wallClockMs();
+
     /** Is called regularly while the node has a replica, to keep room for its log. */
     void keepRoom();
 

@@ -16,6 +16,8 @@ import java.util.stream.Collectors;
  * Keeps calling the nodes that did not answer a recovery. A greeting is all that it takes to end their old group, but if the
  * recovered nodes are at new addresses, neither side has any other cause to call the other.
  * The call names the leader, since their folders may name no node that is left.
+ *
+ * <p>It also calls the servers that are down, in case it is this group that has missed a recovery.
  */
 final class LateNodeNotifier {
     private static final long GAP_MS = 250;
@@ -31,7 +33,7 @@ final class LateNodeNotifier {
     }
 
     void tick(Roster roster, long nowMs) {
-        if (!roster.missed().isEmpty() && nowMs >= nextAtMs) {
+        if (nowMs >= nextAtMs) {
             nextAtMs = nowMs + GAP_MS;
             Set<Address> live = roster.disks().stream()
                     .filter(NodeRecord::isLive)
@@ -45,6 +47,10 @@ final class LateNodeNotifier {
             int first = Math.min(VoterId.MOST, away.size());
             callNextOf(away.subList(0, first));
             callNextOf(away.subList(first, away.size()));
+            callNextOf(RollCall.possibleSurvivors(roster)
+                    .map(NodeRecord::address)
+                    .filter(node -> !live.contains(node))
+                    .toList());
         }
     }
 

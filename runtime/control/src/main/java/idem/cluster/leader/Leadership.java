@@ -1,5 +1,6 @@
 package idem.cluster.leader;
 
+import idem.cluster.consensus.LocalVoters;
 import idem.cluster.consensus.Quorum;
 import idem.cluster.consensus.Replica;
 import idem.cluster.consensus.VoterDisk;
@@ -15,7 +16,6 @@ import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.CopyStatus;
 import idem.cluster.protocol.Leader;
-import idem.cluster.protocol.NodeReport;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.BlobCatalogue;
@@ -69,6 +69,7 @@ public final class Leadership implements BlobCatalogue {
     private final NodeHandler nodes;
     private final RecoveryHandler recovery;
     private final VoterNotes notes;
+    private final CompletableFuture<Void> rollCall;
     private final LateNodeNotifier lateNodes;
     private final NodeReaper reaper;
     private final FallbackKeeper fallbacks;
@@ -77,7 +78,7 @@ public final class Leadership implements BlobCatalogue {
     public Leadership(
             Leader self,
             Replica voter,
-            Map<Address, NodeReport> foreignDisks,
+            LocalVoters local,
             VoterDisk disk,
             Calls calls,
             RunPorts ports,
@@ -136,7 +137,10 @@ public final class Leadership implements BlobCatalogue {
         this.deletions = new DeletionHandler(term, indexes, ports);
         this.access = new AccessHandler(
                 term, indexes, ports::wallClockMs, request -> notes.cover(request, dispatch(request)));
-        foreignDisks.forEach(recovery::haltUnlessReconciled);
+        local.foreignDisks().forEach(recovery::haltUnlessReconciled);
+        this.rollCall = local.mayHaveMissedARecovery()
+                ? RollCall.of(term.ledger().roster(), calls).thenRunAsync(() -> {}, loop)
+                : CompletableFuture.completedFuture(null);
         this.audit = new DrainAudit(term, holders, policy, replicationCheck, recovery);
         this.nodes = new NodeHandler(term, replicas, audit, policy, layers, indexes, calls);
         this.fallbacks = new FallbackKeeper(term, policy, layers);
@@ -162,7 +166,7 @@ public final class Leadership implements BlobCatalogue {
         coordinators.tick(ledger, replicas.addresses(), clock.millis());
         confirmations.tick(ledger);
         var _ = notes.read();
-        if (notes.areRead() && !recovery.isUnderWay()) {
+        if (hasAskedAround() && !recovery.isUnderWay()) {
             queue.tick(ledger);
             oldOutcomes.tick(ledger, clock.millis());
             rewirer.tick(ledger, clock.millis());
@@ -176,6 +180,9 @@ public final class Leadership implements BlobCatalogue {
     }
 
     public CompletableFuture<Reply> answer(Principal who, Request.ForLeader request) {
+        if (!rollCall.isDone() && RecoveryHandler.needsWholeLedger(request)) {
+            return rollCall.thenCompose(_ -> answer(who, request));
+        }
         return notes.read()
                 .thenCompose(_ -> recovery.holdsBack(request)
                         ? CompletableFuture.completedFuture(recovery.excuse(request))
@@ -270,8 +277,8 @@ public final class Leadership implements BlobCatalogue {
 
     @Override
     public CompletableFuture<Wanted> wanted() {
-        if (!notes.areRead()) {
-            return CompletableFuture.failedFuture(new IllegalStateException("the voters' notes have yet to be read"));
+        if (!hasAskedAround()) {
+            return CompletableFuture.failedFuture(new IllegalStateException("the leader has only just been elected"));
         }
         if (recovery.isUnderWay()) {
             return CompletableFuture.failedFuture(
@@ -348,6 +355,10 @@ public final class Leadership implements BlobCatalogue {
         public CompletableFuture<?> commit(Entry verdict) {
             return term.commit(verdict);
         }
+    }
+
+    private boolean hasAskedAround() {
+        return notes.areRead() && rollCall.isDone();
     }
 
     private boolean mayHaveForgotten(@Nullable CommandId id) {

@@ -116,27 +116,30 @@ final class RecoveryHandler {
     }
 
     boolean holdsBack(Request.ForLeader request) {
-        return isUnderWay()
-                && switch (request) {
-                    case Request.Submit _,
-                            Request.Watch _,
-                            Request.Trace _,
-                            Request.Drain _,
-                            Request.Cancel _,
-                            Request.Delete _,
-                            Request.Hold _,
-                            Request.Retain _,
-                            Request.Archived _,
-                            Request.Safeguard _,
-                            Request.AwaitArchive _,
-                            Request.Status _,
-                            Request.Locate _,
-                            Request.Unreachable _,
-                            Request.Drained _,
-                            Request.Remove _,
-                            Request.UpdateIndex _ -> true;
-                    default -> false;
-                };
+        return isUnderWay() && needsWholeLedger(request);
+    }
+
+    static boolean needsWholeLedger(Request.ForLeader request) {
+        return switch (request) {
+            case Request.Submit _,
+                    Request.Watch _,
+                    Request.Trace _,
+                    Request.Drain _,
+                    Request.Cancel _,
+                    Request.Delete _,
+                    Request.Hold _,
+                    Request.Retain _,
+                    Request.Archived _,
+                    Request.Safeguard _,
+                    Request.AwaitArchive _,
+                    Request.Status _,
+                    Request.Locate _,
+                    Request.Unreachable _,
+                    Request.Drained _,
+                    Request.Remove _,
+                    Request.UpdateIndex _ -> true;
+            default -> false;
+        };
     }
 
     /** Needs no quorum: whatever a leader has applied was committed, even if it has since been deposed. */

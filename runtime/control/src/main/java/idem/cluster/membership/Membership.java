@@ -236,6 +236,7 @@ public final class Membership {
 
     /** A node that the leader takes for a voter reports too if it has no replica, since that is how a wiped one is found. */
     private void reportReplicas() {
+        replicas.stayAwake();
         CommitWatermark mark = replicas.mark().get();
         Leader leader = lastLeader();
         List<String> held = replicas.held();

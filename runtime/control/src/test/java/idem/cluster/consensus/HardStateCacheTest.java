@@ -46,7 +46,7 @@ class HardStateCacheTest {
             String replica = disk.found().getFirst();
             var floor = new Fence.Floor(1, LOGGED);
             var mark = new WatermarkStore(disk, transport.loop());
-            new HardStateCache(disk, mark).promised(replica, floor);
+            new HardStateCache(disk, mark).promised(replica, floor, 0);
             long renewedNs = disk.lease().renewedNs();
 
             mark.raiseAndSync(new CommitWatermark(LOGGED, 77, 6, LeaderHistory.Point.START));

@@ -27,6 +27,7 @@ import idem.cluster.time.Loop;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.Label;
 import idem.cluster.transport.LinkListener;
 import idem.cluster.transport.Principal;
@@ -70,6 +71,10 @@ public final class ClusterMember implements AutoCloseable {
     private final BuildJobs jobs;
     private final CompletableFuture<String> refusal = new CompletableFuture<>();
     private volatile int disk = -1;
+
+    /** Whether the node has heard of a later generation. It takes a moment to stop. */
+    private volatile boolean outdated;
+
     private volatile @Nullable BlobStore store;
     private volatile @Nullable Hosts hosts;
 
@@ -190,7 +195,10 @@ public final class ClusterMember implements AutoCloseable {
         }
         Leadership leadership = control.leadership();
         return switch (request) {
-            case Request.ForLeader asked when leadership != null -> control.answer(leadership, caller, asked);
+            case Request.ForLeader asked
+            when leadership != null ->
+                control.answer(leadership, caller, asked)
+                        .thenApply(reply -> outdated ? new Reply.Redirect(null) : reply);
             case Request.ForLeader _, Request.WhoLeads _ ->
                 now(new Reply.Redirect(leadership != null ? leadership.leader() : membership.currentLeader()));
             case Request.WhyNoLeader _
@@ -380,6 +388,13 @@ public final class ClusterMember implements AutoCloseable {
         @Override
         public void leaderFailed(Address leader) {
             replicas().died(leader);
+        }
+
+        @Override
+        public void met(ClusterGeneration other) {
+            if (other.isAfter(transport.generation())) {
+                outdated = true;
+            }
         }
 
         @Override

@@ -171,7 +171,7 @@ final class ControlLoop implements AutoCloseable {
             Leadership begun = new Leadership(
                     new Leader(term, address),
                     voter,
-                    replicas.foreignDisks(),
+                    replicas,
                     disk,
                     calls,
                     ports,

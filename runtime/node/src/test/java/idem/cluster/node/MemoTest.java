@@ -133,7 +133,7 @@ class MemoTest {
         }
     }
 
-    /** Their leases are kept fresh, as if their machines had been suspended. To them, the third voter has merely died. */
+    /** Their leases are kept fresh, as if their machines had been frozen, with all their clocks. To them, the third voter has merely died. */
     @Test
     @OpenBug(name = "recovery-cannot-fence-a-cut-off-majority", symptom = "the old majority answers")
     void aMajorityThatWasOnlySuspendedDuringARecoveryServesNobody() throws Exception {

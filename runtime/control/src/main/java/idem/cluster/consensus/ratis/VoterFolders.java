@@ -318,6 +318,11 @@ public final class VoterFolders implements VoterDisk {
     }
 
     @Override
+    public long wallClockMs() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
     public void keepRoom() {
         unlessClosed(reserve::replenish);
     }

@@ -1,0 +1,71 @@
+package idem.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.ClusterGeneration;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** An old group has a recovered node in reach, which has no leader, and whose folder names none of the old voters. */
+@Execution(ExecutionMode.CONCURRENT)
+class MissedRecoveryTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void votersThatStartAgainCallItBeforeTheyServe() throws IOException {
+        try (var cluster = new InProcessCluster(root, 2)) {
+            List<Address> old = loseTheThird(cluster);
+            cluster.kill(old);
+
+            try (NodeRunner _ = startTheThirdAsRecovered(cluster)) {
+                cluster.start(old);
+
+                assertThat(cluster.answersWithin(Duration.ofSeconds(10))).isFalse();
+            }
+        }
+    }
+
+    @Test
+    void votersThatRanOnKeepCallingIt() throws Exception { try (var cluster = new InProcessCluster(root, 2)) { List<Address> old = loseTheThird(cluster);
+// By then nothing that was meant for the third is still being sent again.
+Thread.sleep(Duration.ofSeconds(10));
+
+            try (NodeRunner _ = startTheThirdAsRecovered(cluster)) {
+                InProcessCluster.await(() -> old.stream()
+                        .anyMatch(node -> Files.exists(cluster.data(node).resolve("era"))));
+
+                assertThat(cluster.answersWithin(Duration.ofSeconds(5))).isFalse();
+            }
+        }
+    }
+
+    /** Adds a third voter, stops it, and returns the other two once they vote without it. */
+    private static List<Address> loseTheThird(InProcessCluster cluster) throws IOException {
+        cluster.start(List.of(cluster.newAddress()));
+        cluster.awaitSettled(3);
+        cluster.kill(cluster.addresses().subList(2, 3));
+        return cluster.awaitStatus(status -> status.voters().size() == 2 && status.groupIsWhole())
+                .voters();
+    }
+
+    private static NodeRunner startTheThirdAsRecovered(InProcessCluster cluster) throws IOException {
+        Address third = cluster.addresses().getLast();
+        try (var data = new DataFolder(cluster.data(third), cluster.config)) {
+            data.enter(ClusterGeneration.FIRST.next());
+            data.joined(1);
+        }
+        var recovered = new ClusterConfig(cluster.config.id(), List.of(third), null, ClusterConfig.USUAL_DIRECT_UP_TO);
+        return NodeRunner.start(
+                new NodeSettings(recovered, third, third.toString(), cluster.data(third), 1, false, false));
+    }
+}
