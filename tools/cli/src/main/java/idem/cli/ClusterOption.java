@@ -2,6 +2,7 @@ package idem.cli;
 
 import idem.cluster.access.Permissions;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.client.FoundingNote;
 import idem.cluster.client.KnownNodes;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.transport.ClusterConfig;
@@ -101,7 +102,11 @@ final class ClusterOption {
             KnownNodes known = KnownNodes.forCommand(folder, config);
 
             client.whenLostAsk(known::allByNow);
-            client.onStatus(known::learn);
+            FoundingNote founding = FoundingNote.forCommand(folder, config);
+            client.onStatus(status -> {
+                founding.check(status);
+                known.learn(status);
+            });
             // A command may be given a run's identity, so RunOption judges the name.
             client.leaveDoubtsToCaller();
             if (onOutage != null) {

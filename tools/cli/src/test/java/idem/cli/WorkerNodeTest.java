@@ -136,8 +136,38 @@ class WorkerNodeTest {
 
     /** The Helm chart keeps a server's state on the volume that has its data. */
     @Test
+    void aClientThatKnewTheClusterNoticesIfTheFolderForStateIsLostToo() throws Exception {
+        foundTwice();
+
+        Invocation status = Invocation.of("status", "--cluster=" + cluster);
+        assertThat(status.exitCode()).isNotZero();
+        assertThat(status.err()).contains("--found again");
+        assertThat(Invocation.of("submit", "hello", "--detach", "--cluster=" + cluster)
+                        .err())
+                .contains("--found again");
+
+        assertThat(Invocation.of("cluster", "recover", "--cluster=" + cluster).exitCode())
+                .isZero();
+        assertThat(Invocation.of("status", "--cluster=" + cluster).exitCode()).isZero();
+    }
+
+    @Test
     @OpenBug(name = "found-left-on-begins-a-second-cluster", symptom = "the exit code of status")
-    void norDoesItIfTheFolderForStateIsLostToo() throws Exception {
+    void soDoesOneThatNeverReachedIt() throws Exception {
+        foundTwice();
+        try (var notes = Files.newDirectoryStream(cluster, "begun-*")) {
+            for (Path note : notes) {
+                Files.delete(note);
+            }
+        }
+
+        Invocation status = Invocation.of("status", "--cluster=" + cluster);
+        assertThat(status.exitCode())
+                .as("the exit code of status, which said %s", status.out())
+                .isNotZero();
+    }
+
+    private void foundTwice() throws Exception {
         Path state = folder.resolve("state");
         Process founder = start(0, "--found", "--state=" + state);
         try (ClusterClient client = ClusterClient.connect(config, Duration.ofMinutes(2))) {
@@ -155,10 +185,6 @@ class WorkerNodeTest {
         start(0, "--found", "--state=" + state);
 
         eventually(() -> assertThat(folder.resolve("data-0/index")).exists());
-        Invocation status = Invocation.of("status", "--cluster=" + cluster);
-        assertThat(status.exitCode())
-                .as("the exit code of status, which said %s", status.out())
-                .isNotZero();
     }
 
     @Test

@@ -1,9 +1,9 @@
 package idem.cluster.consensus;
 
-import java.util.function.BooleanSupplier;
 import idem.cluster.protocol.LogPosition;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 

@@ -93,7 +93,12 @@ final class DeletionHandler {
                                         return CompletableFuture.completedFuture(noSuchRun(run.identity()));
                                     }
                                     LOG.info("run {} ({}) is {}", run.id(), run.identity(), state);
-                                    return doneOnceOnDisks(after, "the run is " + state);
+                                    var news = new Request.SyncIndex(
+                                            List.of(), after.deletions().tombstones());
+                                    return doneOnceOnDisks(after, "the run is " + state)
+                                            .thenCombine(
+                                                    indexes.syncOnLiveServers(news, after.roster()),
+                                                    (reply, _) -> reply);
                                 }))
                         .orElseGet(() -> CompletableFuture.completedFuture(noSuchRun(hold.identity()))));
     }

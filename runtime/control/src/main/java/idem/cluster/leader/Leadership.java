@@ -113,7 +113,7 @@ public final class Leadership implements BlobCatalogue {
         this.confirmations = new SaveConfirmer(term, holders, policy, replicas, calls);
         this.health = membership.health();
 
-        this.registrar = new Registrar(term, calls, replicas, membership::publish);
+        this.registrar = new Registrar(term, calls, replicas, recovery, membership::publish);
         this.queue = new RunQueue(term, clock, calls);
         this.coordinators = new Coordinators(term, replicationCheck, queue, ports, coordinating);
         health.preside(new Court(term, coordinators));

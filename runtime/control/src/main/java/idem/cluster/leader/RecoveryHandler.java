@@ -25,6 +25,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -46,8 +47,8 @@ final class RecoveryHandler {
     /** The node for which a halt is on its way into the ledger. */
     private volatile @Nullable Address halting;
 
-    /** Whether an {@link Entry.WentBack} is on its way there. */
-    private volatile boolean closing;
+    /** Completes once the latest {@link Entry.WentBack} is there. */
+    private volatile CompletableFuture<?> closing = CompletableFuture.completedFuture(null);
 
     RecoveryHandler(Term term, ClusterGeneration generation) {
         this.term = term;
@@ -75,17 +76,15 @@ final class RecoveryHandler {
     }
 
     /** Holds clients back from this moment, and under any later leader, until a recovery has ended. */
-    void wentBack() {
+    CompletableFuture<?> wentBack() {
         if (!hasGoneBack()) {
-            closing = true;
-            var _ = term.commit(new Entry.WentBack()).whenComplete((_, failure) -> {
-                if (failure == null) {
-                    closing = false;
-                } else {
+            closing = term.commit(new Entry.WentBack()).whenComplete((_, failure) -> {
+                if (failure != null) {
                     var _ = term.voter().handOver(null);
                 }
             });
         }
+        return closing;
     }
 
     /** Says whether the group only awaits a recovery that keeps it. May be called from any thread. */
@@ -341,7 +340,7 @@ final class RecoveryHandler {
     }
 
     private boolean hasGoneBack() {
-        return closing || term.ledger().roster().restored();
+        return closing.state() != Future.State.SUCCESS || term.ledger().roster().restored();
     }
 
     private @Nullable Address forkedAt() {

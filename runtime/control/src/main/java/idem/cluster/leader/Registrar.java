@@ -2,6 +2,7 @@ package idem.cluster.leader;
 
 import idem.cluster.index.IndexFollower;
 import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
@@ -47,11 +48,16 @@ final class Registrar {
             "keep its data folder, which may have results that the cluster lacks, or delete only"
                     + " `identity`, `identity.mirror` and `control` there, so that it joins as a new disk";
 
+    private static final Reply FOUNDED_AGAIN =
+            new Reply.Refused("its data folder is from before this cluster was founded again;"
+                    + " to keep its runs, stop the new voters and use `idem cluster recover`, or else empty it");
+
     private static final Logger LOG = LoggerFactory.getLogger(Registrar.class);
 
     private final Term term;
     private final Calls calls;
     private final VoterReconfigurer replicas;
+    private final RecoveryHandler recovery;
     private final Consumer<View> publish;
     private final DistinctLog log = new DistinctLog();
     private final Set<Address> ofOtherHistories = ConcurrentHashMap.newKeySet();
@@ -62,7 +68,8 @@ final class Registrar {
     private boolean arrivals;
     private boolean changes;
 
-    Registrar(Term term, Calls calls, VoterReconfigurer replicas, Consumer<View> publish) {
+    Registrar(Term term, Calls calls, VoterReconfigurer replicas, RecoveryHandler recovery, Consumer<View> publish) {
+        this.recovery = recovery;
         this.calls = calls;
         this.term = term;
         this.replicas = replicas;
@@ -106,11 +113,12 @@ final class Registrar {
                     && calls.generation().equals(term.ledger().generation())) {
                 return term.read().thenApply(_ -> new Reply.Superseded());
             }
-            return term.read()
-                    .thenApply(
-                            _ -> new Reply.Refused(
-                                    "its data folder is from before this cluster was founded again;"
-                                            + " to keep its runs, stop the new voters and use `idem cluster recover`, or else empty it"));
+            // Clients may take this cluster for the earlier one, until an operator has accepted the loss of that.
+            if (roster.lineage().recovered().equals(LeaderHistory.Point.START)
+                    && calls.generation().equals(ClusterGeneration.FIRST)) {
+                return recovery.wentBack().thenApply(_ -> FOUNDED_AGAIN);
+            }
+            return term.read().thenApply(_ -> FOUNDED_AGAIN);
         }
         boolean removed = roster.withFolder(join.who().folder())
                 .filter(node -> node.standing() == NodeState.REMOVED)

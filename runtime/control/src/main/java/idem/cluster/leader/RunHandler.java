@@ -8,6 +8,7 @@ import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.OversizedEntryException;
 import idem.cluster.ledger.RunRecord;
+import idem.cluster.ledger.Tombstones;
 import idem.cluster.ledger.Twins;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
@@ -168,8 +169,16 @@ final class RunHandler {
     CompletableFuture<Reply> cancel(long run) {
         return term.commit(new Entry.Advance(run, new RunCommand.Cancel()))
                 .thenCompose(ledger -> ledger.run(run)
-                        .map(stopped -> confirmations.of(stopped).<Reply>thenApply(_ -> new Reply.Done()))
+                        .map(stopped -> confirmCancel(stopped, ledger))
                         .orElseGet(() -> CompletableFuture.completedFuture(noSuchRun(run))));
+    }
+
+    private CompletableFuture<Reply> confirmCancel(RunRecord stopped, Ledger ledger) {
+        var end = new Request.SyncIndex(List.of(stopped.listing().withResults(List.of(), List.of())), Tombstones.NONE);
+        CompletableFuture<Void> spread = stopped.state().phase() == Phase.CANCELLED
+                ? indexes.syncOnLiveServers(end, ledger.roster())
+                : CompletableFuture.completedFuture(null);
+        return confirmations.of(stopped).thenCombine(spread, (_, _) -> new Reply.Done());
     }
 
     CompletableFuture<Reply> watch(Request.Watch watch) {

@@ -2,6 +2,7 @@ package idem.cluster.leader;
 
 import idem.cluster.access.ChangeIds;
 import idem.cluster.access.ChangeLog;
+import idem.cluster.ledger.Roster;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.Calls;
@@ -32,6 +33,14 @@ record VoterIndexes(VoterReconfigurer replicas, Calls calls) {
     /** Does the same for whatever else a disk keeps apart from the control group. */
     CompletableFuture<Boolean> syncOnMajority(Request request) {
         return send(request, majority());
+    }
+
+    /** Waits for every live server, voter or not, to sync something or to fail, since a recovery may be left with any one of them. */
+    CompletableFuture<Void> syncOnLiveServers(Request.SyncIndex request, Roster roster) {
+        return CompletableFuture.allOf(roster.disks().stream()
+                .filter(node -> node.isServer() && node.isLive())
+                .map(node -> isDone(node.address(), request).exceptionally(_ -> false))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     /** Copies a page of a node's log of changes to each voter, and yields whether a majority has synced all of that log by then. */

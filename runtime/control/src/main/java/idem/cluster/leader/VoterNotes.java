@@ -87,7 +87,7 @@ final class VoterNotes {
                 .thenApplyAsync(
                         found -> {
                             if (found.accepted() || found.note().isLostBy(term.ledger())) {
-                                recovery.wentBack();
+                                var _ = recovery.wentBack();
                             }
                             return true;
                         },

@@ -1,22 +1,30 @@
 package idem.cluster.node;
 
+import idem.cluster.client.FoundingNote;
 import idem.cluster.client.KnownNodes;
 import idem.cluster.consensus.ratis.MirroredFile;
 import idem.cluster.consensus.ratis.ProgressFile;
-import idem.cluster.consensus.ratis.SealedFile;
 import idem.cluster.consensus.ratis.VoterFolders;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.CommitWatermark;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.protocol.VoterId;
 import idem.cluster.time.Loop;
+import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.BadSetupException;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.DistinctLog;
+import idem.cluster.transport.Transport;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,9 +64,13 @@ final class ClusterNotes {
                 .orElse(ofCluster);
     }
 
-    /** Says whether a founder is noted, outside its data folder, to have joined this cluster. */
-    static boolean hasBegun(NodeSettings settings) {
-        return Files.exists(begunIn(settings.stateFolder(), settings.config()));
+    /** Says whether a founder is noted, outside its data folder, to have joined this cluster. One that would begin it also asks the others. */
+    static boolean hasBegun(NodeSettings settings) throws IOException {
+        boolean wouldBegin = !DataFolder.hasBeenUsed(settings.data())
+                && VoterId.founding(settings.config()).stream()
+                        .anyMatch(voter -> voter.address().equals(settings.address()));
+        return new FoundingNote(settings.stateFolder(), settings.config()).exists()
+                || (wouldBegin && isKnownElsewhereToHaveBegun(settings));
     }
 
     /** Fails for a server that could not note its progress, since it could never tell that its data folder has been restored. */
@@ -74,9 +86,25 @@ final class ClusterNotes {
         }
     }
 
-    /** A folder for a node's state may outlast its cluster. */
-    private static Path begunIn(Path folder, ClusterConfig config) {
-        return folder.resolve("begun-" + Integer.toHexString(config.id().hashCode()));
+    private static boolean isKnownElsewhereToHaveBegun(NodeSettings settings) throws IOException {
+        ClusterConfig config = settings.config();
+        List<Address> others = Stream.concat(Stream.ofNullable(config.folder()), Stream.of(settings.stateFolder()))
+                .flatMap(folder -> new KnownNodes(folder, config).all().stream())
+                .distinct()
+                .filter(node -> !node.equals(settings.address()))
+                .toList();
+        if (others.isEmpty()) {
+            return false;
+        }
+        try (Transport transport = Transport.client(config.in(ClusterGeneration.FIRST))) {
+            var calls = new Calls(transport);
+            List<CompletableFuture<Boolean>> answers = others.stream()
+                    .map(node -> calls.send(node, new Request.Survey("", null), Timeouts.SLOW_ANSWER)
+                            .handle((reply, _) -> reply instanceof Reply.Surveyed disk
+                                    && !disk.mark().equals(CommitWatermark.NONE)))
+                    .toList();
+            return answers.stream().anyMatch(CompletableFuture::join);
+        }
     }
 
     List<Address> knownNodes() {
@@ -86,12 +114,7 @@ final class ClusterNotes {
     /** A data folder that is lost does not know that the cluster has begun, nor one from before a recovery of that. */
     void joinedIn(ClusterGeneration generation) {
         if (config.founders().contains(address)) {
-            write(into -> {
-                if (Files.notExists(begunIn(into, config))) {
-                    Files.write(begunIn(into, config), new byte[0]);
-                    SealedFile.sync(into);
-                }
-            });
+            write(into -> new FoundingNote(into, config).create());
         }
         if (generation.isAfter(config.generation()) && inStateFolder) {
             write(into -> MirroredFile.write(

@@ -118,8 +118,8 @@ public final class Node implements AutoCloseable {
         }
     }
 
-    /** Says whether the node's machine knows that its cluster has begun, whatever has become of its data folder. */
-    public static boolean clusterHasBegun(NodeSettings settings) {
+    /** Says whether the node's machine, or another node, knows that its cluster has begun, whatever has become of its data folder. */
+    public static boolean clusterHasBegun(NodeSettings settings) throws IOException {
         return ClusterNotes.hasBegun(settings);
     }
 

@@ -36,9 +36,14 @@ class MissedRecoveryTest {
     }
 
     @Test
-    void votersThatRanOnKeepCallingIt() throws Exception { try (var cluster = new InProcessCluster(root, 2)) { List<Address> old = loseTheThird(cluster);
-// By then nothing that was meant for the third is still being sent again.
-Thread.sleep(Duration.ofSeconds(10));
+    void votersThatRanOnKeepCallingIt() throws Exception {
+        try (var cluster = new InProcessCluster(root, 2)) {
+            List<Address> old = loseTheThird(cluster);
+            cluster.kill(old);
+            cluster.start(old);
+            cluster.client.status();
+            // By then nothing that was meant for the third is still being sent again.
+            Thread.sleep(Duration.ofSeconds(10));
 
             try (NodeRunner _ = startTheThirdAsRecovered(cluster)) {
                 InProcessCluster.await(() -> old.stream()
