@@ -53,3 +53,9 @@ For five voters, put two in A's place and two in B's. `OldDisksTest.twoOldDisksO
 and two that are now. `GroupSchedulesTest.inTheEndABareMajorityMayRestart` has random pasts. `MemoTest.norDoesOneOfThemBesideAnotherThatWasCutOff` stands for a recovery by the time that it takes, so it now waits that long.
 
 **Cost.** A recovery that makes a new group takes about 8 s longer. Each confirmed call between seats rewrites a small file in memory, which was not measured. No data folder changes.
+
+**A lone voter** that had only offered a replica also waited for that node after a restart, which neither proof covers. It now goes on if it has its note of progress, and the notes show nothing that its disk lacks.
+A pair commits nothing until its first voter has synced the mark of growth, so an old disk from before the pair still waits. `OpenGroupBugsTest.aLoneVoterGoesOnAfterAPowerCutWithoutTheNodeThatItHadOnlyOfferedAReplica` fails without that, and the next case guards the other side.
+Once the change is in its log, it is one of a pair, and needs the other.
+
+**A pause** of 15 s [now counts as a stop](recovery-cannot-fence-a-cut-off-majority.md). The first proof holds for it word for word.

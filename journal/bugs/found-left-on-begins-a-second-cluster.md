@@ -15,4 +15,13 @@ files and options of its first start, at which it must begin the cluster. A time
 
 **Cost.** Whoever wipes a cluster on purpose, and founds it again from the same folder, must delete those files or run `idem cluster init` again.
 
-**Open** as `found-left-on-begins-a-second-cluster`. `WorkerNodeTest.norDoesItIfTheFolderForStateIsLostToo` is expected to fail.
+**Three more witnesses** are now heard, which that argument left out.
+
+- A first voter with an empty folder asks the founders and the known nodes before it obeys `--found`, and passes the option over if any has a watermark. A machine that is off delays that first start by up to 10 s.
+- A surviving node that the founders don't know of asks to join. It was turned away, and the second cluster went on. That now serves no client until a recovery.
+- A command notes the draw of the cluster's first leader in `begun-…` (`FoundingNote`), and refuses a cluster that began with another and has had no recovery.
+
+`SecondFoundingTest` fails without the first two. `WorkerNodeTest.aClientThatKnewTheClusterNoticesIfTheFolderForStateIsLostToo` is the scene that was expected to fail before.
+
+**Open** as `found-left-on-begins-a-second-cluster`, where no surviving node has been in touch, and the client has no note and no archive. The founders and the client then have just the bytes and messages of a first start.
+`WorkerNodeTest.soDoesOneThatNeverReachedIt` is expected to fail.

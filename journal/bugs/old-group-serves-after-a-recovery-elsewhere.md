@@ -37,3 +37,7 @@ By 1 and 2, the old machines read the same bytes and get the same messages as af
 Eight of the 15 cases of `HandshakeRepliesTest` and two of `QuorumTest` failed, since an empty disk is promised to catch up. Nor does it close the hole: with a backup in place of the empty disk, or a recovery from a node that did not vote, the first three assumptions suffice. It was not kept.
 
 Only a witness outside these machines breaks the second assumption. That is what [the archive](../../docs/archive.md#the-archive-as-a-witness) is for, and the tester's cluster has none.
+
+**The old voters now call too.** The proof did not cover a recovered server that is up, in reach and in their ledger, but has no leader to call them. A leader whose group has been down now calls every such server, and serves no client until each
+call has ended (`RollCall`). A node that has heard of a later era answers nothing while it stops. `MissedRecoveryTest.votersThatStartAgainCallItBeforeTheyServe` fails without that.
+It delays the first answer by up to 2 s for every 64 servers that are silent. A server that takes longer can't be told from a dead one. The tester's script still shows the bug, since nothing recovered is up in it.

@@ -15,3 +15,6 @@ If both histories have been recovered since they parted, the one that has a lead
 **Test.** `ReturningDiskTest.aDiskWithARecoveryOfItsOwnHaltsTheGroupOnlyIfThatHasHadNoneSince` and `norDoesItHaltARecoveredGroupIfItHasLostItsRecordOfLeaders`. `evenIfItsOwnRecoveryCameUnderALaterLeader` is expected to fail.
 
 **Cost.** A new mirrored file, `leaders`, which each node writes once for each leader. It and a join's messages grow by about ten bytes for each leader.
+
+**A voter's note of progress** now lists the leaders too, outside the data folder, so a node that has lost `leaders` takes them from there. `ReturningDiskTest.norIfItsNoteOfProgressStillNamesThem` fails without that.
+A node that never voted has no such note. With every record of its leaders gone, the argument above holds however many copies there were.

@@ -22,15 +22,25 @@ So the note is now a thing of its own, and a survey can tell when nothing else h
 - The nodes say so. `idem cluster up` returns after a few seconds with a warning and exit code 0, since starting the nodes is a documented step of a restore. Other commands fail with the same words.
 - `idem cluster recover` has the nodes pass over their notes, waits for the election, and keeps the group as it always did. The notes go on disk only with the next mark.
 
-**What is left,** besides the proof's case:
+**Three cases were left** that the proof does not cover, and they are now fixed.
 
-- A note trails by up to about a second, so a backup from the last second before the stop may go unnoticed.
-- Nothing is noted if the cluster's folder is read-only and the node has no `--state`, or if only an earlier version has run since the backup.
-- Clients are served the older state in the seconds between a recovery's election and its end.
+- A note trailed by up to a second, so a backup that lacked only that went unnoticed. The leader now holds each reply to a client until a majority has noted the ledger's version.
+- Nothing was noted if the cluster's folder was read-only and the node had no `--state`. Version 0.2.0 allowed that setup, so such a server now keeps its notes in its user's home. It refuses to start only if it can't write there either.
+  A node that ran but vouched for nothing would have needed a recovery after every power cut, with no sign of that beforehand.
+- Clients were served [during the recovery](interrupted-recover-opens-a-restored-cluster.md).
 
-The proof covers none of those three, and these fixes have not been tried: syncing the note before a client is answered, giving no vote to a node that can't write one, and answering no client until the recovery has ended.
+An earlier version notes nothing, so what it wrote after a backup falls under the first assumption.
 
-**Test.** `RestoredClusterTest`, on node processes, and `OpenGroupBugsTest.norDoVotersOfWhichOnlyTheDataFoldersGoBack`, which fails without the fix. `votersThatAllGoBackWholeDoNotServeTheOlderState` is expected to fail, and so is `evenIfTheyStoppedJustAfterTheOnlyLaterCommit`, in which the note trails.
-The tests of the other defences need a cluster that serves an older state, so their restores now delete the notes too (`InProcessCluster.restore`, `Backups.restoreUnnoticed`). Their assertions are as they were.
+**Two faults of the notes** were suspected by an independent review, and both were reproduced.
 
-**Cost.** Each voter syncs two more small files, at most once a second. A cluster that is restored and not recovered no longer answers. A recovery after a restore takes about 8 s longer. The protocol has one more request, and one more field.
+- The note was written under the locks of the watermark and of the replicas' folders. If its folder hung, the node synced no further watermark. It now has a thread and a lock of its own.
+  If *most* voters' notes hang, runs go on but clients wait. That follows from the proof: a change that left no trace outside the data folders could be taken back unnoticed.
+- The note of an upgrade that was called off closed the cluster at the next upgrade, since it was of a later term. It now lists its history's leaders. An imported folder whose watermark names another leader has gone on under the earlier version, and the note is deleted.
+  A backup that is merely restored and imported is still noticed. Notes of format 9 name no leader, so one of those still asks for a recovery. By reading, the memo's `.mark` is harmless, since it is used only with a lease of the same leader.
+
+**Test.** `RestoredClusterTest` has node processes. All of `ProgressNotesTest` fails without these fixes, but for the backup that is merely imported, and so did `OpenGroupBugsTest.evenIfTheyStoppedJustAfterTheOnlyLaterCommit`.
+`votersThatAllGoBackWholeDoNotServeTheOlderState` is expected to fail.
+The tests of the other defences need a cluster that serves an older state, so their restores delete the notes too (`InProcessCluster.restore`, `Backups.restoreUnnoticed`).
+
+**Cost.** A reply that follows a change waits for one more round trip and two small syncs, which replies share. Clients depend on most voters' folders for notes. A server that can write nowhere outside its data folder needs `--state`.
+A cluster that is restored and not recovered does not answer, and a recovery after a restore takes about 8 s longer. The note has a new file, and the protocol one more request.

@@ -8,7 +8,7 @@
 before any later node. They elect a leader without the later runs, which serves until a later node meets it, and then halts.
 
 **Why it can't be fixed.** Take the past in which the three lost power when the backups were made. Every byte on their machines is the same as here, and none names a later node. There they must
-reopen, so here they do. A read-only cluster's folder is one that never moved on. Only a witness outside those machines could tell, and a cluster of three has none.
+reopen, so here they do. Only a witness outside those machines could tell, and a cluster of three has none.
 
 **Test.** `OpenGroupBugsTest.twoMachinesThatGoBackWholeDoNotReviveTheirThreeVoters`, which is expected to fail.
 
@@ -25,3 +25,5 @@ A node with a seat now shows its mark when it asks for the leader, and no seat r
 4. Three voters that all answer after a power cut go on without an operator.
 
 The second could be ruled out by letting a group change only when every old voter has logged the change. But then a dead voter could never be replaced. Without the fourth, every power cut would need a recovery, and an operator who could tell no more than the nodes can. Neither was built.
+
+**A read-only cluster folder** once counted as one that went back, which the proof does not cover. Such a server now [notes its progress elsewhere](too-many-stale-disks.md), or does not start.

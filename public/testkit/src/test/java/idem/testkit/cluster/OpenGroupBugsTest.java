@@ -369,6 +369,43 @@ class OpenGroupBugsTest {
     }
 
     @Test
+    void aLoneVoterGoesOnAfterAPowerCutWithoutTheNodeThatItHadOnlyOfferedAReplica() {
+        Scene scene = idle(1);
+        World world = scene.world;
+        Server founder = world.leader();
+        world.boot(world.addServer());
+        stepUntil(world, () -> founder.partner != null);
+        scene.cutPower();
+
+        world.boot(founder);
+
+        assertCommits(scene);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void itDoesNotOnADiskFromThenOnceThePairHasFormed(long seed) {
+        var scene = new Scene(Periods.on(2, 2), 1, seed);
+        scene.finish();
+        World world = scene.world;
+        Server founder = world.leader();
+        Server partner = world.addServer();
+        world.boot(partner);
+        stepUntil(world, () -> founder.partner != null);
+        ModelDisk backup = founder.disk.copy();
+        var paired = new AtomicBoolean();
+        world.history.observe(entry -> paired.set(!entry.configuration.isChanging()
+                && entry.configuration.replicas().size() == 2));
+        stepUntil(world, paired::get);
+        scene.cutPower();
+        founder.disk = backup;
+
+        world.boot(founder);
+
+        assertWaitsFor(partner, scene);
+    }
+
+    @Test
     void fourOfFiveVotersGoOnIfTheirMachinesStayedUp() {
         Scene scene = idle(5);
         List<Server> returning = scene.followers();

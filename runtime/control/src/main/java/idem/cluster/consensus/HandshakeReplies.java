@@ -227,10 +227,11 @@ final class HandshakeReplies {
                 .toList();
     }
 
-    /** A disk from when its node voted alone can't tell whether the group has grown since. */
+    /** A disk from when its node voted alone can't tell whether the group has grown since, unless its node has kept its notes. */
     private boolean awaitsPartner() {
         List<VoterId> replicas = mostAdvanced().configuration().replicas();
         return partner != null
+                && Objects.requireNonNull(answers.get(self)).progress().equals(LogPosition.EMPTY)
                 && !marks.containsKey(partner)
                 && replicas.size() == 1
                 && replicas.getFirst().address().equals(self);

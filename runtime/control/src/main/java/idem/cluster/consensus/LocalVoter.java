@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,11 +26,16 @@ final class LocalVoter {
 
     private static final Logger LOG = LoggerFactory.getLogger(LocalVoter.class);
 
+    /** Comes before each promise, and prevents it by failing. */
+    interface PromiseHook {
+        void run(Replica voter) throws IOException;
+    }
+
     private final VoterId replica;
     private final VoterDisk disk;
     private final HardStateCache lease;
     private final UnusedReplicas unused;
-    private final Consumer<Replica> beforePromise;
+    private final PromiseHook beforePromise;
     private final ClusterConfig config;
     private final Loop loop;
     private final Calls calls;
@@ -58,7 +62,7 @@ final class LocalVoter {
             VoterDisk disk,
             HardStateCache lease,
             UnusedReplicas unused,
-            Consumer<Replica> beforePromise,
+            PromiseHook beforePromise,
             ClusterConfig config,
             Calls calls,
             Loop loop,
@@ -257,7 +261,10 @@ final class LocalVoter {
     private Fence newFence(Fence.@Nullable Floor floor) {
         int lapses = lease.lapses();
         Fence.Keeper keeper = (term, covering) -> {
-            voter().ifPresent(beforePromise);
+            Replica open = voter;
+            if (open != null) {
+                beforePromise.run(open);
+            }
             // Before the first term there are only pre-votes.
             if (term > 0) {
                 unused.use(id());

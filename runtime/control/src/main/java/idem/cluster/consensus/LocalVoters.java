@@ -308,7 +308,7 @@ public final class LocalVoters implements AutoCloseable {
                 .orElse(CompletableFuture.completedFuture(null));
     }
 
-    private void expectGrowth(Replica voter) {
+    private void expectGrowth(Replica voter) throws IOException {
         VoterConfiguration logged = voter.configuration();
         if (logged.replicas().contains(voter.replica())) {
             mark.expectVoters(firstVoters, logged, voter::committed);

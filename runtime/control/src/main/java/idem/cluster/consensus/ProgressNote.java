@@ -9,9 +9,8 @@ import idem.cluster.time.Tasks;
 import idem.cluster.transport.DistinctLog;
 import java.io.IOException;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProgressNote {
     private final VoterDisk disk;
-    private final Supplier<Set<Long>> draws;
+    private final Function<CommitWatermark, Set<Long>> draws;
     private final RoundBatcher writes;
     private final DistinctLog log = new DistinctLog();
 
@@ -31,10 +30,10 @@ public final class ProgressNote {
     private boolean accepted;
     private boolean hasVoted;
     private CommitWatermark wanted = CommitWatermark.NONE;
-    private volatile CommitWatermark written = CommitWatermark.NONE;
+    private volatile NotedProgress written = NotedProgress.NONE;
 
-    /** @param draws gives those of all the leaders up to the disk's watermark, or none */
-    ProgressNote(VoterDisk disk, Supplier<Set<Long>> draws) {
+    /** @param draws gives those of all the leaders up to a mark, or none */
+    ProgressNote(VoterDisk disk, Function<CommitWatermark, Set<Long>> draws) {
         this.disk = disk;
         this.draws = draws;
         writes = new RoundBatcher(() -> Tasks.call(this::write, disk.io()));
@@ -67,7 +66,7 @@ public final class ProgressNote {
         }
         inherited = null;
         wanted = wanted.max(mark);
-        return written.max(mark).equals(written) ? CompletableFuture.completedFuture(null) : writes.next();
+        return due().equals(written) ? CompletableFuture.completedFuture(null) : writes.next();
     }
 
     synchronized void joined(CommitWatermark mark) {
@@ -87,25 +86,22 @@ public final class ProgressNote {
         }
     }
 
-    private CommitWatermark write() throws IOException {
-        CommitWatermark mark;
-        synchronized (this) {
-            mark = wanted;
-        }
-        if (!mark.equals(written)) {
-            Set<Long> leaders = new TreeSet<>(draws.get());
-            if (!leaders.isEmpty()) {
-                leaders.add(mark.draw());
-            }
+    private synchronized NotedProgress due() {
+        return new NotedProgress(wanted, draws.apply(wanted));
+    }
+
+    private NotedProgress write() throws IOException {
+        NotedProgress note = due();
+        if (!note.equals(written)) {
             try {
-                disk.keepProgress(new NotedProgress(mark, leaders));
+                disk.keepProgress(note);
             } catch (IOException e) {
                 log.report("could not note this voter's progress outside its data folder, and clients are answered"
                         + " only while most voters can: " + e);
                 throw e;
             }
-            written = mark;
+            written = note;
         }
-        return mark;
+        return note;
     }
 }

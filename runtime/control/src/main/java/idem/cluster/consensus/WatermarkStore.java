@@ -3,6 +3,7 @@ package idem.cluster.consensus;
 import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.LogPosition;
+import idem.cluster.protocol.NotedProgress;
 import idem.cluster.protocol.VoterConfiguration;
 import idem.cluster.protocol.VoterId;
 import idem.cluster.time.Loop;
@@ -62,7 +63,13 @@ public final class WatermarkStore {
         retryAtNs = loop.nanoTime();
         memoDueNs = retryAtNs;
         latest = new AtomicReference<>(synced);
-        progress = new ProgressNote(disk, () -> drawsUpTo(get()));
+        progress = new ProgressNote(disk, this::drawsUpTo);
+        NotedProgress noted = progress.inherited().note();
+        if (drawsUpTo(synced).isEmpty()
+                && noted.mark().draw() == synced.draw()
+                && !noted.draws().isEmpty()) {
+            learn(noted.draws());
+        }
     }
 
     public CommitWatermark get() {
@@ -153,8 +160,7 @@ public final class WatermarkStore {
             }
             if (!growth.equals(keptGrowth) && loop.nanoTime() - retryAtNs >= 0) {
                 retryAtNs = loop.nanoTime() + SYNC_GAP.toNanos();
-                disk.keepGrowth(growth);
-                keptGrowth = growth;
+                keepGrowth();
                 retryAtNs = loop.nanoTime();
             }
         }
@@ -191,11 +197,12 @@ public final class WatermarkStore {
     /**
      * Moves the growth before a configuration with a new node can commit, which {@link #noteVoters} hears of only afterwards. The
      * final one is logged once the joint one is committed, so every disk that does not name the node is then behind the growth. It blocks
-     * only in a change of voters. A write that fails is left to that method, which tries again.
+     * only in a change of voters. A write that fails is left to that method, which tries again, unless a lone voter is growing.
      *
      * @param logged the latest configuration of a replica whose copy of it is about to count
      */
-    void expectVoters(List<Address> first, VoterConfiguration logged, Supplier<LogPosition> committed) {
+    void expectVoters(List<Address> first, VoterConfiguration logged, Supplier<LogPosition> committed)
+            throws IOException {
         if (logged.isChanging()) {
             synchronized (noting) {
                 // A node may be coming back before any round has seen it gone.
@@ -204,6 +211,10 @@ public final class WatermarkStore {
         }
         if (growth.lacksAnyOf(first, addressesOf(logged.replicas()))) {
             moveGrowthTo(committed.get());
+            // No other disk could stop an old one of a lone voter, so the pair must not commit without this note.
+            if (logged.replicas().size() == 2 && disk.partner().isPresent()) {
+                keepGrowth();
+            }
         }
     }
 
@@ -224,6 +235,15 @@ public final class WatermarkStore {
         disk.keepMemo(next);
     }
 
+    private void keepGrowth() throws IOException {
+        synchronized (noting) {
+            if (!growth.equals(keptGrowth)) {
+                disk.keepGrowth(growth);
+                keptGrowth = growth;
+            }
+        }
+    }
+
     private void moveGrowthTo(LogPosition committed) {
         synchronized (noting) {
             if (!growth.at().isBefore(committed)) {
@@ -232,8 +252,7 @@ public final class WatermarkStore {
             growth = new ReconfigurationMarker(growth.voters(), committed);
             try {
                 keepMemo(memo.with(growth));
-                disk.keepGrowth(growth);
-                keptGrowth = growth;
+                keepGrowth();
             } catch (IOException e) {
                 log.report("could not note a new voter in the cluster's folder: " + e);
             }

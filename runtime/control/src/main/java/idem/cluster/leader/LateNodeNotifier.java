@@ -1,6 +1,7 @@
 package idem.cluster.leader;
 
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.NodeState;
 import idem.cluster.ledger.Roster;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
@@ -17,7 +18,8 @@ import java.util.stream.Collectors;
  * recovered nodes are at new addresses, neither side has any other cause to call the other.
  * The call names the leader, since their folders may name no node that is left.
  *
- * <p>It also calls the servers that are down, in case it is this group that has missed a recovery.
+ * <p>It also calls the servers that have been forgotten, in case it is this group that has missed a recovery. Those that are only
+ * suspected are still dialled by their neighbours.
  */
 final class LateNodeNotifier {
     private static final long GAP_MS = 250;
@@ -48,6 +50,7 @@ final class LateNodeNotifier {
             callNextOf(away.subList(0, first));
             callNextOf(away.subList(first, away.size()));
             callNextOf(RollCall.possibleSurvivors(roster)
+                    .filter(node -> node.standing() == NodeState.FORGOTTEN)
                     .map(NodeRecord::address)
                     .filter(node -> !live.contains(node))
                     .toList());

@@ -17,19 +17,23 @@ import idem.cluster.transport.BadSetupException;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.DistinctLog;
+import idem.cluster.transport.Secrets;
 import idem.cluster.transport.Transport;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the cluster's folder on a node's machine up to date, for the commands and the nodes that start from it later. The
- * folder may be read-only, so nothing waits for it. A node that has a folder for its state keeps the notes there instead.
+ * Keeps the cluster's folder on a node's machine up to date, for the commands and the nodes that start from it later. Nothing
+ * waits for it. A node that has a folder for its state keeps the notes there instead, and one that may
+ * not write to the cluster's keeps them in its user's home.
  */
 final class ClusterNotes {
     private static final String GENERATION_FILE = "era";
@@ -50,14 +54,19 @@ final class ClusterNotes {
         config = settings.config();
         address = settings.address();
         this.loop = loop;
-        inStateFolder = settings.state() != null;
-        folder = inStateFolder ? settings.state() : config.folder();
+        Path shared = config.folder();
+        Path own = settings.state() == null && shared != null && !Files.isWritable(shared)
+                ? settings.spareFolder()
+                : settings.state();
+        inStateFolder = own != null;
+        folder = inStateFolder ? own : shared;
     }
 
     /** Returns the latest generation that is noted outside a node's data folder. */
     static ClusterGeneration latestGeneration(NodeSettings settings) {
         ClusterGeneration ofCluster = settings.config().generation();
         return Optional.ofNullable(settings.state())
+                .or(() -> Optional.ofNullable(settings.spareFolder()))
                 .flatMap(state -> MirroredFile.readAndMend(state.resolve(GENERATION_FILE)))
                 .map(bytes -> ClusterGeneration.parse(new String(bytes, StandardCharsets.UTF_8)))
                 .filter(generation -> generation.isAfter(ofCluster))
@@ -69,7 +78,9 @@ final class ClusterNotes {
         boolean wouldBegin = !DataFolder.hasBeenUsed(settings.data())
                 && VoterId.founding(settings.config()).stream()
                         .anyMatch(voter -> voter.address().equals(settings.address()));
-        return new FoundingNote(settings.stateFolder(), settings.config()).exists()
+        return Stream.of(settings.stateFolder(), settings.spareFolder())
+                        .filter(Objects::nonNull)
+                        .anyMatch(folder -> new FoundingNote(folder, settings.config()).exists())
                 || (wouldBegin && isKnownElsewhereToHaveBegun(settings));
     }
 
@@ -88,9 +99,7 @@ final class ClusterNotes {
 
     private static boolean isKnownElsewhereToHaveBegun(NodeSettings settings) throws IOException {
         ClusterConfig config = settings.config();
-        List<Address> others = Stream.concat(Stream.ofNullable(config.folder()), Stream.of(settings.stateFolder()))
-                .flatMap(folder -> new KnownNodes(folder, config).all().stream())
-                .distinct()
+        List<Address> others = knownNodes(settings).stream()
                 .filter(node -> !node.equals(settings.address()))
                 .toList();
         if (others.isEmpty()) {
@@ -107,8 +116,15 @@ final class ClusterNotes {
         }
     }
 
-    List<Address> knownNodes() {
-        return folder == null ? List.of() : new KnownNodes(folder, config).all();
+    static List<Address> knownNodes(NodeSettings settings) {
+        return Stream.of(
+                        settings.state(),
+                        settings.spareFolder(),
+                        settings.config().folder())
+                .filter(Objects::nonNull)
+                .flatMap(folder -> new KnownNodes(folder, settings.config()).all().stream())
+                .distinct()
+                .toList();
     }
 
     /** A data folder that is lost does not know that the cluster has begun, nor one from before a recovery of that. */
@@ -138,7 +154,7 @@ final class ClusterNotes {
         if (into != null) {
             var _ = loop.offload(() -> {
                 try {
-                    note.write(into);
+                    note.write(inStateFolder ? Secrets.createPrivateFolder(into) : into);
                 } catch (IOException e) {
                     log.report("could not keep " + into + " up to date: " + e);
                 }

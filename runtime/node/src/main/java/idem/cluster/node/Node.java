@@ -211,7 +211,7 @@ public final class Node implements AutoCloseable {
         warmUp = new WarmUp(settings, member, checks, this::newHost);
 
         transport.addListener(machine);
-        member.membership().alsoSeekAt(machine.notes.knownNodes());
+        member.membership().alsoSeekAt(ClusterNotes.knownNodes(settings));
         member.start();
         logs.start();
         watchdog.start();

@@ -101,8 +101,13 @@ public record NodeSettings(
     }
 
     ReconfigurationMarkerFile notesIn(ClusterGeneration generation) {
-        return new ReconfigurationMarkerFile(
-                stateFolder(), state == null ? HomeNotes.pathOf("state", config) : null, address, generation);
+        return new ReconfigurationMarkerFile(stateFolder(), spareFolder(), address, generation);
+    }
+
+    /** Returns where the node keeps its notes if the cluster's folder is read-only. */
+    @Nullable
+    Path spareFolder() {
+        return state == null ? HomeNotes.pathOf("state", config) : null;
     }
 
     /** Returns where the node keeps what must not go back with its data. A cluster that has no folder uses the one above. */

@@ -102,7 +102,7 @@ class ReturningDiskTest {
     @ValueSource(booleans = {true, false})
     void aDiskWithARecoveryOfItsOwnHaltsTheGroupOnlyIfThatHasHadNoneSince(boolean since) throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
-            Address returning = restoreBehindARecoveredDisk(cluster, false);
+            Address returning = restoreBehindARecoveredDisk(cluster, false, false);
             if (since) {
                 recover(cluster);
             }
@@ -120,18 +120,23 @@ class ReturningDiskTest {
 
     @Test
     void norDoesItHaltARecoveredGroupIfItHasLostItsRecordOfLeaders() throws Exception {
-        returnWithoutARecordOfLeaders(false);
+        returnWithoutARecordOfLeaders(false, false);
+    }
+
+    @Test
+    void norIfItsNoteOfProgressStillNamesThem() throws Exception {
+        returnWithoutARecordOfLeaders(true, true);
     }
 
     @Test
     @OpenBug(name = "returning-disk-still-halts-the-group", symptom = "the control group has halted", sometimes = true)
     void evenIfItsOwnRecoveryCameUnderALaterLeader() throws Exception {
-        returnWithoutARecordOfLeaders(true);
+        returnWithoutARecordOfLeaders(true, false);
     }
 
-    private void returnWithoutARecordOfLeaders(boolean electsAfterBackup) throws Exception {
+    private void returnWithoutARecordOfLeaders(boolean electsAfterBackup, boolean hasNote) throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
-            Address returning = restoreBehindARecoveredDisk(cluster, electsAfterBackup);
+            Address returning = restoreBehindARecoveredDisk(cluster, electsAfterBackup, hasNote);
             recover(cluster);
             MirroredFile.delete(cluster.data(returning).resolve("leaders"));
 
@@ -177,7 +182,7 @@ class ReturningDiskTest {
     }
 
     /** Restores the founder from before its second recovery, and returns the address of a stopped disk that knows of that. */
-    private static Address restoreBehindARecoveredDisk(InProcessCluster cluster, boolean electsAfterBackup)
+    private Address restoreBehindARecoveredDisk(InProcessCluster cluster, boolean electsAfterBackup, boolean hasNote)
             throws Exception {
         List<Address> founder = cluster.addresses();
         recover(cluster);
@@ -194,6 +199,10 @@ class ReturningDiskTest {
         awaitRecoveredMark(cluster.data(founder.getFirst()));
         cluster.kill(founder);
         cluster.restore(returning, cluster.data(founder.getFirst()));
+        if (hasNote) {
+            String note = "progress-mark-0-0-127.0.0.1_";
+            MirroredFile.move(root.resolve(note + founder.getFirst().port()), root.resolve(note + returning.port()));
+        }
         MirroredFile.delete(cluster.data(returning).resolve("identity"));
         Folders.delete(DataFolder.controlIn(cluster.data(returning)));
         cluster.restore(founder.getFirst(), backup);

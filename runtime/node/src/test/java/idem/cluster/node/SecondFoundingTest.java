@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.cluster.client.KnownNodes;
 import idem.cluster.transport.Address;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -59,12 +60,17 @@ class SecondFoundingTest {
         cluster.kill(node);
     }
 
-    private static Address growAndWipeTheFounder(InProcessCluster cluster) throws IOException {
+    private Address growAndWipeTheFounder(InProcessCluster cluster) throws IOException {
         Address founder = cluster.addresses().getFirst();
         cluster.start(List.of(cluster.newAddress()));
         cluster.awaitSettled(2);
         cluster.kill(List.of(founder));
         cluster.wipe(founder);
+        try (var notes = Files.newDirectoryStream(root, "partner-*")) {
+            for (Path note : notes) {
+                Files.delete(note);
+            }
+        }
         return founder;
     }
 }
