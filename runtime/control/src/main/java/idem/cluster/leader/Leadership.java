@@ -42,6 +42,9 @@ public final class Leadership implements BlobCatalogue {
     /** A node that was down can join only once there is a leader. */
     private static final long TIME_TO_JOIN_MS = 3_000;
 
+    /** A node that a new leader suspects may be starting again, which takes longer than an election. */
+    private static final long TIME_TO_START_MS = 15_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
 
     private final Term term;
@@ -53,6 +56,7 @@ public final class Leadership implements BlobCatalogue {
     private final ReplicationCheck replicationCheck;
     private final CurrentPolicy policy;
     private final BlobTracker blobs = new BlobTracker();
+    private final DeletedBlobs deletedBlobs;
     private final CopyCensus census;
     private final MoveBatcher moves;
     private final SaveConfirmer confirmations;
@@ -100,6 +104,7 @@ public final class Leadership implements BlobCatalogue {
         this.clock = new AwakeClock(loop.nanoTime());
         this.policy = new CurrentPolicy(term, calls.generation().equals(ClusterGeneration.FIRST) ? firstVoters : 0);
         this.census = new CopyCensus(term, policy, blobs);
+        this.deletedBlobs = new DeletedBlobs(term.ledger());
         this.moves = new MoveBatcher(term);
 
         this.replicationCheck = new ReplicationCheck(term, holders, policy);
@@ -267,11 +272,13 @@ public final class Leadership implements BlobCatalogue {
                     new IllegalStateException(recovery.delay().why()));
         }
         return term.read()
+                .thenCompose(read -> term.loop()
+                        .offload(() -> deletedBlobs.upTo(read, term.loop().nanoTime())))
                 .thenComposeAsync(
-                        _ -> {
+                        deleted -> {
                             // Both are taken at one moment, so that no blob slips between being spared and being named.
                             Ledger ledger = term.ledger();
-                            Disposal disposal = replicationCheck.disposal(recovery.mayHaveForgotten(ledger));
+                            Disposal disposal = replicationCheck.disposal(recovery.mayHaveForgotten(ledger), deleted);
                             return term.loop()
                                     .offload(() -> new Wanted(
                                             blobs.of(ledger),
@@ -354,7 +361,10 @@ public final class Leadership implements BlobCatalogue {
     }
 
     private CompletableFuture<Reply> unreachable(Ledger ledger, long run) {
-        boolean sure = clock.millis() >= TIME_TO_JOIN_MS && census.hasHeardFromAllOf(ledger.roster());
+        boolean allAreLive = ledger.roster().disks().stream()
+                .allMatch(node -> node.isLive() || node.standing().isRetired());
+        boolean sure = clock.millis() >= (allAreLive ? TIME_TO_JOIN_MS : TIME_TO_START_MS)
+                && census.hasHeardFromAllOf(ledger.roster());
         return ledger.run(run)
                 .map(known -> census.unreachableResults(ledger, known, replicationCheck))
                 .orElseGet(() -> CompletableFuture.completedFuture(List.of()))
