@@ -174,7 +174,7 @@ final class SubmitCommand extends Subcommand {
         return client.results(run.id());
     }
 
-    private Checks checksOn(ClusterClient client) {
+    private Checks checksOn(RunOptions asked, ClusterClient client) {
         if (twinOf != null) {
             RunStatus confirmed = RunOption.naming(twinOf).find(client.status());
             return confirmed.origin().checks().ofTwin(confirmed.identity());
@@ -182,7 +182,7 @@ final class SubmitCommand extends Subcommand {
         Checks chosen = checks.checks(twinElsewhere
                 || Setup.attempt(() -> ClusterConfig.confirmsByDefault(cluster.folder()))
                 || client.status().safeguards().confirms());
-        if (chosen.confirm()) {
+        if (chosen.confirm() && runWithKey(asked, client).isEmpty()) {
             TwinSubmitter.requireNodes(client.status());
         }
         return chosen;
@@ -196,7 +196,7 @@ final class SubmitCommand extends Subcommand {
     private int submit(Candidate candidate, RunOptions asked, ClusterClient client, HashCache hashes)
             throws IOException, InterruptedException {
         cluster.require(Role.SUBMITTER);
-        RunOptions booking = (twinOf == null ? asked : RunOptions.NONE).with(checksOn(client));
+        RunOptions booking = (twinOf == null ? asked : RunOptions.NONE).with(checksOn(asked, client));
         timings.reached("the objects are wired");
         client.expectCores(cores);
         program.requireOutsideInput("--cluster", cluster.folder());

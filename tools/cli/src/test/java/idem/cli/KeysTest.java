@@ -3,6 +3,7 @@ package idem.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.client.ClusterClient;
+import idem.cluster.client.UploadProgress;
 import idem.cluster.ledger.Checks;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.RunOptions;
@@ -15,11 +16,13 @@ import idem.verifier.Verifier;
 import idem.verifier.program.CheckedProgram;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -38,6 +41,30 @@ class KeysTest extends OnOneNode {
         assertThat(node.idem(0, "submit", "hello", "--key=audited", "--no-spot-checks")
                         .err())
                 .contains("is run 3, which had");
+    }
+
+    @Test
+    void aRetryNeedsNeitherNodesForATwinNorAnUpload() throws IOException {
+        Path input = Files.createDirectory(folder.resolve("in"));
+        byte[] table = "key,value\nreports,3\n".getBytes(StandardCharsets.UTF_8);
+        Files.write(input.resolve("settings.csv"), table);
+        var hashes = new InputHashes(Map.of("settings.csv", Sha256.of(table)));
+        CheckedProgram tally =
+                Verifier.check(ProgramSource.ofClass(Tally.class), new MemoryInput(Map.of("settings.csv", table)));
+        var booking = new RunOptions("", "k", 0, new CheckOptions().checks(true));
+        List<UploadProgress> uploads = new CopyOnWriteArrayList<>();
+
+        try (ClusterClient client = ClusterClient.connect(ClusterConfig.load(node.cluster()))) {
+            client.submit(UUID.randomUUID(), booking, "tally", tally, new byte[0], () -> hashes, _ -> {});
+            client.cancel(1);
+            assertThat(node.idem(0, "submit", "tally", "--input", input, "--key=k", "--confirm", "--detach")
+                            .err())
+                    .contains("is run 1, which had");
+
+            client.submit(UUID.randomUUID(), booking, "tally", tally, new byte[0], () -> hashes, uploads::add);
+        }
+
+        assertThat(uploads).isEmpty();
     }
 
     @Test

@@ -15,6 +15,7 @@ import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Build;
 import idem.cluster.transport.RunSerial;
 import idem.cluster.transport.Secrets;
+import idem.cluster.transport.Sha256;
 import idem.engine.plan.SecondCheck;
 import idem.engine.plan.Submission;
 import idem.engine.ports.BlobRef;
@@ -25,6 +26,7 @@ import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.Originals;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
@@ -88,6 +90,25 @@ final class Submitter {
             byte[] jar,
             Supplier<InputHashes> inputHashes,
             Consumer<UploadProgress> onProgress) {
+        BiFunction<BlobRef, BlobRef, Origin> originOf = (storedJar, storedHashes) -> new Origin(
+                        name,
+                        storedJar,
+                        Origin.codeSha256Of(program),
+                        storedHashes,
+                        Runtime.version().toString(),
+                        Build.describe(),
+                        System.currentTimeMillis(),
+                        booking)
+                .with(ProgramDigest.of(program.originals(), jar));
+        if (cluster.runs().stream().anyMatch(run -> run.origin().booking().hasKey(booking.key()))) {
+            OptionalLong run = runWithKey(
+                    identity, originOf.apply(unstored(jar), unstored(InputHashes.CODEC.encode(inputHashes.get()))));
+            if (run.isPresent()) {
+                giveUpUnsubmitted();
+                return run.getAsLong();
+            }
+        }
+
         Builds.objectionTo(Build.id(), cluster.nodes()).ifPresent(why -> {
             throw new ClusterException(why);
         });
@@ -98,25 +119,26 @@ final class Submitter {
         try (Uploads uploads = earlyUploads.take()) {
             uploads.input().onProgress(onProgress);
             uploads.input().add(program.input());
-            return submit(
-                    identity,
-                    booking.checks().audit(),
-                    program,
-                    cores,
-                    jar,
-                    inputHashes,
-                    uploads,
-                    (storedJar, storedHashes) -> new Origin(
-                                    name,
-                                    storedJar,
-                                    Origin.codeSha256Of(program),
-                                    storedHashes,
-                                    Runtime.version().toString(),
-                                    Build.describe(),
-                                    System.currentTimeMillis(),
-                                    booking)
-                            .with(ProgramDigest.of(program.originals(), jar)));
+            return submit(identity, booking.checks().audit(), program, cores, jar, inputHashes, uploads, originOf);
         }
+    }
+
+    /** Sends a submission without a plan, which needs no room and no node of this build. It finds nothing if the run has just been deleted. */
+    private OptionalLong runWithKey(UUID identity, Origin origin) {
+        RunState none = RunState.submitted(origin.inputs(), List.of(), 1);
+        return switch (record(new Request.Submit(identity.toString(), origin, none, null, seeds.get(identity), null))) {
+            case Reply.Submitted submitted -> {
+                seeds.remove(identity);
+                latestSerial = submitted.serial();
+                yield OptionalLong.of(submitted.run());
+            }
+            case Reply.KeyTaken(String why) -> throw new KeyTakenException(why);
+            case Reply.StoreAgain _, Reply.StillWiring _ -> OptionalLong.empty();
+        };
+    }
+
+    private static BlobRef unstored(byte[] content) {
+        return new BlobRef(Sha256.of(content), content.length, List.of());
     }
 
     /** Lets the cluster drop what was sent ahead of a submission that never came. */
