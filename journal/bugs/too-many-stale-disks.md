@@ -38,6 +38,9 @@ An earlier version notes nothing, so what it wrote after a backup falls under th
 - The note of an upgrade that was called off closed the cluster at the next upgrade, since it was of a later term. It now lists its history's leaders. An imported folder whose watermark names another leader has gone on under the earlier version, and the note is deleted.
   A backup that is merely restored and imported is still noticed. Notes of format 9 name no leader, so one of those still asks for a recovery. By reading, the memo's `.mark` is harmless, since it is used only with a lease of the same leader.
 
+**A full disk** could then keep clients waiting, as a review of the fix pointed out: a first note needed two new files, and the list of leaders could outgrow its block. A server now sets those files aside when it starts, and a note that can't grow is written
+without its leaders. `ProgressFileTest` has both.
+
 **Test.** `RestoredClusterTest` has node processes. All of `ProgressNotesTest` fails without these fixes, but for the backup that is merely imported, and so did `OpenGroupBugsTest.evenIfTheyStoppedJustAfterTheOnlyLaterCommit`.
 `votersThatAllGoBackWholeDoNotServeTheOlderState` is expected to fail.
 The tests of the other defences need a cluster that serves an older state, so their restores delete the notes too (`InProcessCluster.restore`, `Backups.restoreUnnoticed`).

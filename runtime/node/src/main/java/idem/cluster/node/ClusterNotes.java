@@ -92,6 +92,9 @@ final class ClusterNotes {
                     "a server notes its progress outside its data folder, to notice if that is restored, and may not write to "
                             + settings.stateFolder() + "; allow that, or name another folder with --state");
         }
+        if (!settings.worker()) {
+            progress.keepRoom();
+        }
         if (data.wasImported()) {
             progress.deleteIfAbandoned(VoterFolders.markIn(data.mark()));
         }

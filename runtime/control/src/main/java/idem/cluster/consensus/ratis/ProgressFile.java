@@ -4,6 +4,8 @@ import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.NotedProgress;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.Secrets;
 import idem.engine.wire.RecordCodec;
 import java.io.IOException;
@@ -14,11 +16,15 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps a voter's {@link NotedProgress}, as a {@link MirroredFile} in the cluster's folder, or in a spare one if that is read-only. */
 public final class ProgressFile {
     private static final RecordCodec<NotedProgress> NOTES = RecordCodec.of(NotedProgress.class);
     private static final RecordCodec<LogPosition> POSITIONS = RecordCodec.of(LogPosition.class);
+
+    private static final Logger LOG = LoggerFactory.getLogger(ProgressFile.class);
 
     private final Path usual;
 
@@ -28,7 +34,11 @@ public final class ProgressFile {
     private final Path folder;
     private final Path file;
 
-    ProgressFile(Path usualFolder, @Nullable Path spare, String suffix) {
+    /** Becomes the first note of a generation, for which the disk may by then be too full. */
+    private final Path room;
+
+    ProgressFile(Path usualFolder, @Nullable Path spare, Address node, ClusterGeneration generation) {
+        String suffix = PartnerFile.suffix(node, generation);
         String name = "progress-mark-" + suffix;
         usual = usualFolder.resolve(name);
         ofFormat9 = usualFolder.resolve("progress-" + suffix);
@@ -36,6 +46,18 @@ public final class ProgressFile {
                 ? spare
                 : usualFolder;
         file = folder.resolve(name);
+        room = folder.resolve("room-for-progress-" + PartnerFile.suffix(node, ClusterGeneration.FIRST));
+    }
+
+    /** Sets files aside for the next note that has none, if the disk allows. */
+    public void keepRoom() {
+        try {
+            if (MirroredFile.readAndMend(room).isEmpty()) {
+                writeTo(room, NotedProgress.NONE);
+            }
+        } catch (IOException e) {
+            LOG.warn("{} has no room set aside for a note of progress: {}", folder, e.toString());
+        }
     }
 
     /** Says whether the node has the right to keep a note. The disk may be too full for one all the same. */
@@ -70,10 +92,29 @@ public final class ProgressFile {
     }
 
     void write(NotedProgress note) throws IOException {
+        if (!MirroredFile.exists(file) && MirroredFile.exists(room)) {
+            overwrite(room, note);
+            MirroredFile.move(room, file);
+            keepRoom();
+        } else {
+            overwrite(file, note);
+        }
+    }
+
+    /** The mark alone needs no new block, and is all that shows a restore. */
+    private void overwrite(Path target, NotedProgress note) throws IOException {
+        try {
+            writeTo(target, note);
+        } catch (IOException perhapsFull) {
+            writeTo(target, new NotedProgress(note.mark(), Set.of()));
+        }
+    }
+
+    private void writeTo(Path target, NotedProgress note) throws IOException {
         if (!Files.isDirectory(folder)) {
             Secrets.createPrivateFolder(folder);
         }
-        MirroredFile.write(file, NOTES.encode(note));
+        MirroredFile.write(target, NOTES.encode(note));
     }
 
     void delete() throws IOException {

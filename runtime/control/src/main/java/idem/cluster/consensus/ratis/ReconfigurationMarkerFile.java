@@ -23,7 +23,7 @@ public final class ReconfigurationMarkerFile {
     /** @param spare see {@link ProgressFile} */
     public ReconfigurationMarkerFile(Path folder, @Nullable Path spare, Address node, ClusterGeneration generation) {
         file = folder.resolve("growth-" + PartnerFile.suffix(node, generation));
-        progress = new ProgressFile(folder, spare, PartnerFile.suffix(node, generation));
+        progress = new ProgressFile(folder, spare, node, generation);
     }
 
     public ProgressFile progress() {

@@ -6,16 +6,27 @@ import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.NotedProgress;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterGeneration;
 import idem.engine.wire.RecordCodec;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class ProgressFileTest {
     private static final LogPosition POSITION = new LogPosition(3, 40);
+    private static final CommitWatermark MARK = new CommitWatermark(POSITION, 77, 30, LeaderHistory.Point.START);
+    private static final Address NODE = Address.loopback(1000);
 
     @TempDir
     Path root;
@@ -23,9 +34,48 @@ class ProgressFileTest {
     @Test
     void aNoteOfFormat9StillCounts() throws IOException {
         MirroredFile.write(
-                root.resolve("progress-a"), RecordCodec.of(LogPosition.class).encode(POSITION));
+                root.resolve("progress-0-0-127.0.0.1_1000"),
+                RecordCodec.of(LogPosition.class).encode(POSITION));
 
-        assertThat(new ProgressFile(root, null, "a").read().mark().log()).isEqualTo(POSITION);
+        assertThat(fileIn(root, null).read().mark().log()).isEqualTo(POSITION);
+    }
+
+    /** A limit on the size of files stands for a disk that has no further block. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aNoteThatCannotGrowIsKeptWithoutItsLeaders() throws Exception {
+        Process writer = new ProcessBuilder(
+                        "bash",
+                        "-c",
+                        "ulimit -f 4 && exec \"$@\"",
+                        "-",
+                        ProcessHandle.current().info().command().orElseThrow(),
+                        "-XX:-UsePerfData",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        getClass().getName(),
+                        root.toString())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(writer.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+        assertThat(writer.waitFor()).as(output).isZero();
+        assertThat(fileIn(root, null).read().mark()).isEqualTo(MARK);
+    }
+
+    public static void main(String[] folder) throws IOException {
+        Set<Long> draws = new Random(1).longs(1000).boxed().collect(Collectors.toSet());
+        fileIn(Path.of(folder[0]), null).write(new NotedProgress(MARK, draws));
+    }
+
+    @Test
+    void theFirstNoteOfAnyGenerationGoesIntoFilesThatWereMadeBefore() throws IOException {
+        fileIn(root, null).keepRoom();
+        List<Object> before = inodesOf("*");
+
+        new ProgressFile(root, null, NODE, ClusterGeneration.FIRST.next()).write(new NotedProgress(MARK, Set.of()));
+
+        assertThat(inodesOf("progress-*")).hasSize(2).isSubsetOf(before);
     }
 
     /** Even root can't write to a folder that is missing. */
@@ -33,13 +83,26 @@ class ProgressFileTest {
     void aNoteGoesToTheSpareFolderAndIsStillFoundOnceTheUsualOneCanBeWritten() throws IOException {
         Path usual = root.resolve("cluster");
         Path spare = root.resolve("home/.cache");
-        var note = new NotedProgress(new CommitWatermark(POSITION, 77, 30, LeaderHistory.Point.START), Set.of(77L));
-        var file = new ProgressFile(usual, spare, "a");
+        var note = new NotedProgress(MARK, Set.of(77L));
+        var file = fileIn(usual, spare);
 
         assertThat(file.isPermitted()).isTrue();
         file.write(note);
 
-        assertThat(new ProgressFile(Files.createDirectory(usual), spare, "a").read())
-                .isEqualTo(note);
+        assertThat(fileIn(Files.createDirectory(usual), spare).read()).isEqualTo(note);
+    }
+
+    private static ProgressFile fileIn(Path usual, Path spare) {
+        return new ProgressFile(usual, spare, NODE, ClusterGeneration.FIRST);
+    }
+
+    private List<Object> inodesOf(String pattern) throws IOException {
+        List<Object> inodes = new ArrayList<>();
+        try (var files = Files.newDirectoryStream(root, pattern)) {
+            for (Path file : files) {
+                inodes.add(Files.getAttribute(file, "fileKey"));
+            }
+        }
+        return inodes;
     }
 }
