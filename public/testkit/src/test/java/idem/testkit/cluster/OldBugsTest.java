@@ -43,7 +43,7 @@ class OldBugsTest {
         assertShown(
                 "leadersThatAreCutOffFromTheOtherNodes",
                 "P2: a read showed",
-                Patch.result(CLUSTER + "leader/ReadBatcher", "confirm", new InsnNode(Opcodes.ACONST_NULL), done));
+                Patch.result(CLUSTER + "consensus/Quorum", "confirmsLedger", new InsnNode(Opcodes.ACONST_NULL), done));
     }
 
     @Test
