@@ -200,6 +200,11 @@ class ReportsTest {
         folder.files.put("static/footprint.bin.z", zipped.toByteArray());
         folder.files.put("static/footprint.idx.z", binary(1, 8L, first, 24L, 2, 8 + first, second, 12L));
         assertThat(folder.run().files()).containsExactlyInAnyOrderEntriesOf(fromText.files());
+
+        // Oasis takes it before one that is not zipped.
+        folder.files.put("static/footprint.bin", binary(2, 0, 10, 1, 1f));
+        folder.files.put("static/footprint.idx", binary(1, 8L, 12L));
+        assertThat(folder.run().files()).containsExactlyInAnyOrderEntriesOf(fromText.files());
     }
 
     /** {@return how many bytes the zlib stream takes} */

@@ -7,8 +7,11 @@ import idem.verifier.program.Stacks;
 import idem.verifier.refusal.RefusedException;
 import idem.verifier.runtime.Identities;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -29,6 +32,7 @@ final class Confinement {
     private final Duration limit;
     private volatile String phase = "reading the program's class files";
     private final AtomicBoolean progressed = new AtomicBoolean();
+    private final Set<Object> reads = ConcurrentHashMap.newKeySet();
     private final List<Thread> helpers = new CopyOnWriteArrayList<>();
 
     Confinement(Duration limit) {
@@ -43,6 +47,11 @@ final class Confinement {
     /** Keeps the present second from counting, since a large input may take any time to read. */
     void noteProgress() {
         progressed.set(true);
+    }
+
+    /** Is for the reads of input that are under way. A second that one of them outlasts does not count either. */
+    Set<Object> reads() {
+        return reads;
     }
 
     /** Makes a further thread for the program's code, which is stopped if the check fails. */
@@ -108,10 +117,11 @@ final class Confinement {
     private <T> T await(FutureTask<T> task) throws ExecutionException, InterruptedException, TimeoutException {
         long leftNs = limit.toNanos();
         while (true) {
+            Set<Object> begun = Set.copyOf(reads);
             try {
                 return task.get(Math.min(leftNs, STEP_NS), TimeUnit.NANOSECONDS);
             } catch (TimeoutException e) {
-                leftNs -= progressed.getAndSet(false) ? 0 : STEP_NS;
+                leftNs -= progressed.getAndSet(false) || !Collections.disjoint(begun, reads) ? 0 : STEP_NS;
                 if (leftNs <= 0) {
                     throw e;
                 }

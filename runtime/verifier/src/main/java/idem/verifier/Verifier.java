@@ -159,6 +159,7 @@ public final class Verifier {
                 traced,
                 new WiringRun.Listener(
                         confinement::noteProgress,
+                        confinement.reads(),
                         traced || !codeRefusals.isEmpty() ? _ -> {} : source.keptFileListener()),
                 confinement::newHelper);
 

@@ -125,6 +125,9 @@ final class Errors {
     private static CommandException explain(Throwable cause) {
         return switch (cause) {
             case CommandException known -> known;
+            case InvalidInputException unread
+            when unread.getCause() instanceof ClusterException ->
+                CommandException.runFailed(String.valueOf(cause.getMessage()));
             case InvalidInputException _,
                     BadProgramException _,
                     UnsuitableJvmException _,

@@ -52,7 +52,8 @@ public final class Footprint {
     /** {@return the hazard of each event that strikes one of the cells, in the events' order} */
     public static List<Hazard> read(Folder folder, String table, long[] eventIds, long[] cellIds) {
         Footprint footprint = new Footprint(eventIds, cellIds);
-        if (folder.takes(table, ".bin")) {
+        boolean isZippedToo = folder.hasFile(table + ".bin.z") && folder.hasFile(table + ".idx.z");
+        if (folder.takes(table, ".bin") && !isZippedToo) {
             footprint.readIndexed(folder, table, "");
         } else if (folder.takes(table, ".bin.z")) {
             footprint.readIndexed(folder, table, ".z");

@@ -64,7 +64,7 @@ public final class ResultsInput implements RandomAccessInput {
             try {
                 fetched.read(chunks.get(chunk), position, into, offset, length);
             } catch (ClusterException e) {
-                throw new UnreadableInputError(result.name(), String.valueOf(e.getMessage()));
+                throw new UnreadableInputError(result.name(), e);
             }
         });
     }

@@ -16,8 +16,15 @@ public final class UnreadableInputError extends Error {
         this.problem = problem;
     }
 
+    public UnreadableInputError(String file, RuntimeException cause) {
+        this(file, String.valueOf(cause.getMessage()));
+        initCause(cause);
+    }
+
     /** Returns the same news for the user, once it has passed the program's frames. */
     public InvalidInputException asRefusal() {
-        return new InvalidInputException(file, problem);
+        var refusal = new InvalidInputException(file, problem);
+        refusal.initCause(getCause());
+        return refusal;
     }
 }

@@ -73,7 +73,10 @@ final class WiringInput extends Anonymous implements Input, InputReader {
 
     @Override
     public void read(String file, long position, byte[] into, int offset, int length) {
-        Objects.requireNonNull(opened.get(file)).read(position, into, offset, length);
+        var _ = fromHost(file, () -> {
+            Objects.requireNonNull(opened.get(file)).read(position, into, offset, length);
+            return into;
+        });
         if (length > 0 && allowedBytes.addAndGet(-length) > 0) {
             listener.onProgress().run();
         }
@@ -117,11 +120,14 @@ final class WiringInput extends Anonymous implements Input, InputReader {
     }
 
     /** A wiring that caught a disk's failure and went on would build a graph that depends on it. */
-    private static <T> T fromHost(String file, Supplier<T> reading) {
+    private <T> T fromHost(String file, Supplier<T> reading) {
+        listener.reads().add(reading);
         try {
             return reading.get();
         } catch (UncheckedIOException e) {
             throw new UnreadableInputError(file, "can't be read (" + e.getCause() + ")");
+        } finally {
+            listener.reads().remove(reading);
         }
     }
 }

@@ -8,6 +8,7 @@ import idem.verifier.input.RunInput;
 import idem.verifier.program.WiringRequest;
 import idem.verifier.refusal.Refusal;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -23,9 +24,10 @@ public record WiringRun(List<Node> nodes, List<WiringRequest> requests, RunInput
      * Hears how the wiring uses its input.
      *
      * @param onProgress is called whenever it gets further with reading, on any thread
+     * @param reads has an element for each read while it lasts, and must be thread-safe
      * @param onKept is given each file when it is first handed to an object
      */
-    public record Listener(Runnable onProgress, Consumer<RunInput> onKept) {}
+    public record Listener(Runnable onProgress, Set<Object> reads, Consumer<RunInput> onKept) {}
 
     /**
      * Makes the program and wires it, on the calling thread. What it throws is passed on, unless a refusal explains it.

@@ -25,7 +25,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -105,7 +107,16 @@ class WiringInputTest {
     @Test
     void gettingThroughTheInputDoesNotCountTowardsTheTimeLimit() {
         Duration limit = Duration.ofSeconds(8);
-        var program = Verifier.check(ProgramSource.ofClass(KeepsData.class), new SlowInput(limit.dividedBy(16)), limit);
+        var program =
+                Verifier.check(ProgramSource.ofClass(KeepsData.class), new SlowInput(() -> limit.dividedBy(16)), limit);
+        assertThat(program.objects()).hasSize(1);
+    }
+
+    @Test
+    void norDoesOneReadThatTakesLongerThanTheLimit() {
+        var isFirst = new AtomicBoolean(true);
+        var input = new SlowInput(() -> Duration.ofSeconds(isFirst.getAndSet(false) ? 15 : 0));
+        var program = Verifier.check(ProgramSource.ofClass(KeepsData.class), input, Duration.ofSeconds(12));
         assertThat(program.objects()).hasSize(1);
     }
 
@@ -121,7 +132,7 @@ class WiringInputTest {
         return Verifier.check(ProgramSource.ofClass(program), input);
     }
 
-    private record SlowInput(Duration perRead) implements RandomAccessInput, FileContent {
+    private record SlowInput(Supplier<Duration> perRead) implements RandomAccessInput, FileContent {
         @Override
         public List<String> files() {
             return List.of("data");
@@ -139,7 +150,7 @@ class WiringInputTest {
 
         @Override
         public void read(long position, byte[] into, int offset, int length) {
-            LockSupport.parkNanos(perRead.toNanos());
+            LockSupport.parkNanos(perRead.get().toNanos());
         }
     }
 }

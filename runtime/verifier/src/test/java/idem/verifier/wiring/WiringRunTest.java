@@ -18,6 +18,7 @@ import idem.verifier.refusal.RefusalCode;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 
 class WiringRunTest {
@@ -107,7 +108,7 @@ class WiringRunTest {
                 MemoryInput.EMPTY,
                 StaticObjects.of(new TreeMap<>(), getClass().getClassLoader()),
                 false,
-                new WiringRun.Listener(() -> {}, _ -> {}),
+                new WiringRun.Listener(() -> {}, ConcurrentHashMap.newKeySet(), _ -> {}),
                 Thread::new);
         assertThatIllegalStateException().isThrownBy(() -> kept[0].declare("late", Ledger.class));
         assertThatIllegalStateException().isThrownBy(input[0]::files);

@@ -45,6 +45,7 @@ final class S3Endpoint {
                 .region(environment.getOrDefault("AWS_REGION", "us-east-1"))
                 .credentials(token.isEmpty() ? Credentials.of(key, secret) : Credentials.of(key, secret, token))
                 .baseUrlFactory((_, _) -> url)
+                .httpClient(new TimedUploads())
                 .connectTimeout(5, TimeUnit.SECONDS)
                 .readTimeout(30, TimeUnit.SECONDS)
                 // The library's own retries end with an answer's headers, and so miss a body that breaks off.
@@ -70,7 +71,8 @@ final class S3Endpoint {
                 trouble = fault.get();
                 mayPass = response.isOk()
                         || PASSING_STATUSES.contains(response.statusCode())
-                        || trouble.startsWith("RequestTimeout");
+                        || trouble.startsWith("RequestTimeout")
+                        || trouble.startsWith("ConditionalRequestConflict");
             } catch (UncheckedIOException | MaxAttemptsExceededException e) {
                 trouble = String.valueOf(e.getCause()).replaceAll("java[\\w.]+\\.|UncheckedIOException: ", "");
             }
