@@ -241,6 +241,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [oasis-refuses-regrouped-items](oasis-refuses-regrouped-items.md): `oasis` took a negative `from_agg_id` for a broken table.
 - [oasis-rules-are-guessed](oasis-rules-are-guessed.md): Several of the rules that `oasis` had guessed were wrong.
 - [oasis-takes-amounts-for-ratios](oasis-takes-amounts-for-ratios.md): `oasis` took damage that is an amount, or in days, for a ratio.
+- [oasis-takes-the-other-footprint](oasis-takes-the-other-footprint.md): Of two binary footprints, `oasis` took the one that Oasis does not.
 - [oasis-without-a-programme-pays-nothing](oasis-without-a-programme-pays-nothing.md): `oasis` gave an insured loss of zero if the programme had no rows.
 - [old-disk-loses-its-lease](old-disk-loses-its-lease.md): A disk from before the last election loses its lease.
 - [old-disk-revives-an-old-group](old-disk-revives-an-old-group.md): One old disk revived a set of voters that had ended.
@@ -262,6 +263,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [ordinals-repeat-every-pattern](ordinals-repeat-every-pattern.md): A restored shard sent all of a publisher's patterns with each result.
 - [original-disk-turned-away-by-its-backup](original-disk-turned-away-by-its-backup.md): A disk was turned away by its own backup.
 - [out-inside-input-fails-verify](out-inside-input-fails-verify.md): With `--out` inside `--input`, `verify` called a sound run different.
+- [outage-is-called-bad-input](outage-is-called-bad-input.md): An outage during the wiring was called an endless loop.
 - [outage-of-other-nodes-fails-the-run](outage-of-other-nodes-fails-the-run.md): A run that fitted its cluster failed while other nodes were away.
 - [overload-keeps-restarting-seats](overload-keeps-restarting-seats.md): A starved control group could be without a leader for over a minute.
 - [oversized-entry-hangs-the-run](oversized-entry-hangs-the-run.md): A long name kept a run from ever saving.
@@ -378,6 +380,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [s3-loser-leaves-results-in-the-winners-prefix](s3-loser-leaves-results-in-the-winners-prefix.md): A run that lost a shared prefix left its other results there.
 - [s3-lost-reply-fails-a-finished-upload](s3-lost-reply-fails-a-finished-upload.md): One lost reply from S3 failed an upload that had succeeded.
 - [s3-out-overwrites-another-runs-results](s3-out-overwrites-another-runs-results.md): `--out s3://` overwrote another run's results.
+- [s3-upload-hangs-on-a-silent-server](s3-upload-hangs-on-a-silent-server.md): An upload to S3 had no timeout while it sent.
 - [saved-after-its-copies-are-gone](saved-after-its-copies-are-gone.md): A result was recorded as saved after its copies had been destroyed.
 - [saved-on-one-disk-while-founding](saved-on-one-disk-while-founding.md): A result counted as saved on one disk while the first nodes were joining.
 - [saved-result-comes-back-unconfirmed](saved-result-comes-back-unconfirmed.md): A client heard of a run's end before any index had it.
