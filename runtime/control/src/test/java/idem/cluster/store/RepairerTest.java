@@ -4,7 +4,6 @@ import static idem.cluster.store.Shelves.bytes;
 import static idem.cluster.store.Shelves.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.cluster.ledger.RunStart;
 import idem.cluster.ledger.RunStarts;
 import idem.cluster.transport.RunSerial;
@@ -16,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -95,7 +95,6 @@ class RepairerTest {
     }
 
     @Test
-    @OpenBug(name = "repair-never-ends-on-a-slow-link", symptom = "the holders")
     void soDoesOneWhosePieceTakesEightSeconds() throws Exception {
         try (Shelves shelves = new Shelves(folder, Shelves.machines(2));
                 Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop)) {
@@ -113,6 +112,30 @@ class RepairerTest {
             assertThat(shelves.named.get(result.sha256()).holders())
                     .as("the holders")
                     .contains(1);
+        }
+    }
+
+    /** A holder's probes wait behind its pieces, and the repair ends if it is suspected. The link gives 100 KB/s. */
+    @Test
+    void noPieceOfACopyHoldsASlowLinkForLong() throws Exception {
+        try (Shelves shelves = new Shelves(folder, Shelves.machines(2));
+                Repairer _ = new Repairer(shelves.client, shelves, shelves, shelves.loop)) {
+            byte[] content = bytes(800_000);
+            var result = new BlobRef(Sha256.of(content), content.length, List.of(0));
+            var largest = new AtomicInteger();
+            shelves.answerReads(0, read -> {
+                byte[] piece = Arrays.copyOfRange(
+                        content, read.offset(), Math.min(content.length, read.offset() + read.mostBytes()));
+                largest.accumulateAndGet(piece.length, Math::max);
+                return new CompletableFuture<BlobAnswer>()
+                        .completeOnTimeout(new BlobAnswer.Piece(piece), piece.length / 100, TimeUnit.MILLISECONDS);
+            });
+            shelves.named.put(result.sha256(), result);
+
+            eventually(() -> shelves.named.get(result.sha256()).holders().contains(1));
+
+            assertThat(shelves.copiesOn(1, result).getFirst()).hasBinaryContent(content);
+            assertThat(largest).hasValueLessThanOrEqualTo(200_000);
         }
     }
 

@@ -32,7 +32,11 @@ public sealed interface BlobRequest {
             SharedBytes piece)
             implements BlobRequest {}
 
-    record Read(String sha256, int size, int offset) implements BlobRequest {}
+    record Read(String sha256, int size, int offset, int mostBytes) implements BlobRequest {
+        public Read(String sha256, int size, int offset) {
+            this(sha256, size, offset, PIECE_BYTES);
+        }
+    }
 
     /** Like {@link Read}, but the node fetches the blob if it has to. */
     record Relay(BlobRef blob, int offset) implements BlobRequest {}

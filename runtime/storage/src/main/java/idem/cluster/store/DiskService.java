@@ -12,6 +12,7 @@ import idem.engine.ports.Retention;
 import idem.engine.run.SavedResult;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -105,10 +106,12 @@ final class DiskService implements RequestHandler {
     private CompletableFuture<BlobAnswer> serve(Peer from, BlobRequest request) {
         return switch (request) {
             case BlobRequest.Write write -> write(write, from.principal().isNode());
-            case BlobRequest.Read(String sha256, int size, int offset) ->
+            case BlobRequest.Read(String sha256, int size, int offset, int mostBytes) ->
                 onDisk(() -> {
                     byte[] piece = volume.read(sha256, size, offset);
-                    return piece == null ? new BlobAnswer.Missing() : new BlobAnswer.Piece(piece);
+                    return piece == null
+                            ? new BlobAnswer.Missing()
+                            : new BlobAnswer.Piece(piece.length > mostBytes ? Arrays.copyOf(piece, mostBytes) : piece);
                 });
             case BlobRequest.Relay(BlobRef blob, int offset) ->
                 spread.fetch(blob).thenApply(content -> new BlobAnswer.Piece(Content.pieceAt(content, offset)));
@@ -190,7 +193,7 @@ final class DiskService implements RequestHandler {
     /** The blob keeps its room in the heap until the whole repair has ended. */
     private void fetchInTurn(Operation<byte[]> get, BlobRef blob, CompletableFuture<Void> ended) {
         var progress = new FetchProgress(disks.window());
-        failOnceStalled(get, blob, progress);
+        failOnceStalled(get, blob, progress, Duration.ZERO);
         AsyncSemaphore.Turn room = heapForRepairs.take(Math.min(blob.size(), REPAIRS_IN_HEAP_BYTES));
         var _ = ended.thenRunAsync(room::end, disks.loop());
         Loop.Timer patience = get.after(
@@ -207,11 +210,16 @@ final class DiskService implements RequestHandler {
         });
     }
 
-    private static void failOnceStalled(Operation<byte[]> get, BlobRef blob, FetchProgress progress) {
+    /** A stalled repair keeps others from their turn, so it waits long only for a live holder that has yet to answer. */
+    private void failOnceStalled(Operation<byte[]> get, BlobRef blob, FetchProgress progress, Duration waited) {
         long bytesBefore = progress.bytes();
-        Loop.Timer check = get.after(Repairer.timeToCopy(blob), () -> {
+        Duration step = Repairer.timeToCopy(blob);
+        Loop.Timer check = get.after(step, () -> {
+            boolean mayStillCome = progress.awaitsAnyOf(disks::isLive);
             if (progress.bytes() > bytesBefore) {
-                failOnceStalled(get, blob, progress);
+                failOnceStalled(get, blob, progress, Duration.ZERO);
+            } else if (mayStillCome && waited.plus(step).compareTo(Disks.LONG_TIMEOUT) < 0) {
+                failOnceStalled(get, blob, progress, waited.plus(step));
             } else {
                 get.result.completeExceptionally(
                         new TimeoutException("no more of blob " + blob.sha256() + " is coming"));

@@ -1,5 +1,10 @@
 package idem.cluster.store;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
 /**
  * Measures whether some fetches are getting anywhere. It is thread-safe.
  *
@@ -8,6 +13,7 @@ package idem.cluster.store;
  */
 final class FetchProgress {
     private final FetchWindow window;
+    private final List<Integer> askedDisks = new ArrayList<>();
     private int waiting;
     private long windowBytes;
     private long bytes;
@@ -23,6 +29,16 @@ final class FetchProgress {
         return turn;
     }
 
+    synchronized void asked(int disk, CompletableFuture<?> answer) {
+        askedDisks.add(disk);
+        var _ = answer.whenComplete((_, _) -> answered(disk));
+    }
+
+    /** Says whether a piece may still be on its way from such a disk. */
+    synchronized boolean awaitsAnyOf(Predicate<Integer> disks) {
+        return askedDisks.stream().anyMatch(disks);
+    }
+
     synchronized void got(int pieceBytes) {
         bytes += pieceBytes;
     }
@@ -34,6 +50,10 @@ final class FetchProgress {
             bytes += windowBytes - before;
         }
         return bytes;
+    }
+
+    private synchronized void answered(Integer disk) {
+        askedDisks.remove(disk);
     }
 
     private synchronized void countWaiting(int change) {

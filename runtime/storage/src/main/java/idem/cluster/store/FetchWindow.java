@@ -21,10 +21,16 @@ final class FetchWindow {
 
     private static final long FORGET_AFTER_NS = 2 * SLOWEST_NS;
 
+    private static final int FIRST_REPAIR_PIECE_BYTES = 16 << 10;
+
+    /** A piece that holds a connection for much longer gets its sender suspected. */
+    private static final long REPAIR_PIECE_NS = TimeUnit.SECONDS.toNanos(2);
+
     private final AsyncSemaphore room = new AsyncSemaphore(FIRST_BYTES);
     private final AsyncSemaphore roomForRepairs = new AsyncSemaphore(FIRST_BYTES);
     private final LongSupplier nanoClock;
     private int widthBytes = FIRST_BYTES;
+    private int repairPieceBytes = FIRST_REPAIR_PIECE_BYTES;
     private long usualNs;
     private long arrivedNs;
     private final AtomicLong fetchedBytes = new AtomicLong();
@@ -48,12 +54,23 @@ final class FetchWindow {
         return roomForRepairs.take(Math.min(blobBytes, BlobRequest.PIECE_BYTES));
     }
 
+    /** Returns how much a repair may ask for at once. That begins small, since on a slow link a whole piece would never arrive. */
+    int repairPieceBytes() {
+        forgetIfStale();
+        return repairPieceBytes;
+    }
+
     /** Hears of any piece that has come, even if another holder was quicker with it. */
     void arrived(int bytes, long tookNs) {
         fetchedBytes.addAndGet(bytes);
         arrivedNs = nanoClock.getAsLong();
         usualNs += (Math.min(tookNs, SLOWEST_NS) - usualNs) / 2;
         resize(tookNs < QUICK_NS ? widthBytes + bytes : widthBytes - bytes);
+        if (tookNs > REPAIR_PIECE_NS) {
+            repairPieceBytes = Math.max(repairPieceBytes / 2, FIRST_REPAIR_PIECE_BYTES);
+        } else if (tookNs < REPAIR_PIECE_NS / 2) {
+            repairPieceBytes = Math.clamp(2L * bytes, repairPieceBytes, BlobRequest.PIECE_BYTES);
+        }
     }
 
     /** Returns how long to wait for a holder before asking another too. On a slow link, that would only add to the queue. */
@@ -70,6 +87,7 @@ final class FetchWindow {
     private void forgetIfStale() {
         if (nanoClock.getAsLong() - arrivedNs > FORGET_AFTER_NS) {
             usualNs = 0;
+            repairPieceBytes = FIRST_REPAIR_PIECE_BYTES;
             resize(FIRST_BYTES);
         }
     }

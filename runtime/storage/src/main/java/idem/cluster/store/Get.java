@@ -41,7 +41,7 @@ final class Get {
     private final byte[] content;
     private final List<Integer> holders;
     private final Set<Integer> withoutCopy = new HashSet<>();
-    private final int piecesAtOnce;
+    private final boolean isRepair;
     private final List<PieceSearch> searches = new ArrayList<>();
     private long nextOffset;
     private FetchProgress fetchProgress;
@@ -50,8 +50,8 @@ final class Get {
     /** How many questions in a row the control group has not answered in time. Each gives it longer for the next. */
     private int lookUpsMissed;
 
-    private Get(Operation<byte[]> operation, Disks disks, BlobRef blob, FetchProgress fetchProgress, int piecesAtOnce) {
-        this.piecesAtOnce = piecesAtOnce;
+    private Get(Operation<byte[]> operation, Disks disks, BlobRef blob, FetchProgress fetchProgress, boolean isRepair) {
+        this.isRepair = isRepair;
         this.operation = operation;
         this.disks = disks;
         this.blob = blob;
@@ -70,12 +70,12 @@ final class Get {
     }
 
     static void start(Operation<byte[]> operation, Disks disks, BlobRef blob, FetchProgress fetchProgress) {
-        new Get(operation, disks, blob, fetchProgress, PIECES_AT_ONCE).begin();
+        new Get(operation, disks, blob, fetchProgress, false).begin();
     }
 
     /** Asks for one piece at a time. A fault brings many repairs, and they must leave the window to the fetches that a run waits for. */
     static void startRepair(Operation<byte[]> operation, Disks disks, BlobRef blob, FetchProgress progress) {
-        new Get(operation, disks, blob, progress, 1).begin();
+        new Get(operation, disks, blob, progress, true).begin();
     }
 
     /** Whoever waits for the blob goes on where it was hashed, and so keeps off the loop. */
@@ -101,7 +101,10 @@ final class Get {
         System.arraycopy(piece, 0, content, search.offset, piece.length);
         fetchProgress.got(piece.length);
         searches.remove(search);
-        while (nextOffset < content.length && searches.size() < piecesAtOnce) {
+        if (isRepair) {
+            nextOffset = (long) search.offset + piece.length;
+        }
+        while (nextOffset < content.length && searches.size() < (isRepair ? 1 : PIECES_AT_ONCE)) {
             seekNextPiece();
         }
         if (searches.isEmpty()) {
@@ -188,6 +191,7 @@ final class Get {
     private final class PieceSearch {
         final AsyncSemaphore.Turn turn;
         private final int offset;
+        private final int mostBytes = isRepair ? disks.window().repairPieceBytes() : BlobRequest.PIECE_BYTES;
         private final Queue<Integer> untried = new ArrayDeque<>();
         private final Set<Integer> pending = new HashSet<>();
         private final Set<Integer> away = new HashSet<>();
@@ -201,7 +205,7 @@ final class Get {
 
         PieceSearch(int offset) {
             this.offset = offset;
-            turn = fetchProgress.enterWindow(Math.min(BlobRequest.PIECE_BYTES, blob.size() - offset));
+            turn = fetchProgress.enterWindow(Math.min(mostBytes, blob.size() - offset));
         }
 
         void beginRound() {
@@ -252,8 +256,9 @@ final class Get {
 
         private void ask(Disk disk) {
             long askedNs = loop.nanoTime();
-            CompletableFuture<BlobAnswer> asked =
-                    disks.ask(disk, new BlobRequest.Read(blob.sha256(), blob.size(), offset), Disks.LONG_TIMEOUT);
+            CompletableFuture<BlobAnswer> asked = disks.ask(
+                    disk, new BlobRequest.Read(blob.sha256(), blob.size(), offset, mostBytes), Disks.LONG_TIMEOUT);
+            fetchProgress.asked(disk.id(), asked);
             var _ = asked.thenAcceptAsync(
                     answer -> {
                         if (answer instanceof BlobAnswer.Piece(byte[] bytes)) {
