@@ -127,7 +127,8 @@ final class RunHandler {
         return replicationCheck
                 .name(blobs, () -> commit(submit))
                 .thenCompose(ledger -> ledger.runWithIdentity(submit.identity())
-                        .filter(RunRecord::isQueued)
+                        .filter(run -> run.isQueued()
+                                || (run.isRunning() && run.state().results().isEmpty()))
                         .map(run -> indexes.sync(run.listing()).thenApply(_ -> ledger))
                         .orElseGet(() -> CompletableFuture.completedFuture(ledger)))
                 .thenApply(

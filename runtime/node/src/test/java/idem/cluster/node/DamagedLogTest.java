@@ -60,6 +60,21 @@ class DamagedLogTest {
         }
     }
 
+    /** The damage may be in the submission's own entry. */
+    @Test
+    void anAcceptedRunIsInTheIndexBeforeItsClientHearsOfIt() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Path index = DataFolder.indexIn(cluster.data(cluster.addresses().getFirst()));
+            for (int round = 0; round < 3; round++) {
+                long run = RunsTest.submit(cluster, LostGroupTest.SquaresAndThenNoEnd.class);
+
+                assertThat(ResultIndex.read(index))
+                        .anyMatch(listed -> listed.number() == run && listed.origin() != null);
+                cluster.client.cancel(run);
+            }
+        }
+    }
+
     @Test
     void aRunThatHadJustFinishedIsStillFinished() throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
