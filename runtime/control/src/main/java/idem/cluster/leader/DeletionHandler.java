@@ -54,7 +54,8 @@ final class DeletionHandler {
         Set<String> spared =
                 new TreeSet<>(recovery.forgottenOn(ledger, _ -> true).keySet());
         ledger.runs().stream()
-                .filter(run -> recovery.unheardOn(run, ledger).isPresent())
+                .filter(run ->
+                        recovery.unheardOn(run, ledger).isPresent() || recovery.replacedDiskMayKnowMoreOf(run, ledger))
                 .forEach(run -> spared.add(run.identity()));
         return spared;
     }

@@ -162,6 +162,14 @@ final class RecoveryHandler {
                 : unheard(ledger).findFirst();
     }
 
+    /** A disk whose address another has taken may only have failed to mount. Nobody can remove it, so it holds up only the rule. */
+    boolean replacedDiskMayKnowMoreOf(RunRecord run, Ledger ledger) {
+        return run.cutShort()
+                && ledger.roster().disks().stream()
+                        .anyMatch(node ->
+                                node.standing() == NodeState.REPLACED && node.account() == DiskReconciliation.AHEAD);
+    }
+
     /** Whoever asks has not seen the results that only a disk knows. */
     Optional<Reply> objectionToDeleting(RunRecord run, Ledger ledger) {
         if (runsOn(ledger, node -> !node.standing().isRetired(), IndexProgress::surelyExceeds)
