@@ -129,6 +129,27 @@ class CustodyTest {
         assertThat(blockedReason(scene)).isEmpty();
     }
 
+    @Test
+    void aRunEndsThoughTwoOfFiveVotersDenyHavingItsResults() {
+        var scene = new Scene(Periods.on(2, 100), 5, 1);
+
+        scene.followers().stream().limit(2).forEach(server -> server.disk.denying = true);
+        scene.awaitEnd();
+
+        assertThat(scene.simulation.client.results).hasSize(100);
+    }
+
+    @Test
+    void soItDoesIfAThirdDiesAndASpareTakesItsPlace() {
+        var scene = new Scene(Periods.on(2, 100), 6, 1);
+
+        scene.followers().stream().limit(2).forEach(server -> server.disk.denying = true);
+        scene.world.kill(scene.followers().getLast(), false);
+        scene.awaitEnd();
+
+        assertThat(scene.simulation.client.results).hasSize(100);
+    }
+
     private static Request.Submit submissionOf(Scene scene) {
         RunRecord run = scene.world.history.ledger().run(1).orElseThrow();
         RunState state = RunState.submitted(

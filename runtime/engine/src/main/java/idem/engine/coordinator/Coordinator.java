@@ -6,6 +6,7 @@ import idem.engine.placement.Rebalancer;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Member;
 import idem.engine.ports.Network;
+import idem.engine.ports.TooFewCopiesException;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.run.BlockedReason;
@@ -343,7 +344,8 @@ public final class Coordinator {
                     .handle((blob, failure) -> blob != null
                             ? RunCommand.finish(outcome, blob)
                             : new RunCommand.Fail("the outcome could not be stored: " + failure.getMessage()))
-                    .thenCompose(command -> proposer.propose(command)));
+                    .thenCompose(command -> proposer.propose(command))
+                    .whenComplete((_, failure) -> blobs.doubtHoldersOf(TooFewCopiesException.blobsOf(failure))));
         }
     }
 

@@ -1,5 +1,6 @@
 package idem.engine.ports;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -20,6 +21,9 @@ public interface Blobs {
     default CompletableFuture<BlobRef> putResult(String name, byte[] content) {
         return putDurable(content);
     }
+
+    /** Hears that too few of some blobs' holders say that they have them, so that the next puts can go elsewhere. */
+    default void doubtHoldersOf(List<BlobRef> blobs) {}
 
     /** Says to how many other machines a result is sent at once. */
     default int uploadsPerResult() {

@@ -196,6 +196,7 @@ final class Results implements Services.ResultSink {
     }
 
     void storeAgain(List<BlobRef> blobs) {
+        world.blobs().doubtHoldersOf(blobs);
         uploader.storeAgain(blobs);
         Set<BlobRef> lacking = Set.copyOf(blobs);
         offered.stream()

@@ -248,6 +248,7 @@ final class Submitter {
             throw new ClusterException(
                     "could not store the program: too few of the machines that stay kept it; `idem status` shows which are down, full or draining");
         }
+        blobs.doubtHoldersOf(lacking);
         LeaderClient.pause(Timeouts.RETRY.multipliedBy(attempt));
         line.status();
         uploads.startAgain(lacking);

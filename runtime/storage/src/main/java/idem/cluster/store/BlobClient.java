@@ -80,6 +80,11 @@ public final class BlobClient implements AutoCloseable {
         });
     }
 
+    /** See {@link idem.engine.ports.Blobs#doubtHoldersOf}. */
+    public void doubtHoldersOf(List<BlobRef> blobs) {
+        new Holders(disks).shunThoseWithout(blobs);
+    }
+
     public CompletableFuture<byte[]> get(BlobRef blob) {
         return fetch(blob).result();
     }

@@ -189,6 +189,11 @@ public final class BlobStore implements AutoCloseable {
         }
 
         @Override
+        public void doubtHoldersOf(List<BlobRef> blobs) {
+            new Holders(disks).shunThoseWithout(blobs);
+        }
+
+        @Override
         public int uploadsPerResult() {
             return Math.max(Blobs.super.uploadsPerResult(), disks.policy().mostCopies() - 1);
         }

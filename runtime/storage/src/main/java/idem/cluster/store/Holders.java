@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +47,20 @@ public final class Holders {
                 blobs.stream().mapToLong(blob -> 10 + blob.size() / 1_000).sum());
         return disks.ask(disk, hold, timeout)
                 .thenApply(answer -> answer instanceof BlobAnswer.Held(List<String> hashes) ? hashes : List.of());
+    }
+
+    /** Has the next puts pass over each live holder that denies having one of some blobs. They would otherwise pick the same disks. */
+    void shunThoseWithout(Collection<BlobRef> blobs) {
+        byDisk(blobs).forEach((id, held) -> {
+            Disk disk = disks.find(id);
+            if (disk != null && disks.isLive(id)) {
+                var _ = ask(disk, held, ONLY_LOOK).thenApply(Set::copyOf).thenAccept(hashes -> {
+                    if (!held.stream().map(BlobRef::sha256).allMatch(hashes::contains)) {
+                        disks.shun(disk);
+                    }
+                });
+            }
+        });
     }
 
     /** Has a disk sync the fact that some results are saved, and yields whether it did. It never fails. */
