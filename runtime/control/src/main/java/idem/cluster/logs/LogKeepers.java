@@ -1,9 +1,10 @@
 package idem.cluster.logs;
 
 import idem.cluster.ledger.NodeRecord;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -15,6 +16,9 @@ import java.util.stream.Stream;
  */
 record LogKeepers(List<NodeRecord> staying) {
     private static final int COPIES = 3;
+
+    /** All workers may vanish at once, and a server or a zone with them. */
+    private static final int COPIES_ON_SERVERS = 2;
 
     static LogKeepers among(Collection<NodeRecord> nodes) {
         return new LogKeepers(nodes.stream().filter(NodeRecord::stays).toList());
@@ -29,17 +33,34 @@ record LogKeepers(List<NodeRecord> staying) {
                 .toList();
     }
 
-    /** The disk itself comes first, and a machine has two copies only if there is no other. */
+    /** The disk itself comes first, and then servers. A zone or a machine has two copies only if there is no other. */
     List<NodeRecord> of(int disk) {
         List<NodeRecord> ranked = staying.stream()
                 .sorted(Comparator.comparing((NodeRecord node) -> node.disk() != disk)
                         .thenComparingLong(node -> new SplittableRandom(((long) disk << 32) + node.disk()).nextLong()))
                 .toList();
-        Set<String> machines = new HashSet<>();
-        return Stream.concat(
-                        ranked.stream().filter(node -> machines.add(node.who().machine())), ranked.stream())
-                .distinct()
-                .limit(COPIES)
+        List<NodeRecord> chosen = new ArrayList<>();
+        while (chosen.size() < Math.min(COPIES, ranked.size())) {
+            chosen.add(Collections.min(ranked, bestBeside(chosen, disk)));
+        }
+        return chosen;
+    }
+
+    int servers() {
+        return (int) staying.stream().filter(NodeRecord::isServer).count();
+    }
+
+    private static Comparator<NodeRecord> bestBeside(List<NodeRecord> chosen, int disk) {
+        List<String> serversZones = chosen.stream()
+                .filter(NodeRecord::isServer)
+                .map(node -> node.who().zone())
                 .toList();
+        List<String> machines =
+                chosen.stream().map(node -> node.who().machine()).toList();
+        return Comparator.<NodeRecord, Boolean>comparing(chosen::contains)
+                .thenComparing(node -> node.disk() != disk)
+                .thenComparing(node -> !node.isServer() && serversZones.size() < COPIES_ON_SERVERS)
+                .thenComparing(node -> serversZones.contains(node.who().zone()))
+                .thenComparing(node -> machines.contains(node.who().machine()));
     }
 }

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -32,7 +33,7 @@ import java.util.function.Supplier;
 public final class NodeLogs {
     private static final long FOLDER_BYTES = 256 << 20;
 
-    /** All nodes together keep about this much of a run, and as much again in copies, so that one client can gather it. */
+    /** The servers together keep about this much of a run, and as much again in copies. So do the workers. That is so that one client can gather it. */
     private static final long CLUSTER_BYTES = 128 << 20;
 
     private static final long LEAST_BOOK_BYTES = 256 << 10;
@@ -60,6 +61,7 @@ public final class NodeLogs {
     private volatile Map<Long, String> running = Map.of();
     private volatile LogKeepers keepers = new LogKeepers(List.of());
     private volatile int disk;
+    private volatile boolean isWorker;
 
     /**
      * It uses {@code loop} only for timers, and offloads all else.
@@ -92,6 +94,7 @@ public final class NodeLogs {
     public void viewed(View view, int ownDisk) {
         disk = ownDisk;
         keepers = LogKeepers.among(nodes.get());
+        isWorker = nodes.get().stream().anyMatch(node -> node.disk() == ownDisk && !node.isServer());
         running = view.identities();
     }
 
@@ -211,16 +214,23 @@ public final class NodeLogs {
     private long bookBytes(String identity) {
         long bytes = Runtime.getRuntime().maxMemory() / HEAP_FRACTION;
         if (running.containsValue(identity)) {
-            bytes = Math.min(CLUSTER_BYTES / Math.max(1, keepers.staying().size()), bytes);
+            bytes = Math.min(
+                    CLUSTER_BYTES / Math.max(1, isWorker ? keepers.staying().size() : keepers.servers()), bytes);
         }
         return Math.clamp(
                 bytes / (open.containsKey(identity) ? Math.max(1, open.size()) : 1), LEAST_BOOK_BYTES, MOST_BOOK_BYTES);
     }
 
+    /** Hundreds of workers must send a server no more than a few would, since it also votes. */
+    private int sendersPerKeeper() {
+        LogKeepers now = keepers;
+        return isWorker ? Math.max(1, now.staying().size() / Math.max(1, now.servers()) - 1) : 1;
+    }
+
     private final class RunLog {
         final LogBook book;
-        final Chore storing = new Chore(this::store);
-        private final Chore copying = new Chore(this::copy);
+        final Chore storing = new Chore(this::store, () -> 1);
+        private final Chore copying = new Chore(this::copy, NodeLogs.this::sendersPerKeeper);
         private final String identity;
         volatile boolean isStored;
         private boolean isLoaded;
@@ -294,10 +304,12 @@ public final class NodeLogs {
     /** Work that is done soon after it is asked for, never twice at once, and with a rest for the bytes that it reports. */
     private final class Chore {
         private final LongSupplier work;
+        private final IntSupplier restFactor;
         private final AtomicBoolean isBusy = new AtomicBoolean();
         private volatile boolean isWanted;
 
-        Chore(LongSupplier work) {
+        Chore(LongSupplier work, IntSupplier restFactor) {
+            this.restFactor = restFactor;
             this.work = work;
         }
 
@@ -310,7 +322,8 @@ public final class NodeLogs {
             if (!isBusy.get() && isBusy.compareAndSet(false, true)) {
                 var _ = loop.offload(this::perform)
                         .whenComplete((bytes, _) -> loop.after(
-                                Duration.ofMillis(LEAST_GAP_MS + (bytes == null ? 0 : bytes / BYTES_PER_MS)),
+                                Duration.ofMillis(LEAST_GAP_MS + (bytes == null ? 0 : bytes / BYTES_PER_MS))
+                                        .multipliedBy(restFactor.getAsInt()),
                                 this::rested));
             }
         }
