@@ -18,4 +18,9 @@ And an empty file, `settled`, says that the ledger knew all that the whole index
 
 **Cost.** A file, a stored constant and a field in a reply. After damage an index is written anew once or twice, and is sent all the runs again.
 
+**Two fixes were considered and not built.** This is reasoning.
+
+- Tombstones could name their blobs. The disk may return at any time, after any recovery, so every disk would keep every deleted run's hashes for good. Deleted runs would then add up, and leave their hashes behind. It would not help for runs that are already deleted.
+- The disk could stay settled if the recovered history includes its watermark. But that lags by a second, so it could then delete the last copy of a result that was saved in that second. Keeping too much is the lesser harm.
+
 **Open** as `deleted-data-stays-on-disk`. `DamagedIndexTest.aDeletedRunIsGivenUpThoughTheDamageMeetsARecoveryFirst` is expected to fail. The bug did not show while that disk kept its replica.

@@ -10,4 +10,6 @@
 
 **What stays, by reasoning.** A disk that stays full though its 16 MiB of reserve are given up still stops, if its log has runs that don't fit in its index's last block or in `starts`. To go on would lose them.
 
+That is no bug, and it was not run. The node says what to mend, and exits with 1, on which the service's unit starts it again. Its generation is written last, so each start repeats the step until there is room. Meanwhile `results --data` reads the folder.
+
 **Cost.** Two small files and a folder.

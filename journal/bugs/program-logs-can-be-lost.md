@@ -23,3 +23,5 @@ grown or has many logs open, so lines that were on the disk were left out. A sto
 A drain takes up to a second or two longer. Two new requests, and a new field in a stored line; earlier lines count as disk 0's.
 
 **What remains.** No checkpoint waits for a log, so a machine that is lost for good can still take along the lines of its last milliseconds. Logs are still bounded.
+Neither is a bug, by reasoning: no line is ever reported as saved, no result depends on one, and [the manual](../../docs/debugging.md) states both. To close the gap, each line would have to wait for two other machines.
+That all three keepers could be workers [was one](lost-workers-take-the-log.md).

@@ -42,6 +42,7 @@ The tester's script for the upgrade took the words "names another" for a refusal
 
 **What can't be known.** Nodes have no keys to the archive, so a loss there after the last report is unknown until the next `idem archive`. Bytes that rot without a change of their object's version are found only by `verify` and `results`.
 Machines that go back to before they had an archive, asked by a folder that does not name it, leave nobody who knows of it. The cluster never has all of an input, so it can't supply one that no submitter archived.
+By reasoning, none of these is a bug of the rule. The first two are losses by the archive, which could as well come just after the deletion. The third is [a restore of too many disks](too-many-stale-disks.md), which is open and has its test. In the last the run is spared, as `SafeguardsTest.aRunIsKeptWhileTheArchiveLacksItsInput` shows.
 
 **Tests.** The cases of `SafeguardsTest` and `LatestArchivedRunTest`, all of which failed before. `DeletionsTest` has the recovery, and a log of version 0.2.0.
 

@@ -9,7 +9,11 @@
 **Fix.** While the roster has a server's disk in doubt, and this leader has not heard from it, the rule spares every run that has not finished, and `delete` refuses those. It now also refuses a run of which a disk has told of more.
 If a live disk that is ahead has yet to report, no garbage or surplus is dropped and no drain ends, as after its report.
 
-**What stays, by reasoning.** A disk whose address another has taken is not waited for, since nobody could remove it. While the disk is down, a new leader lists such a run as it has it, with a warning about the disk.
+**A disk whose address another had taken** was not waited for, though it may only have failed to mount. The rule now spares the runs whose end is unknown while the roster has such a disk as ahead. Nobody can remove it, so `delete` still takes them.
+`AbsentDiskTest.anEmptyDiskAtItsAddressDoesNotLetTheRuleTakeARunWhoseEndIsUnknown` fails without that.
+
+**What is no bug,** by reasoning. A run that this history has itself failed or cancelled is not spared for a replaced disk, or one wiped disk would end the rule for all such runs. It goes after the time that the operator set.
+While the disk is down, a new leader lists a run as it has it, but warns about the disk, and `results --out` exits with 1 for any run that stopped without finishing.
 
 **Test.** `AbsentDiskTest` fails without the fix. The wait for a live disk's report has no test of its own.
 

@@ -9,7 +9,8 @@ The group called itself settled. That replica's log ended at the leader's positi
 
 **Fix.** Each disk already keeps the draws of all the leaders up to its watermark. A node now votes for no log that lacks any of them. It also does not report a replica as serving if its ledger has come to the watermark's leader by way of other leaders, so the leader replaces it.
 
-**What is left,** by reasoning. Until its replacement, about a second later, the replica still counts as a copy. If no disk has a watermark of either history, as when both ended within a second of their elections, the longer log wins, as with [any stale majority](too-many-stale-disks.md).
+**What is left,** by reasoning. Until its replacement, about a second later, the replica still counts as a copy. That is no bug: it has synced each entry that it is counted for, and its replacement is the one stale disk that the group bears. To lose an entry takes a second among three voters.
+If no disk has a watermark of either history, as when both ended within a second of their elections, the longer log wins, as with [any stale majority](too-many-stale-disks.md). That is open under its own name, with a test.
 
 **Test.** Both cases of `RevivedReplicaTest` fail without the fix. The first shows the bug only if both histories elect their leader in the same term, which is usual.
 

@@ -11,6 +11,7 @@ Every voter is now told of every result, so that its list is whole. If a recover
 
 **What can't be fixed** (reasoning). A result is still `unconfirmed` if every disk that synced its confirmation is lost, and one that was down or paused meanwhile survives. That disk is byte for byte as it would be if the leader had fallen
 before it recorded the result, so no recovery can tell the two apart. To rule it out, a read would have to wait for every holder, and one dead node would then make saved results unreadable. The bytes are right and are fetched, and the mark says truly what the disks show.
+So it is no bug: [the manual](../../docs/recovery.md) defines the mark in just that way, and `LostGroupTest.resultsOutliveEveryReplicaAndAreUnconfirmedUntilALeaderHasVouchedForThem` has such results.
 
 **Test.** `TrueListingsTest.noClientHearsOfARunsEndBeforeTheIndexHasIt`, which fails without the fix.
 
