@@ -3,7 +3,7 @@ package idem.cluster.store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 
 /**
  * Measures whether some fetches are getting anywhere. It is thread-safe.
@@ -35,8 +35,8 @@ final class FetchProgress {
     }
 
     /** Says whether a piece may still be on its way from such a disk. */
-    synchronized boolean awaitsAnyOf(Predicate<Integer> disks) {
-        return askedDisks.stream().anyMatch(disks);
+    synchronized boolean awaitsAnyOf(IntPredicate disks) {
+        return askedDisks.stream().anyMatch(disks::test);
     }
 
     synchronized void got(int pieceBytes) {
@@ -53,7 +53,7 @@ final class FetchProgress {
     }
 
     private synchronized void answered(Integer disk) {
-        askedDisks.remove(disk);
+        askedDisks.remove(/* element */ disk);
     }
 
     private synchronized void countWaiting(int change) {
