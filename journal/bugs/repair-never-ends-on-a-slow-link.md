@@ -27,5 +27,6 @@
 | 100 MB/s | 3 s |
 
 **Tests.** `RepairerTest.soDoesOneWhosePieceTakesEightSeconds` failed before the fix. `noPieceOfACopyHoldsASlowLinkForLong` needs the new field, so only the processes showed that part failing.
+This fix also hid the bug that `OldBugsTest.repairsThatAllShareANarrowWindow` plants, so both of its patched runs now take it out too.
 
 **Cost.** A field in a read. After 6 s without a fetch, a repair takes up to six more round trips. A live holder whose reads hang can keep other repairs waiting for 30 s, not 6. Puts and other fetches still move 1 MiB at a time.

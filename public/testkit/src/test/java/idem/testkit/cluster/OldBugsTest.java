@@ -11,6 +11,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
@@ -68,10 +69,21 @@ class OldBugsTest {
                 new VarInsnNode(Opcodes.ISTORE, 1));
         Patch noHeapNeeded = Patch.number(CLUSTER + "store/DiskService", "fetchInTurn", 16 << 20, 0);
         Patch fixedTime = Patch.result(CLUSTER + "store/FetchProgress", "bytes", new InsnNode(Opcodes.LCONST_0));
-        assertShown("repairFromSlowHolders", "the first copies did not come", noRoomNeeded, noHeapNeeded, fixedTime);
-        // The bound on the heap and the time that progress buys hide this bug, so the window must do without them.
+        Patch noPatience = Patch.result(CLUSTER + "store/FetchProgress", "awaitsAnyOf", new InsnNode(Opcodes.ICONST_0));
+        Patch wholePieces = Patch.result(CLUSTER + "store/FetchWindow", "repairPieceBytes", new LdcInsnNode(1 << 20));
+        assertShown(
+                "repairFromSlowHolders",
+                "the first copies did not come",
+                noRoomNeeded,
+                noHeapNeeded,
+                fixedTime,
+                noPatience,
+                wholePieces);
+        // The bound on the heap, longer waits and small pieces hide this bug, so the window must do without them.
         assertThat(PatchedIdem.<Optional<String>>run(
-                        List.of(noHeapNeeded, fixedTime), OldBugs.class, "repairFromSlowHolders"))
+                        List.of(noHeapNeeded, fixedTime, noPatience, wholePieces),
+                        OldBugs.class,
+                        "repairFromSlowHolders"))
                 .isEmpty();
     }
 
