@@ -140,7 +140,8 @@ final class RunHandler {
 
     private CompletableFuture<Reply> confirm(Request.Submit submit, CompletableFuture<Ledger> recorded) {
         return recorded.thenCompose(ledger -> ledger.runWithIdentity(submit.identity())
-                        .filter(RunRecord::isQueued)
+                        .filter(run -> run.isQueued()
+                                || (run.isRunning() && run.state().results().isEmpty()))
                         .map(run -> indexes.sync(run.listing()).thenApply(_ -> ledger))
                         .orElseGet(() -> CompletableFuture.completedFuture(ledger)))
                 .thenApply(
