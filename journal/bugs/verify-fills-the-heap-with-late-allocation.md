@@ -18,5 +18,4 @@ and `norDoesAnotherObjectsOverflowEndTheCheck`. Each fails without the fix. The 
 
 **Cost.** A check that is repeated takes longer, and an abandoned attempt's endless objects keep their threads and memory, so it may need a larger heap than the run did.
 
-**Left,** as the open bug `verify-waits-for-a-failed-object`. If a saved result needs the very object that overflows, or that runs out of memory, and another never ends, `verify` now warns and waits where it used to fail.
-It doesn't know what a result needs, and a time limit would refuse true records of slow work. `TrueRecordsTest.theCheckEndsIfTheResultsNeedTheObjectThatOverflowed` shows it.
+This fix made `verify` [wait for ever if a saved result needed the object that had failed](verify-waits-for-a-failed-object.md).

@@ -70,6 +70,11 @@ final class ActiveObject extends WiredActivity {
     private @Nullable Sleep sleep;
     private @Nullable Failure failure;
 
+    /** The lack of stack or heap that has stopped it. */
+    private volatile @Nullable Throwable stoppedBy;
+
+    private volatile @Nullable Promise<?> awaitedPromise;
+
     /** Whether it is a child that may be left with requests unserved, until the sender that it has named sends one. */
     private boolean troubled;
 
@@ -121,6 +126,7 @@ final class ActiveObject extends WiredActivity {
             run.motion.pause();
         } catch (RuntimeException | Error e) {
             if (run.motion.goesOnDespite(name(), e)) {
+                stoppedBy = e;
                 mailbox.lanes().forEach(Lane::discard);
                 run.motion.pause();
             }
@@ -246,6 +252,9 @@ final class ActiveObject extends WiredActivity {
         Promise<?> promise = requestType.hasFuture()
                 ? run.newPromise(address.id(), futuresAsked, receiver.name(), method.getName())
                 : null;
+        if (promise != null) {
+            promise.debtor = receiver;
+        }
         Request request = new Request(address.id(), name(), requestType, keyed ? keyIn(arguments) : 0, words, promise);
         if (lane == null) {
             mailbox.addFromSelf(request);
@@ -274,7 +283,9 @@ final class ActiveObject extends WiredActivity {
         for (Promise<?> promise = asked.furthest(); ; ) {
             Words reply;
             while ((reply = promise.poll(this::wake)) == null) {
+                awaitedPromise = promise;
                 sleep(asked::describeWait);
+                awaitedPromise = null;
             }
             // A perturbed run always copies, so that comparing with it would show any sharing that a program can see.
             Object answer = onlyReads && !jitter.isOn() ? promise.decodeShared(reply) : new Decoder(reply).value();
@@ -434,6 +445,29 @@ final class ActiveObject extends WiredActivity {
 
     RequestType requestType(Method method) {
         return Objects.requireNonNull(requestTypes.get(method));
+    }
+
+    /** Returns the object without whose request or reply it can't go on, if there is one. Any thread may ask. */
+    @Nullable
+    ActiveObject awaited() {
+        Promise<?> promise = awaitedPromise;
+        return promise != null
+                ? promise.debtor
+                : mailbox.lanes().stream()
+                        .filter(Lane::isAwaited)
+                        .findAny()
+                        .map(lane -> run.find(lane.sender))
+                        .orElse(null);
+    }
+
+    /** Says what has stopped it, or the task that it waits for, if anything has. Any thread may ask. */
+    Stranded.@Nullable Setback setback() {
+        Throwable own = stoppedBy;
+        if (own != null) {
+            return new Stranded.Setback(name(), own);
+        }
+        Promise<?> promise = awaitedPromise;
+        return promise == null ? null : promise.setback();
     }
 
     History history() {

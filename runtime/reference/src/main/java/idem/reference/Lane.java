@@ -82,6 +82,11 @@ final class Lane {
         return queue.isEmpty();
     }
 
+    /** Says whether its receiver can do nothing until there is news. */
+    synchronized boolean isAwaited() {
+        return onNews != null;
+    }
+
     synchronized boolean isExhausted() {
         return closed && queue.isEmpty();
     }
@@ -113,7 +118,7 @@ final class Lane {
         }
     }
 
-    /** Drops all requests from now on, because the receiver has halted. */
+    /** Drops all requests from now on, because the receiver will serve no more. */
     synchronized void discard() {
         discarding = true;
         queue.clear();

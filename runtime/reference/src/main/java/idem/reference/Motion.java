@@ -33,11 +33,18 @@ final class Motion {
 
     private volatile String setbackPlace = "";
 
+    private Runnable afterSetback = () -> {};
+
     /** A run that has {@code relief} is wanted only for some of its results. */
     Motion(@Nullable Relief relief) {
         this.relief = relief;
         threads = relief == null ? VirtualThreads.SHARED : relief.threads;
         executor = Executors.newThreadPerTaskExecutor(threads.factory);
+    }
+
+    /** Has {@code review} run each second once the run has had a setback, on the thread that set the run up. */
+    void afterSetback(Runnable review) {
+        afterSetback = review;
     }
 
     void start(Runnable work) {
@@ -81,6 +88,13 @@ final class Motion {
         return true;
     }
 
+    /** Aborts the run for a setback that it can't go on without after all. */
+    synchronized void abortFor(Stranded.Setback fatal) {
+        setbackPlace = fatal.place();
+        setback = fatal.cause();
+        abort(fatal.place(), fatal.cause());
+    }
+
     boolean isAborted() {
         return abortCause != null;
     }
@@ -119,6 +133,10 @@ final class Motion {
         try {
             Throwable cause = setback;
             if (cause != null) {
+                afterSetback.run();
+                if (isAborted()) {
+                    return true;
+                }
                 relief.tellOfSetback(setbackPlace, cause);
             }
             relief.tick(fullLanes);

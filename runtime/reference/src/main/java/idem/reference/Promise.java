@@ -17,6 +17,12 @@ final class Promise<T> extends NamedFuture<T> {
     /** Where its failure came from. It is set before the reply is. */
     String[] route = NO_ROUTE;
 
+    /** The object that has yet to reply, unless it is a task's. */
+    volatile @Nullable ActiveObject debtor;
+
+    private String abandonedIn = "";
+    private volatile @Nullable Throwable abandonedFor;
+
     private String callee;
     private String method;
     private final List<Runnable> waiters = new ArrayList<>();
@@ -74,9 +80,21 @@ final class Promise<T> extends NamedFuture<T> {
     }
 
     synchronized void fill(Words words) {
+        debtor = null;
         reply = words;
         waiters.forEach(Runnable::run);
         waiters.clear();
+    }
+
+    /** Hears that its task has run out of stack or heap. Allocates nothing. */
+    void abandon(String place, Throwable cause) {
+        abandonedIn = place;
+        abandonedFor = cause;
+    }
+
+    Stranded.@Nullable Setback setback() {
+        Throwable cause = abandonedFor;
+        return cause == null || reply != null ? null : new Stranded.Setback(abandonedIn, cause);
     }
 
     /** Returns the reply, or null and will run {@code whenFilled}. */

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,7 @@ public final class Reference {
     private Consumer<LogMessage> log = _ -> {};
     private OptionalLong perturbation = OptionalLong.empty();
     private @Nullable Relief relief;
+    private Set<String> wanted = Set.of();
     private List<MessageDigest> tapeDigests = List.of();
     private volatile RequestTypes requestTypes = new RequestTypes();
 
@@ -82,6 +84,7 @@ public final class Reference {
         var run = new Run(program, results, perturbation, tracers, relief, log);
         requestTypes = run.requestTypes;
         run.hashTapesInto(tapeDigests);
+        run.want(wanted);
         return run.toEnd();
     }
 
@@ -138,12 +141,14 @@ public final class Reference {
      * results. That takes more threads than cores. A run that has met such an error still throws it in the end, and what
      * it has published since may be wrong, so it is good only for confirming results that are known.
      *
+     * @param results those that are wanted; the error is thrown at once if one of them can no longer be published
      * @param patience how long objects must have had no turn, or no room in a queue, before they are given more
      * @param canBeRepeated whether to give up soon once the run {@link #isBetterRepeated}
      * @param onSetback is told if the run has been going on for a while without an object that ran out of stack or heap
      */
     public Reference despiteOtherObjects(
-            Duration patience, boolean canBeRepeated, Consumer<RunAbortedException> onSetback) {
+            Set<String> results, Duration patience, boolean canBeRepeated, Consumer<RunAbortedException> onSetback) {
+        wanted = Set.copyOf(results);
         relief = new Relief(TimeUnit.SECONDS.toMillis(1), patience, canBeRepeated, onSetback);
         return this;
     }

@@ -12,6 +12,7 @@ import idem.verifier.outcome.Traces;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.ObjectIds;
 import idem.verifier.program.WiredObject;
+import idem.verifier.program.WiredPublisher;
 import idem.verifier.program.WiredReference;
 import idem.verifier.program.WiringFuture;
 import idem.verifier.program.WiringRequest;
@@ -101,6 +102,38 @@ final class Run {
         tapeDigests = digests;
     }
 
+    /** Has the run aborted once a setback keeps one of these results from ever being published. It must come before {@link #toEnd}. */
+    void want(Set<String> names) {
+        motion.afterSetback(() -> Stranded.among(knownObjects()).forEach((object, setback) -> {
+            // Its senders may have results of their own to get to.
+            object.mailbox.lanes().forEach(Lane::discard);
+            if (owesAny(object, names)) {
+                motion.abortFor(setback);
+            }
+        }));
+    }
+
+    private List<ActiveObject> knownObjects() {
+        List<ActiveObject> objects = new ArrayList<>(wired);
+        objects.addAll(troubledChildren);
+        callableChildren.values().stream()
+                .map(WeakReference::get)
+                .filter(Objects::nonNull)
+                .forEach(objects::add);
+        return objects;
+    }
+
+    private boolean owesAny(ActiveObject object, Set<String> names) {
+        List<String> patterns = ObjectIds.isChild(object.id())
+                ? List.of()
+                : program.objects().get((int) object.id()).patterns();
+        synchronized (published) {
+            return !patterns.isEmpty()
+                    && names.stream()
+                            .anyMatch(name -> !published.contains(name) && WiredPublisher.matchesAny(patterns, name));
+        }
+    }
+
     Promise<?> newPromise(long caller, long number, String callee, String method) {
         Promise<?> named = part == null ? null : part.passedOn(caller, number);
         return named != null ? named.of(callee, method) : new Promise<>(caller, number, callee, method);
@@ -177,6 +210,7 @@ final class Run {
                     future.number(),
                     receiver.name(),
                     request.method().getName());
+            promise.debtor = receiver;
             wiringPromises.put(future.number(), promise);
         }
         var sent = new Request(
@@ -224,10 +258,17 @@ final class Run {
     }
 
     ActiveObject object(long id) {
-        return ObjectIds.isChild(id)
-                ? Objects.requireNonNull(
-                        Objects.requireNonNull(callableChildren.get(id)).get())
-                : wired.get((int) id);
+        return Objects.requireNonNull(find(id));
+    }
+
+    /** Returns null for a child that its parent has let go of. */
+    @Nullable
+    ActiveObject find(long id) {
+        if (!ObjectIds.isChild(id)) {
+            return wired.get((int) id);
+        }
+        WeakReference<ActiveObject> child = callableChildren.get(id);
+        return child == null ? null : child.get();
     }
 
     /** Returns a wired object's name, or null if there is none with that id. */

@@ -32,6 +32,7 @@ record Task(Function<@Nullable Object, ?> function, Words argument, Promise<?> p
                 motion.pause();
             } catch (InterruptedException | RuntimeException | Error e) {
                 if (motion.goesOnDespite(callerName, e)) {
+                    promise.abandon(callerName, e);
                     motion.pause();
                 }
             }

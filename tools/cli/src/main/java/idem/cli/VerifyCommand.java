@@ -286,6 +286,7 @@ final class VerifyCommand extends Subcommand {
         IOException enough = new IOException("no more results are wanted");
         Reference reference = new Reference(checked)
                 .despiteOtherObjects(
+                        saved.keySet(),
                         patience,
                         !isLast,
                         setback -> Errors.warn(

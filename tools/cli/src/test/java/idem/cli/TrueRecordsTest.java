@@ -2,7 +2,6 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.URI;
@@ -17,6 +16,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a command writes down, and what {@code verify} says of it, is so. None of this needs a cluster. */
 @Timeout(120)
@@ -216,13 +217,33 @@ class TrueRecordsTest {
     }
 
     @Test
-    @OpenBug(name = "verify-waits-for-a-failed-object", symptom = "the verdict")
     void theCheckEndsIfTheResultsNeedTheObjectThatOverflowed() throws Exception {
         packTheCrowd();
-        limitS = 8;
         assertThat(verifyStopped("needed", "-XX:ActiveProcessorCount=2"))
                 .as("the verdict")
                 .containsPattern("(?m)^idem: the run was abandoned");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "reply, diver",
+        "request, diver",
+        "merge, diver",
+        "forward, diver",
+        "task, voice",
+        "child, voice/0",
+        "heap, diver"
+    })
+    void orIfTheirPublisherWaitsForIt(String way, String culprit) throws Exception {
+        pack("Dependents");
+        assertThat(verifyStopped(way, "-XX:ActiveProcessorCount=4 -Xmx80m"))
+                .containsPattern("(?m)^idem: the run was abandoned in " + culprit + ": java.lang.");
+    }
+
+    @Test
+    void aPublisherIsNotHeldBackByAReceiverThatWaitsForIt() throws Exception {
+        pack("Dependents");
+        assertThat(verifyStopped("room", "-XX:ActiveProcessorCount=4 -Xmx80m")).contains("the reference confirms");
     }
 
     @Test
@@ -268,8 +289,12 @@ class TrueRecordsTest {
     }
 
     private void packTheCrowd() throws IOException {
+        pack("Crowd");
+    }
+
+    private void pack(String sample) throws IOException {
         Files.delete(jar);
-        Jars.pack(Path.of("target/test-classes"), "idem/samples/Crowd", jar);
+        Jars.pack(Path.of("target/test-classes"), "idem/samples/" + sample, jar);
     }
 
     private Invocation echo(String command) {
