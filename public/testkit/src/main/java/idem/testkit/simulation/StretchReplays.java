@@ -27,8 +27,9 @@ final class StretchReplays {
         if (samples.size() <= Math.min(timeline.nowNs() / RENEWED_NS, MOST_SAMPLES)) {
             // With a clock of its own, it ends some stretches within turns, and takes nothing from the schedule's dice.
             var ticks = new AtomicLong();
-            samples.add(
-                    new Sample(() -> ticks.addAndGet(2_000), new Sample.Limits(Timeline.SECOND, 500_000, List.of())));
+            samples.add(new Sample(
+                    () -> ticks.addAndGet(2_000),
+                    new Sample.Limits(Timeline.SECOND, Sample.STRETCH_NS, 500_000, List.of())));
         }
         return samples.getLast();
     }

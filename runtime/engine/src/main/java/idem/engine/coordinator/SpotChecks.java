@@ -44,6 +44,8 @@ public final class SpotChecks {
 
     private static final long LEAST_RECORDING_NS = 500_000;
 
+    private static final long MOST_SAMPLED_NS = 8 * Sample.STRETCH_NS;
+
     private static final long LEAST_CALL_NS = 20_000_000;
     private static final long MOST_CALL_NS = 2_000_000_000;
 
@@ -91,6 +93,7 @@ public final class SpotChecks {
     private final Map<Integer, ClassAccounts> accounts = new HashMap<>();
     private final long sinceNs;
     private long workNs;
+    private long sampledNs = Sample.STRETCH_NS;
     private long checksNs;
     private long startsNs;
     private long delayLeftNs;
@@ -131,6 +134,7 @@ public final class SpotChecks {
         startsNs += verdict.startNs();
         if (verdict.startNs() == 0) {
             accountsOf(replayed.source()).charge(verdict.classes());
+            resizeSamples(verdict.classes(), replayed.overheadNs() + verdict.cpuNs());
         }
         delayLeftNs -= replayed.overheadNs()
                 + (owners.contains(checker)
@@ -159,6 +163,16 @@ public final class SpotChecks {
         if (!leftInRound.isEmpty()) {
             int source = leftInRound.removeLast();
             checkerFor(source, duties.get(), nowNs).ifPresent(checker -> order(source, checker, nowNs));
+        }
+    }
+
+    /** A check has a cost of its own, whatever it compares. Samples grow while that is most of it, or the budget would buy little. */
+    private void resizeSamples(List<Verdict.ClassCost> classes, long checkNs) {
+        long comparingNs = classes.stream().mapToLong(Verdict.ClassCost::ns).sum();
+        if (comparingNs > checkNs / 2) {
+            sampledNs = Math.max(Sample.STRETCH_NS, sampledNs / 2);
+        } else if (comparingNs < checkNs / 4 && !classes.isEmpty()) {
+            sampledNs = Math.min(MOST_SAMPLED_NS, 2 * sampledNs);
         }
     }
 
@@ -202,7 +216,10 @@ public final class SpotChecks {
                 LEAST_RECORDING_NS, RECORDING_PER_ROUND_NS / pool.live().size());
         boolean isShort = Math.min(earnedNs() - checksNs, delayLeftNs) < SHORT_NS;
         var limits = new Sample.Limits(
-                longestCallNs, recordingNs, isShort ? accountsOf(source).nextToPassOver() : List.of());
+                longestCallNs,
+                sampledNs,
+                recordingNs,
+                isShort ? accountsOf(source).nextToPassOver() : List.of());
         network.toHost(source, new Direction.TakeSample(++check, checker, limits, mostReplayNs).toPacket());
     }
 }

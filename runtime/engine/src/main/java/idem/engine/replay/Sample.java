@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 public final class Sample {
-    private static final long WORK_NS_PER_CLASS = 4_000_000;
+    /** How much work makes a stretch, and so the least of each class that is worth a sample. */
+    public static final long STRETCH_NS = 4_000_000;
+
     private static final int STRETCHES_PER_CLASS = 256;
     private static final long ENOUGH_WORDS = 1 << 18;
     private static final RecordCodec<Contents> CODEC = RecordCodec.of(Contents.class);
@@ -24,10 +26,11 @@ public final class Sample {
      * What a sample may take.
      *
      * @param longestCallNs a request or task that takes longer is not followed to its end
+     * @param workNs how much of each class's work is enough
      * @param recordingNs for how long recording one class may keep a worker from the run
      * @param passedOver the classes that are not recorded at all
      */
-    public record Limits(long longestCallNs, long recordingNs, List<String> passedOver) {}
+    public record Limits(long longestCallNs, long workNs, long recordingNs, List<String> passedOver) {}
 
     /** The stretches of one class, and what it took to record them. */
     public record OfClass(String type, long overheadNs, List<Stretch> stretches) {}
@@ -36,18 +39,20 @@ public final class Sample {
 
     private static final class Share {
         final List<Stretch> stretches = new ArrayList<>();
+        final long enoughWorkNs;
         final long mostOverheadNs;
         long workNs;
         long overheadNs;
         int attempts;
         boolean isRecording;
 
-        Share(long mostOverheadNs) {
+        Share(long enoughWorkNs, long mostOverheadNs) {
+            this.enoughWorkNs = enoughWorkNs;
             this.mostOverheadNs = mostOverheadNs;
         }
 
         boolean isSpent() {
-            return workNs >= WORK_NS_PER_CLASS || overheadNs >= mostOverheadNs || attempts >= STRETCHES_PER_CLASS;
+            return workNs >= enoughWorkNs || overheadNs >= mostOverheadNs || attempts >= STRETCHES_PER_CLASS;
         }
     }
 
@@ -68,7 +73,7 @@ public final class Sample {
 
     /** Says whether a stretch has had its share, and should end as soon as it is between requests. */
     public static boolean isEnough(long workNs, int requestWords) {
-        return workNs >= WORK_NS_PER_CLASS || requestWords >= ENOUGH_WORDS / 8;
+        return workNs >= STRETCH_NS || requestWords >= ENOUGH_WORDS / 8;
     }
 
     public long nowNs() {
@@ -86,7 +91,9 @@ public final class Sample {
     /** Says whether to record a stretch of this class. If so, {@link #end} must follow. */
     public synchronized boolean begin(Class<?> type) {
         Share share = shares.computeIfAbsent(
-                type, _ -> new Share(limits.passedOver().contains(type.getName()) ? 0 : limits.recordingNs()));
+                type,
+                _ -> new Share(
+                        limits.workNs(), limits.passedOver().contains(type.getName()) ? 0 : limits.recordingNs()));
         if (!isOpen
                 || share.isRecording
                 || share.isSpent()

@@ -42,6 +42,8 @@ class SpotChecksTest implements Network, SpotChecks.Machines {
     private final SpotChecks checks;
     private SpotChecks.Duties duties = new SpotChecks.Duties(ALL, Set.of(), List.of());
     private long nowNs;
+    private long fixedCostNs;
+    private long sampledNs;
 
     SpotChecksTest() {
         var pool = new NodePool(() -> nowNs);
@@ -70,6 +72,18 @@ class SpotChecksTest implements Network, SpotChecks.Machines {
         runFor(100);
 
         assertThat(spentOn(InKernels.class)).isBetween(1_900 * MS, 2_100 * MS);
+    }
+
+    @Test
+    void samplesAreLongerOnlyWhileMostOfACheckGoesOnOtherThingsThanComparing() {
+        fixedCostNs = 20 * MS;
+        costNs.replaceAll((_, _) -> MS);
+        runFor(30);
+        assertThat(sampledNs).isEqualTo(8 * Sample.STRETCH_NS);
+
+        costNs.replaceAll((_, _) -> 30 * MS);
+        runFor(30);
+        assertThat(sampledNs).isEqualTo(Sample.STRETCH_NS);
     }
 
     @Test
@@ -148,7 +162,9 @@ class SpotChecksTest implements Network, SpotChecks.Machines {
                 spentNs.merge(type, ns, Long::sum);
             }
         });
-        long cpuNs = costs.stream().mapToLong(Verdict.ClassCost::ns).sum();
+        sampledNs = order.limits().workNs();
+        long cpuNs =
+                fixedCostNs + costs.stream().mapToLong(Verdict.ClassCost::ns).sum();
         checkers.add(order.checker());
         answers.add(new Report.Replayed(order.check(), node, 0, new Verdict(costs.size(), 0, "", cpuNs, 0, costs)));
     }

@@ -42,7 +42,7 @@ class NoisyChildrenTest {
         try (var process = new ReplayProcess()) {
             assertThat(process.replay(
                                     plan,
-                                    new Sample(() -> 0, new Sample.Limits(1, 1, List.of())).take(),
+                                    new Sample(() -> 0, new Sample.Limits(1, 1, 1, List.of())).take(),
                                     60_000_000_000L)
                             .join()
                             .startNs())
