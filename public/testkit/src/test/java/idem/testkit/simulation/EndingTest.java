@@ -9,12 +9,14 @@ import idem.api.Idem;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
-import idem.bugs.OpenBug;
 import idem.engine.host.HostSettings;
+import idem.engine.wire.PacketKind;
+import idem.examples.common.Sizes;
 import idem.examples.stencil.Stencil;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Finding that a run is over usually takes three epochs in a row, and any change of owners begins that count again. */
@@ -61,13 +63,89 @@ class EndingTest {
     }
 
     @Test
-    @OpenBug(name = "deadlocked-run-outlasts-steady-faults", symptom = "the run has ended")
     void soDoesOneThatIsDeadlocked() {
         var script = new Script(Workload.sized(Deadlocked.class), 7, 2);
         script.runUntilSaved(1);
         assertThat(script.shardOf("waiter")).isNotEqualTo(script.shardOf("knot"));
 
         assertEndsThoughEachCommitIsFollowedByALoss(script);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void orOneWhoseFutureIsNeverFilledForAnotherReason(Unanswered.Reason reason) {
+        var script = new Script(Workload.sized(Unanswered.class, "reason=" + reason.ordinal()), 7, 3);
+        script.runUntilSaved(1);
+        assertThat(script.shardOf("waiter")).isNotEqualTo(script.shardOf("caller"));
+
+        assertEndsThoughEachCommitIsFollowedByALoss(script);
+    }
+
+    @Test
+    void aRunDoesNotEndWhileAValueIsOnItsWay() {
+        var script = new Script(Workload.sized(Unanswered.class, "answers=1"), 7, 3);
+        script.cluster.lost = packet -> PacketKind.of(packet) == PacketKind.SUBSCRIPTION;
+        script.runUntil(() -> script.state().execution().hasBegun());
+        script.restart(script.machineOf("waiter"));
+
+        assertThat(script.finish().violations()).isEmpty();
+        assertThat(script.state().recoveries()).isPositive();
+        assertThat(script.state().results()).hasSize(2);
+    }
+
+    /** One object waits for the future of another's call to a third. */
+    public static final class Unanswered implements Program {
+        enum Reason {
+            CALLEE_HALTS,
+            CALLEE_HAD_HALTED,
+            FORWARDED
+        }
+
+        public interface Callee {
+            void halt(long[] block);
+
+            Future<Long> forward();
+
+            Future<Long> number();
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            var sizes = new Sizes(wiring.input(), "reason", "answers");
+            Reason reason = Reason.values()[sizes.get("reason", 0, 0)];
+            int halts = reason == Reason.CALLEE_HAD_HALTED ? 20 : 1 - sizes.get("answers", 0, 0);
+            Publisher results = wiring.publisher("waiting", "number");
+            Deadlocked.Waiter waiter = wiring.create("waiter", Deadlocked.Waiter.class, number -> {
+                results.publish("waiting", "");
+                results.publish("number", "" + number.get());
+            });
+            Callee callee = wiring.create("callee", Callee.class, new Frail());
+            wiring.create("caller", Floods.Source.class, () -> {
+                        for (int i = 0; i < halts && reason != Reason.FORWARDED; i++) {
+                            callee.halt(new long[500]);
+                        }
+                        waiter.await(reason == Reason.FORWARDED ? callee.forward() : callee.number());
+                    })
+                    .start();
+        }
+
+        private record Frail() implements Callee {
+            @Override
+            public void halt(long[] block) {
+                throw new IllegalStateException("halted");
+            }
+
+            @Override
+            public Future<Long> forward() {
+                Idem.self(Callee.class).halt(new long[0]);
+                return Idem.self(Callee.class).number();
+            }
+
+            @Override
+            public Future<Long> number() {
+                return Future.of(1L);
+            }
+        }
     }
 
     /** One object waits for itself, and another for a future of the first one's. */

@@ -402,7 +402,9 @@ public final class Coordinator {
             scheduleAfter(now.epoch());
         }
         // The next loss may come before further epochs could confirm it.
-        boolean endsAtOnce = now.execution().recoveries() > 0 && termination.showsEndAlone(results.saved());
+        boolean endsAtOnce = now.execution().recoveries() > 0
+                && termination.showsEndAlone(results.saved())
+                && !now.epoch().mayHaveValuesInFlight();
         RunCommand.Verdict verdict = endsAtOnce ? RunCommand.Verdict.ENDED : termination.verdict();
         if (verdict == RunCommand.Verdict.ENDED && results.maySaveWithheld(termination.census())) {
             verdict = RunCommand.Verdict.MOVING;

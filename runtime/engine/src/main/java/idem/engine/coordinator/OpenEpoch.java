@@ -5,6 +5,7 @@ import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.protocol.TerminationCounts;
+import idem.engine.protocol.UnfilledFutures;
 import idem.engine.run.ExecutionState;
 import idem.engine.run.RunCommand;
 import idem.engine.run.ShardRecord;
@@ -130,6 +131,12 @@ final class OpenEpoch {
         return checkpoints.values().stream()
                 .map(Report.Checkpoint::census)
                 .reduce(TerminationCounts.NOTHING, TerminationCounts::plus);
+    }
+
+    /** Says whether a value may be on its way to a shard that has named a future which it lacks. */
+    boolean mayHaveValuesInFlight() {
+        return !UnfilledFutures.areUnfilledAtHome(
+                checkpoints.values().stream().map(Report.Checkpoint::unfilled).toList());
     }
 
     /** Returns the shares of their cores that the nodes' shards used. */

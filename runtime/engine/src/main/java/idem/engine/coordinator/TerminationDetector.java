@@ -39,7 +39,7 @@ record TerminationDetector(int epoch, TerminationCounts census, int streak) {
 
     /**
      * Says whether the latest epoch shows the end by itself. Only a channel's words, credit or a future's value can wake an
-     * object. Here every word that was sent has been received, and nobody lacks credit or a value.
+     * object. Here every word that was sent has been received, and nobody lacks credit, or a value that it has not named.
      */
     boolean showsEndAlone(List<SavedResult> saved) {
         return census.unfinished() == 0

@@ -252,6 +252,24 @@ public final class FutureTable {
         return cells.keySet().stream().filter(this::isWanted).toList();
     }
 
+    /** Lists those of them that may yet be filled. */
+    public List<FutureName> lacked() {
+        return cells.values().stream()
+                .filter(cell -> !cell.inVain)
+                .map(Cell::name)
+                .filter(this::isWanted)
+                .toList();
+    }
+
+    /** Lists some of its own futures that others may know of, and that are unsettled. */
+    public List<FutureName> unfilled(int most) {
+        return cells.values().stream()
+                .filter(cell -> cell.escaped && isHomeOf(cell) && !cell.isSettled())
+                .limit(most)
+                .map(Cell::name)
+                .toList();
+    }
+
     /**
      * Writes the table together with {@code held}, the cells that the rest of the image has named.
      *

@@ -143,7 +143,13 @@ public sealed interface Report {
      *
      * @param awaitsPins whether it still lacks some large values, until it hears which of them are needed
      */
-    record Checkpoint(int shard, NewLayers layer, boolean awaitsPins, TerminationCounts census, Usage usage) {}
+    record Checkpoint(
+            int shard,
+            NewLayers layer,
+            boolean awaitsPins,
+            TerminationCounts census,
+            UnfilledFutures unfilled,
+            Usage usage) {}
 
     /**
      * What a shard spent.

@@ -11,7 +11,8 @@ package idem.engine.protocol;
  * @param published all that objects have published since the run began, whether or not it is saved
  * @param withheld those that wait for replays, and that keep no shard busy
  * @param doubts how many shards have something that a replay has yet to agree with
- * @param unfinished as {@code busy}, but counting other shards' futures that lack their values, instead of batches
+ * @param unfinished as {@code busy}, but counting other shards' futures that lack their values, instead of batches.
+ *     Those that {@link UnfilledFutures} names are left out.
  */
 public record TerminationCounts(
         long activity,

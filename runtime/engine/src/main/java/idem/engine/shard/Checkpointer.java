@@ -2,9 +2,12 @@ package idem.engine.shard;
 
 import idem.engine.checkpoint.Layer;
 import idem.engine.futures.DeferredValues;
+import idem.engine.futures.FutureName;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.protocol.TerminationCounts;
+import idem.engine.protocol.UnfilledFutures;
+import idem.engine.protocol.WaitForEdge;
 import idem.engine.serving.InitialState;
 import idem.engine.snapshot.Image;
 import idem.engine.snapshot.ImageReader;
@@ -162,6 +165,11 @@ final class Checkpointer {
                 + parts.population.deferred()
                 + parts.tasks.size()
                 + parts.results.beingSaved();
+        List<FutureName> lacked = parts.futures.lacked();
+        // Only a run that has lost a node ends by a single epoch.
+        UnfilledFutures unfilled = busy == 0 && replays.hasAnyRestarted() && lacked.size() <= UnfilledFutures.MOST_NAMES
+                ? new UnfilledFutures(awaited(lacked), awaited(parts.futures.unfilled(UnfilledFutures.MOST_NAMES)))
+                : UnfilledFutures.NONE;
         var census = new TerminationCounts(
                 slices.activity(),
                 busy,
@@ -170,14 +178,21 @@ final class Checkpointer {
                 parts.results.published(),
                 parts.results.withholding(),
                 replays.hasAgreed() ? 0 : 1,
-                busy + parts.futures.wanted().size());
+                busy + lacked.size() - unfilled.lacked().size());
         long endNs = slices.endSnapshot();
         Report.Usage usage = parts.meter.checkpoint(
                 endNs, endNs - startNs, image.heapBytes(), image.waitingBytes(), remotePackets());
         stateBytes = image.heapBytes();
         observeImage(endNs - startNs, image.newBytes());
         checkpoints.taken(
-                new Checkpoints.Taken(epoch, image, deferred, census, usage), parts.channelTable.queuedBytes());
+                new Checkpoints.Taken(epoch, image, deferred, census, unfilled, usage),
+                parts.channelTable.queuedBytes());
+    }
+
+    private static List<WaitForEdge.Value> awaited(List<FutureName> names) {
+        return names.stream()
+                .map(name -> new WaitForEdge.Value(name.caller(), name.number()))
+                .toList();
     }
 
     /** It needs no pins: homes forget nothing until the next commit, and then it is no longer used. */

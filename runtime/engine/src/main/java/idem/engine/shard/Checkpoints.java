@@ -10,6 +10,7 @@ import idem.engine.links.Links;
 import idem.engine.ports.DisksFullException;
 import idem.engine.protocol.Report;
 import idem.engine.protocol.TerminationCounts;
+import idem.engine.protocol.UnfilledFutures;
 import idem.engine.snapshot.Image;
 import idem.engine.snapshot.ImageChain;
 import java.util.ArrayList;
@@ -68,7 +69,13 @@ final class Checkpoints {
     private long lastImageBytes;
     private long lastQueuedBytes;
 
-    record Taken(int epoch, Image image, DeferredValues deferred, TerminationCounts census, Report.Usage usage) {}
+    record Taken(
+            int epoch,
+            Image image,
+            DeferredValues deferred,
+            TerminationCounts census,
+            UnfilledFutures unfilled,
+            Report.Usage usage) {}
 
     /** @param epoch the one whose commit it is fit for */
     private record Stored(
@@ -77,20 +84,21 @@ final class Checkpoints {
             ImageChain chain,
             DeferredValues deferred,
             TerminationCounts census,
+            UnfilledFutures unfilled,
             Report.Usage usage) {
         Stored fitFor(int laterEpoch) {
-            return new Stored(laterEpoch, added, chain, deferred, census, usage);
+            return new Stored(laterEpoch, added, chain, deferred, census, unfilled, usage);
         }
 
         Stored withoutLastLayer() {
             List<Layer> layers = added.layers().subList(0, added.layers().size() - 1);
-            return new Stored(epoch, new NewLayers(layers, added.kept()), chain, deferred, census, usage);
+            return new Stored(epoch, new NewLayers(layers, added.kept()), chain, deferred, census, unfilled, usage);
         }
 
         Stored plus(List<Layer> more) {
             List<Layer> layers =
                     Stream.concat(added.layers().stream(), more.stream()).toList();
-            return new Stored(epoch, new NewLayers(layers, added.kept()), chain, deferred, census, usage);
+            return new Stored(epoch, new NewLayers(layers, added.kept()), chain, deferred, census, unfilled, usage);
         }
     }
 
@@ -174,8 +182,14 @@ final class Checkpoints {
         TerminationCounts census =
                 taken.census().plus(links.hasAllArrived() ? TerminationCounts.NOTHING : TerminationCounts.IN_FLIGHT);
         var none = new NewLayers(List.of(), image.kept());
-        var sealed =
-                new Stored(Math.max(epoch, carriedInto), none, image.chain(), taken.deferred(), census, taken.usage());
+        var sealed = new Stored(
+                Math.max(epoch, carriedInto),
+                none,
+                image.chain(),
+                taken.deferred(),
+                census,
+                taken.unfilled(),
+                taken.usage());
         unsealed = null;
         if (declineIfTooLarge()) {
             return;
@@ -311,6 +325,7 @@ final class Checkpoints {
                                     onTop(now.added().layers(), now.added().kept()),
                                     awaitsPins,
                                     now.census(),
+                                    now.unfilled(),
                                     now.usage()));
                 }));
     }

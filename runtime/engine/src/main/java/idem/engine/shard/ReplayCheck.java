@@ -25,6 +25,10 @@ final class ReplayCheck {
         return owners;
     }
 
+    boolean hasAnyRestarted() {
+        return ownersEpoch != ExecutionState.FIRST_INCARNATION;
+    }
+
     /** Doubts what came from the shards whose owners have changed. */
     void follow(List<Owner> next) {
         if (!next.equals(owners)) {
@@ -42,7 +46,7 @@ final class ReplayCheck {
 
     /** Brings {@link #agreement} up to date. */
     void review() {
-        if (ownersEpoch == ExecutionState.FIRST_INCARNATION) {
+        if (!hasAnyRestarted()) {
             return;
         }
         var next = new ReplayAgreement(
