@@ -12,12 +12,14 @@ import idem.engine.host.HostSettings;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
+import idem.examples.common.Sizes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.VarInsnNode;
@@ -108,7 +110,6 @@ public class DivergenceTest {
     }
 
     @Test
-    @OpenBug(name = "replay-that-never-catches-up", symptom = "the run after a minute")
     void aReplayThatLeavesARequestOutFailsTheRunThoughItNeverEnds() throws Exception {
         assertThat(PatchedIdem.<String>run(List.of(), DivergenceTest.class, "withoutEnd"))
                 .startsWith("FINISHED");
@@ -119,8 +120,36 @@ public class DivergenceTest {
         assertThat(state).as("the run after a minute").startsWith("FAILED");
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"RESTS", "HALTS", "SERVES", "STARTS_TASKS"})
+    void soDoesOneThatPublishesNothingAfterwards(Forgetful.Sequel sequel) throws Exception {
+        assertThat(PatchedIdem.<String>run(List.of(), DivergenceTest.class, "besideAnEndlessObject", sequel.ordinal()))
+                .doesNotStartWith("FAILED")
+                .contains("own-late");
+
+        String state = PatchedIdem.run(
+                List.of(SKEWED_VALUES), DivergenceTest.class, "besideAnEndlessObject", sequel.ordinal());
+
+        assertThat(state).endsWith("[read-early]");
+        assertThat(state).as("the run after a minute").startsWith("FAILED");
+    }
+
+    @Test
+    @OpenBug(name = "replay-that-never-catches-up", symptom = "the run after a minute")
+    void soDoesOneThatOnlyComputesAfterwards() throws Exception {
+        soDoesOneThatPublishesNothingAfterwards(Forgetful.Sequel.COMPUTES);
+    }
+
     public static String withoutEnd() {
-        Script script = slowly(Runaway.class, 3).withoutCheckpoints();
+        return afterAMinute(slowly(Runaway.class, 3));
+    }
+
+    public static String besideAnEndlessObject(int sequel) {
+        return afterAMinute(slowly(Forgetful.class, 3, "sequel=" + sequel));
+    }
+
+    private static String afterAMinute(Script script) {
+        script.withoutCheckpoints();
         script.runUntilSaved(1);
         assertThat(script.machineOf("source")).isNotSameAs(script.machineOf("reader"));
         script.cluster.crash(script.machineOf("source"));
@@ -261,10 +290,10 @@ public class DivergenceTest {
     }
 
     /** Has the source still grinding when the first checkpoints are called for. */
-    private static Script slowly(Class<? extends Program> program, int shards) {
+    private static Script slowly(Class<? extends Program> program, int shards, String... sizes) {
         long ms = Timeline.MS;
         return new Script(
-                Workload.sized(program),
+                Workload.sized(program, sizes),
                 new Conditions(
                         5, shards, new HostSettings(1, 1 << 30, Script.TUNING), ms, ms, ms, ms, Timeline.SECOND, 0, 0));
     }
@@ -322,6 +351,58 @@ public class DivergenceTest {
                         }
                     })
                     .run();
+        }
+    }
+
+    /** A source calls a reader only if its number is right. A wrong number keeps another object at work for ever. */
+    public static final class Forgetful implements Program {
+        /** What the source does after a wrong number. */
+        public enum Sequel {
+            RESTS,
+            HALTS,
+            SERVES,
+            STARTS_TASKS,
+            COMPUTES
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            Sequel sequel = Sequel.values()[new Sizes(wiring.input(), "sequel").get("sequel", 0, 0)];
+            Fickle.Reader early = Fickle.reader(wiring, "reader", "read-early");
+            Publisher own = wiring.publisher("own-late");
+            wiring.create("neighbour", Mirror.Job.class, () -> {
+                        own.publish("own-late", "" + Mirror.grind());
+                        while (Mirror.fragileNumber() != Hooks.MARK) {
+                            var _ = Mirror.grind();
+                        }
+                    })
+                    .run();
+            wiring.create("source", Fickle.Reader.class, round -> {
+                        if (round == 0 && Mirror.fragileNumber() == Hooks.MARK) {
+                            early.read(1);
+                        } else {
+                            goOn(sequel);
+                        }
+                    })
+                    .read(0);
+        }
+
+        private static void goOn(Sequel sequel) {
+            switch (sequel) {
+                case RESTS -> {}
+                case HALTS -> throw new IllegalStateException("a wrong number");
+                case SERVES -> Idem.self(Fickle.Reader.class).read(Mirror.grind(SLOW_STEPS / 100) | 1);
+                case STARTS_TASKS -> {
+                    while (Mirror.fragileNumber() != Hooks.MARK) {
+                        var _ = Mirror.grind();
+                    }
+                }
+                case COMPUTES -> {
+                    while (true) {
+                        var _ = Mirror.grind();
+                    }
+                }
+            }
         }
     }
 

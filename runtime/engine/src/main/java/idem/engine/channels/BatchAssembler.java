@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * FORGET   channel, position, hash
  * PIN      as Pin writes it
  * SIGHTING name, hash
- * MARK     channel, position, hash
+ * MARK     channel, position, hash, age
  * LEVEL    channel, position, hash
  * SIGN     epoch
  * RECEIPT  epoch
@@ -218,8 +218,10 @@ public final class BatchAssembler {
         note.putLong(position);
     }
 
-    void mark(int senderShard, CatchUp.Mark mark) {
-        mark.write(to(senderShard).note(MARK));
+    void mark(int senderShard, CatchUp.Mark mark, long age) {
+        WordBuffer note = to(senderShard).note(MARK);
+        mark.write(note);
+        note.putLong(age);
     }
 
     void level(int receiverShard, CatchUp.Mark mark) {

@@ -75,6 +75,7 @@ public final class BatchReceiver {
             return false;
         }
         inbox.hash = endHash;
+        inbox.age = Arrears.UNKNOWN_AGE;
         inbox.takeCopy(words, from, to, positions);
         reader.segments++;
         return true;
@@ -89,7 +90,7 @@ public final class BatchReceiver {
                 case BatchAssembler.FORGET -> channelTable.hearEnd(CatchUp.Mark.read(in));
                 case BatchAssembler.PIN -> pin(fromShard, in);
                 case BatchAssembler.SIGHTING -> channelTable.futures().hear(ObservedValues.Sighting.read(in));
-                case BatchAssembler.MARK -> channelTable.sendingEnds().hear(CatchUp.Mark.read(in));
+                case BatchAssembler.MARK -> channelTable.sendingEnds().hear(CatchUp.Mark.read(in), in.getLong());
                 case BatchAssembler.LEVEL -> channelTable.hearLevel(CatchUp.Mark.read(in));
                 case BatchAssembler.SIGN -> assembler.receipt(fromShard, in.getInt());
                 case BatchAssembler.RECEIPT -> channelTable.catchUp().hearReceipt(fromShard, in.getInt());

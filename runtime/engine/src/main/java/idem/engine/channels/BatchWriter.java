@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * where the segments end:4 | segment* | chain | padding to a word | futures, as CellWriter writes them | note*
  *
- * segment = sender, receiver, REQUESTS or REPLIES, start, positions, hash at start:8, hash at end:8,
+ * segment = sender, receiver, REQUESTS or REPLIES, age, start, positions, hash at start:8, hash at end:8,
  *           count, indexes of its futures, count of words, length:4, the words as EntryCodec packs them
- *         | sender, receiver, LONE_MARK, start, hash at start:8, key
+ *         | sender, receiver, LONE_MARK, age, start, hash at start:8, key
  * </pre>
  *
  * A segment's numbers take as few bytes as they can, unless a size is given. {@link BatchAssembler} has the notes. The
@@ -58,6 +58,7 @@ final class BatchWriter {
         out.putSigned(outbox.sender);
         out.putSigned(outbox.receiver());
         out.putUnsigned(outbox.replies ? REPLIES : REQUESTS);
+        out.putUnsigned(outbox.age);
         out.putUnsigned(outbox.position);
         out.putUnsigned(positions);
         out.putLong(outbox.hash);
@@ -87,6 +88,7 @@ final class BatchWriter {
         out.putSigned(outbox.sender);
         out.putSigned(outbox.receiver());
         out.putUnsigned(LONE_MARK);
+        out.putUnsigned(outbox.age);
         out.putUnsigned(start);
         out.putLong(outbox.hash);
         out.putSigned(key);

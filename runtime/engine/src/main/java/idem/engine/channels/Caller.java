@@ -13,6 +13,9 @@ public interface Caller {
     /** Returns the place for what it sends although it has been asked to stop. */
     Spool spool();
 
+    /** Counts what it has done, such as the requests that it has begun. That is positive, and the same at the same point of any replay. */
+    long age();
+
     /** Tells it that it has a request from itself, which goes before any other. */
     void calledItself();
 }

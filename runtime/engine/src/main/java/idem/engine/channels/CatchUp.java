@@ -57,7 +57,7 @@ public final class CatchUp {
     void doubt(Inbox inbox, int senderShard) {
         doubtedChannels += inbox.doubted ? 0 : 1;
         inbox.doubted = true;
-        assembler.mark(senderShard, new Mark(inbox.channel(), inbox.received, inbox.hash));
+        assembler.mark(senderShard, new Mark(inbox.channel(), inbox.received, inbox.hash), inbox.age);
     }
 
     /** Takes the answer to a mark, which may be an old one. */
@@ -71,7 +71,7 @@ public final class CatchUp {
     void hearEnd(Inbox inbox, Mark end) {
         hearLevel(inbox, end);
         if (inbox.doubted) {
-            throw new DivergenceException(inbox.channel(), "a replay sent fewer messages than were sent before");
+            throw DivergenceException.ofFewerMessages(inbox.channel());
         }
     }
 

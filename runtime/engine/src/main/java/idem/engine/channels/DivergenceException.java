@@ -9,6 +9,10 @@ public final class DivergenceException extends RuntimeException {
         this.channel = channel;
     }
 
+    static DivergenceException ofFewerMessages(Channel channel) {
+        return new DivergenceException(channel, "a replay sent fewer messages than were sent before");
+    }
+
     public Channel channel() {
         return channel;
     }

@@ -46,6 +46,9 @@ public final class Inbox extends BlockQueue {
 
     long hash;
 
+    /** An {@linkplain Caller#age age} by which its sender had sent all of those, if one is known. */
+    long age;
+
     /** Whether its sender has yet to {@link CatchUp}. */
     boolean doubted;
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * count | sealed bytes: count x inbox | the queue of each that has one, as QueueImage writes it, with its rows if it is sorted
  *
- * inbox = sender, receiver, flags, received, queued positions, hash:8, positions until credit is due, last key
+ * inbox = sender, receiver, flags, received, queued positions, hash:8, positions until credit is due, last key, age
  * </pre>
  */
 final class InboxGroup {
@@ -122,6 +122,7 @@ final class InboxGroup {
         out.putLong(inbox.hash);
         out.putSigned(inbox.creditAt - inbox.consumed);
         out.putSigned(inbox.lastKey);
+        out.putUnsigned(inbox.age);
     }
 
     private static Inbox readCounters(ChannelTable table, ByteSource in) {
@@ -135,6 +136,7 @@ final class InboxGroup {
         inbox.hash = in.getLong();
         inbox.creditAt = inbox.consumed + in.signed();
         inbox.lastKey = in.signed();
+        inbox.age = in.unsigned();
         return inbox;
     }
 }

@@ -35,6 +35,9 @@ public final class Outbox extends BlockChain implements Outlet {
 
     long hash;
 
+    /** Its sender's {@linkplain Caller#age age} when it last passed words on to another shard. */
+    long age;
+
     /** The position up to which words have been written, other than through a cursor that is still open. */
     private long written;
 

@@ -49,9 +49,15 @@ final class SegmentReader {
             long kind = in.unsigned();
             Inbox inbox = table.receiving(sender, receiver, kind == BatchWriter.REPLIES);
             leastSlackNs = Math.min(leastSlackNs, inbox.slackNs(nowNs));
+            long age = in.unsigned();
+            long start = in.unsigned();
+            int positions = kind == BatchWriter.LONE_MARK ? Entry.MARK_WORDS : (int) in.unsigned();
+            if (start + positions >= inbox.received) {
+                inbox.age = age;
+            }
             if (kind != BatchWriter.LONE_MARK) {
-                readInto(inbox, in, batch, cells);
-            } else if (inbox.takeMark(in.unsigned(), in.getLong(), in.signed())) {
+                readInto(inbox, start, positions, in, batch, cells);
+            } else if (inbox.takeMark(start, in.getLong(), in.signed())) {
                 segments++;
             }
             if (watcher != null) {
@@ -61,9 +67,7 @@ final class SegmentReader {
         return leastSlackNs;
     }
 
-    private void readInto(Inbox inbox, ByteSource in, SharedBytes batch, Cell[] cells) {
-        long start = in.unsigned();
-        int positions = (int) in.unsigned();
+    private void readInto(Inbox inbox, long start, int positions, ByteSource in, SharedBytes batch, Cell[] cells) {
         long startHash = in.getLong();
         long endHash = in.getLong();
         for (long left = in.unsigned(); left > 0; left--) {
@@ -103,9 +107,9 @@ final class SegmentReader {
         table.inboxes.prefetch(channelHashes, count);
     }
 
-    /** Moves past what {@link #readInto} would read. */
+    /** Moves past the rest of a segment, after its kind. */
     private static void skip(ByteSource in) {
-        skipNumbers(in, 2);
+        skipNumbers(in, 3);
         in.seek(in.position() + 2 * Long.BYTES);
         skipNumbers(in, in.unsigned() + 1);
         int packedBytes = in.getInt();
@@ -113,7 +117,7 @@ final class SegmentReader {
     }
 
     private static void skipLoneMark(ByteSource in) {
-        skipNumbers(in, 1);
+        skipNumbers(in, 2);
         in.seek(in.position() + Long.BYTES);
         skipNumbers(in, 1);
     }

@@ -28,6 +28,7 @@ public final class SendTable extends CursorPages implements Senders {
     final Deliveries deliveries;
     private final BatchAssembler assembler;
     private final long queueBudgetWords;
+    private final Arrears arrears = new Arrears(this);
 
     /** In the order of their making, which is about that of their places in memory. */
     private final Map<Channel, Outbox> outboxes = new LinkedHashMap<>();
@@ -105,10 +106,15 @@ public final class SendTable extends CursorPages implements Senders {
         for (int i = 0; i < writtenRemotely.size(); i++) {
             Outbox outbox = writtenRemotely.get(i);
             leaveTurn(outbox);
+            outbox.age = caller().age();
             assembler.add(outbox);
         }
         writtenRemotely.clear();
         writerId = 0;
+    }
+
+    public Arrears arrears() {
+        return arrears;
     }
 
     public long spooledBytes() {
@@ -159,7 +165,7 @@ public final class SendTable extends CursorPages implements Senders {
         if (outbox == null) {
             outbox = new Outbox(this, channel, shardOf.applyAsInt(channel.receiver()));
             outboxes.put(channel, outbox);
-            if (ObjectIds.isChild(channel.sender()) || ObjectIds.isChild(channel.receiver())) {
+            if (isCollectable(channel)) {
                 collectable.put(channel, new ChannelCollector.Candidate(outbox));
             }
         }
@@ -198,7 +204,8 @@ public final class SendTable extends CursorPages implements Senders {
 
     /** An outbox that is behind or ahead has words to show for it, and one that is forgotten a note that says so. */
     @Override
-    public void hear(CatchUp.Mark mark) {
+    public void hear(CatchUp.Mark mark, long age) {
+        arrears.hear(mark, age);
         Outbox outbox = outboxes.get(mark.channel());
         if (outbox != null && outbox.position == mark.position()) {
             assembler.level(outbox.receiverShard, CatchUp.Mark.of(outbox));
@@ -240,6 +247,10 @@ public final class SendTable extends CursorPages implements Senders {
         if (!isLocal(forgotten)) {
             assembler.hurry(forgotten.receiverShard);
         }
+    }
+
+    static boolean isCollectable(Channel channel) {
+        return ObjectIds.isChild(channel.sender()) || ObjectIds.isChild(channel.receiver());
     }
 
     boolean isLocal(Outbox outbox) {
@@ -302,6 +313,7 @@ public final class SendTable extends CursorPages implements Senders {
         if (isLocal(outbox)) {
             deliver(outbox);
         } else {
+            outbox.age = caller().age();
             assembler.logNow(outbox);
         }
     }

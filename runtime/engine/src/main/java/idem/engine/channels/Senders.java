@@ -9,5 +9,5 @@ public interface Senders {
     void halted(Channel channel, long position);
 
     /** Answers a receiver that doubts a channel, if the two ends are level. */
-    void hear(CatchUp.Mark mark);
+    void hear(CatchUp.Mark mark, long age);
 }

@@ -2,6 +2,7 @@ package idem.engine.serving;
 
 import static java.util.Objects.requireNonNull;
 
+import idem.api.Selective;
 import idem.engine.calls.Fold;
 import idem.engine.calls.Protocol;
 import idem.engine.channels.Caller;
@@ -175,6 +176,17 @@ final class ActiveObject extends Traced implements Caller, Runnable {
             spool = new Spool(population.sends(), id);
         }
         return spool;
+    }
+
+    @Override
+    public long age() {
+        return 1 + served + futures + children + (published == null ? 0 : published.size());
+    }
+
+    /** Returns the least age at which it can send again. Call it between turns. */
+    long nextAge() {
+        boolean needsRequest = protocol != null && suspended == null && !(state instanceof Selective);
+        return spool != null ? 0 : age() + (needsRequest ? 1 : 0);
     }
 
     /** Notes that the next checkpoint must read it. */

@@ -139,6 +139,12 @@ public final class Population implements ChannelTable.Receivers {
         return caller != null && caller.futures <= future.number();
     }
 
+    /** Returns the least {@linkplain idem.engine.channels.Caller#age age} at which an object can send again. */
+    public long nextAgeOf(long id) {
+        ActiveObject object = objects.get(id);
+        return object == null ? 0 : object.nextAge();
+    }
+
     /** Counts the objects that are waiting for a turn. */
     public int awake() {
         return turns.size();

@@ -103,8 +103,7 @@ public final class Shard {
             try {
                 parts.batchReceiver.apply(fromNode, packet, body, arrivedNs, slices.enteredNs());
             } catch (DivergenceException e) {
-                parts.driver.fail(describe(e.channel()) + ": " + e.getMessage() + RunState.EITHER_IS_WRONG, e);
-                throw new ShardCancellation();
+                throw fail(e);
             }
         }
         body.release();
@@ -232,6 +231,11 @@ public final class Shard {
         if (hasDeferredObjects()) {
             parts.population.tick(parts.nowNs());
         }
+        try {
+            parts.sends.arrears().review(parts.population::nextAgeOf);
+        } catch (DivergenceException e) {
+            throw fail(e);
+        }
     }
 
     /** Says whether there is any point in calling {@link #tick}. */
@@ -239,6 +243,7 @@ public final class Shard {
         return parts.links.hasTimers()
                 || parts.replayPacer.hasTimers()
                 || parts.results.hasTimers()
+                || !parts.sends.arrears().isEmpty()
                 || hasDeferredObjects();
     }
 
@@ -509,6 +514,11 @@ public final class Shard {
         enter();
         parts.meter.start(slices.enteredNs());
         queueCycle.start(slices.enteredNs(), parts.incarnation > ExecutionState.FIRST_INCARNATION);
+    }
+
+    private ShardCancellation fail(DivergenceException e) {
+        parts.driver.fail(describe(e.channel()) + ": " + e.getMessage() + RunState.EITHER_IS_WRONG, e);
+        return new ShardCancellation();
     }
 
     private String describe(Channel channel) {
