@@ -84,7 +84,7 @@ class EndingTest {
     @Test
     void aRunDoesNotEndWhileAValueIsOnItsWay() {
         var script = new Script(Workload.sized(Unanswered.class, "answers=1"), 7, 3);
-        script.cluster.lost = packet -> PacketKind.of(packet) == PacketKind.SUBSCRIPTION;
+        script.cluster.lost = packet -> PacketKind.of(packet) == PacketKind.VALUES;
         script.runUntil(() -> script.state().execution().hasBegun());
         script.restart(script.machineOf("waiter"));
 

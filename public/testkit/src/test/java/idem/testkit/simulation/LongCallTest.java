@@ -54,6 +54,28 @@ class LongCallTest {
     }
 
     @Test
+    void aCallerThatWasReplacedAndHadCaughtUpBeforeTheCallHoldsUpNoResult() {
+        script.runUntilSaved(1);
+        move("caller", script.machineOf("ticker").node);
+        script.runUntilSaved(5);
+
+        killDuringTheCall("idler");
+
+        assertThat(saved).as(SAVED).isPositive();
+    }
+
+    @Test
+    void itDoesOnceItIsReplacedAgain() {
+        script.runUntilSaved(1);
+        move("caller", script.machineOf("idler").node);
+        script.runUntilSaved(5);
+
+        killDuringTheCall("caller");
+
+        assertThat(saved).as(SAVED).isZero();
+    }
+
+    @Test
     void aShardThatIsGivenToItsNodeStartsElsewhere() {
         script.runUntilSaved(1);
 

@@ -87,6 +87,16 @@ public final class ObservedValues {
         return homes;
     }
 
+    /** Counts the values that this shard has seen. */
+    public long everSeen() {
+        return dropped + own.size();
+    }
+
+    /** Counts the first of those, which their homes' committed checkpoints have. */
+    public long everDropped() {
+        return dropped;
+    }
+
     /** Says whether others have seen values that this shard has yet to compare. */
     public boolean areAnyAwaited() {
         return !heard.isEmpty();
@@ -98,7 +108,7 @@ public final class ObservedValues {
     }
 
     public void checkpoint() {
-        atLatest = dropped + own.size();
+        atLatest = everSeen();
     }
 
     /** A home's checkpoint has any value that was seen here before this shard's checkpoint of an earlier commit. */

@@ -12,7 +12,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Answers for a shard in a long call, when the coordinator asks whether the replays agree with what it has seen. Such a shard
- * can't answer for itself, but has nothing to compare unless one of its sources has been replaced. It is thread-safe.
+ * can't answer for itself, but has nothing to compare unless one of its sources has been replaced since it last
+ * settled with them. It is thread-safe.
  */
 final class ReplayCheckProxy {
     /** A shard that keeps a worker for so long and takes no mail is in a call that can't be suspended, or fused with one that is. */
@@ -69,8 +70,11 @@ final class ReplayCheckProxy {
         if (starved || isInLongCall()) {
             List<Owner> latest = owners;
             int epoch = Owner.latestIncarnation(latest);
+            int settled = running.settledEpoch();
             if (epoch > ExecutionState.FIRST_INCARNATION
-                    && sources.stream().noneMatch(source -> source.isFencedOffBy(latest))) {
+                    && sources.stream()
+                            .noneMatch(source -> source.isFencedOffBy(latest)
+                                    && latest.get(source.shard()).incarnation() > settled)) {
                 return running.agreementAsBystander(epoch);
             }
         }

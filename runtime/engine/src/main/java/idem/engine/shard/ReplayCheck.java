@@ -15,6 +15,11 @@ final class ReplayCheck {
     private List<Owner> owners;
     private int ownersEpoch;
 
+    /** How many values the shard had seen when it last had reason to doubt them. */
+    private long doubtedValues;
+
+    private volatile int settledEpoch;
+
     ReplayCheck(ShardParts parts, List<Owner> owners) {
         this.parts = parts;
         this.owners = owners;
@@ -56,11 +61,18 @@ final class ReplayCheck {
         if (!next.equals(agreement)) {
             agreement = next;
         }
+        if (next.epoch() > settledEpoch && parts.futures.sightings().everDropped() >= doubtedValues) {
+            settledEpoch = next.epoch();
+        }
     }
 
     ReplayAgreement agreement() {
         ReplayAgreement latest = agreement;
         return latest.valuesAwaited() == parts.futures.sightings().everExpected() ? latest : ReplayAgreement.NONE;
+    }
+
+    int settledEpoch() {
+        return settledEpoch;
     }
 
     ReplayAgreement agreementAsBystander(int epoch) {
@@ -82,6 +94,7 @@ final class ReplayCheck {
 
     private void doubt(IntPredicate senders) {
         parts.channelTable.doubtArrivals(senders);
+        doubtedValues = parts.futures.sightings().everSeen();
         // A shard that is lost now may have passed on a value whose home was lost earlier.
         var homes = new BitSet();
         IntStream.range(0, owners.size()).filter(this::hasEverRestarted).forEach(homes::set);

@@ -170,6 +170,14 @@ public final class Shard {
         return replays.agreementAsBystander(epoch);
     }
 
+    /**
+     * Returns an epoch such that nothing needs comparing again for the sake of the incarnations that were over by then. Their successors
+     * have sent the same words, and the values that they brought are in committed checkpoints. Any thread may call it.
+     */
+    public int settledEpoch() {
+        return replays.settledEpoch();
+    }
+
     /** Lists the shards whose words or values it would doubt, if they started again. */
     public BitSet sources() {
         return replays.sources();
