@@ -87,6 +87,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [fallback-names-a-lost-chunk](fallback-names-a-lost-chunk.md): A run that had lost a chunk of an open result went back to its fallback for ever.
 - [false-stall-runs-a-sound-run-out-of-memory](false-stall-runs-a-sound-run-out-of-memory.md): A stall that was none ran a sound run out of memory.
 - [faults-put-off-the-end](faults-put-off-the-end.md): Steady faults kept a run from ending after its last result.
+- [fetch-across-restarts-calls-results-gone](fetch-across-restarts-calls-results-gone.md): Across two restarts, `results` said that saved results had no intact copy.
 - [finished-run-is-not-computed-again](finished-run-is-not-computed-again.md): A restored run computed nothing again if a voter's log had it as finished.
 - [first-try-of-a-deleted-run-returns](first-try-of-a-deleted-run-returns.md): An uncommitted submission escapes its run's tombstone.
 - [forgotten-run-is-called-deleted](forgotten-run-is-called-deleted.md): A forgotten run is called deleted, if another with its number was.
@@ -159,6 +160,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [key-starts-a-second-run-beside-a-forgotten-one](key-starts-a-second-run-beside-a-forgotten-one.md): A key started a second run while a live disk knew the first.
 - [key-takes-another-program-after-an-upgrade](key-takes-another-program-after-an-upgrade.md): After an upgrade, a key gave a changed program the old program's results.
 - [key-takes-one-program-for-another](key-takes-one-program-for-another.md): `--key` took one of a jar's programs for another.
+- [killed-clients-upload-blocks-a-run](killed-clients-upload-blocks-a-run.md): Each restart made garbage young again.
 - [lagging-voter-refuses-new-seats](lagging-voter-refuses-new-seats.md): A voter that had missed a change of seats refused the new ones.
 - [lagging-voter-surveys-old-seats](lagging-voter-surveys-old-seats.md): After a power cut, a voter that had missed a change of seats never reopened.
 - [large-task-holds-its-shard](large-task-holds-its-shard.md): One task with a large argument stopped every object of its shard.
@@ -230,6 +232,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [oasis-counts-a-waiting-period-as-a-deductible](oasis-counts-a-waiting-period-as-a-deductible.md): `oasis` refunded a waiting period under a maximum deductible.
 - [oasis-empty-footprint-loses-nothing](oasis-empty-footprint-loses-nothing.md): `oasis` gave losses of 0 for a table with only a header.
 - [oasis-ignores-building-counts](oasis-ignores-building-counts.md): `oasis` passed over tables that it did not know.
+- [oasis-ignores-model-settings](oasis-ignores-model-settings.md): `oasis` passed over the model's settings.
+- [oasis-ignores-ri-layers](oasis-ignores-ri-layers.md): `oasis` counted treaties by their folders.
 - [oasis-ignores-zipped-settings](oasis-ignores-zipped-settings.md): `oasis` passed over `settings.csv.gz`.
 - [oasis-pays-a-loss-equal-to-the-franchise](oasis-pays-a-loss-equal-to-the-franchise.md): `oasis` paid in full a loss that equals the franchise.
 - [oasis-pays-layers-many-times](oasis-pays-layers-many-times.md): `oasis` overpaid policies with layers below the top level.
