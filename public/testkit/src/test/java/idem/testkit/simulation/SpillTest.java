@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
-import idem.bugs.OpenBug;
 import idem.engine.host.HostSettings;
 import idem.engine.run.Phase;
 import idem.engine.shard.Tuning;
@@ -43,7 +42,6 @@ class SpillTest {
     }
 
     @Test
-    @OpenBug(name = "spilling-node-waits-for-a-commit", symptom = "the backlog", sometimes = true)
     void norDoLongerOnes() {
         Script script = withQuota(QUOTA_BYTES);
         var _ = finish(script);

@@ -215,7 +215,7 @@ public final class SpotChecks {
         long recordingNs = Math.max(
                 LEAST_RECORDING_NS, RECORDING_PER_ROUND_NS / pool.live().size());
         // While samples are longer than usual, leaving a class out would save little.
-boolean isShort = sampledNs == Sample.STRETCH_NS && Math.min(earnedNs() - checksNs, delayLeftNs) < SHORT_NS;
+        boolean isShort = sampledNs == Sample.STRETCH_NS && Math.min(earnedNs() - checksNs, delayLeftNs) < SHORT_NS;
         var limits = new Sample.Limits(
                 longestCallNs,
                 sampledNs,

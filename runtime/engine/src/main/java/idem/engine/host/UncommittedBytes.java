@@ -227,7 +227,7 @@ final class UncommittedBytes {
         SpillDisk own = disk;
         if (own != null && commits < spillsUntil && maySpillTo(own)) {
             // The disk can take what is sent until the commit.
-            return heldBytes() > (own.isCached() ? roomBytes : roomBytes - roomBytes / 4);
+            return heldBytes() > roomBytes - roomBytes / 4;
         }
         return heldBytes() > Math.min(limitBytes / 2, roomBytes - roomBytes / 4);
     }

@@ -5,7 +5,6 @@ import idem.engine.links.Log.Logged;
 import idem.engine.run.Owner;
 import idem.engine.wire.ByteWriter;
 import idem.engine.wire.PacketKind;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.ToLongFunction;
@@ -33,7 +32,7 @@ final class OutLink {
     private final Log bytes;
     private final int windowBytes;
     private Header.Route route;
-    private final List<Logged> log = new ArrayList<>();
+    private final BatchIndex log = new BatchIndex();
     private long logStart;
     private long logBytes;
 
@@ -274,15 +273,18 @@ final class OutLink {
         if (coveredAtSeal > logStart) {
             List<Logged> covered = log.subList(0, (int) (coveredAtSeal - logStart));
             covered.forEach(batch -> logBytes -= batch.bytes());
-            covered.clear();
+            log.dropFirst(covered.size());
             logStart = coveredAtSeal;
             bytes.trim(log.isEmpty() ? null : log.getFirst());
         }
     }
 
-    /** Brings {@link #backlogBytes} up to date. A spilled batch still counts with its header, which stands for its record here. */
+    /** Brings {@link #backlogBytes} up to date. A log that has spilled is charged for its index, in place of its headers. */
     void weigh() {
-        backlogBytes = upkeepFrom > logStart ? Math.max(logBytes - bytes.spilledBytes(), bytes.pageBytes()) : 0;
+        long sparedBytes = bytes.spilledBytes() == 0
+                ? 0
+                : bytes.spilledBytes() + (long) log.size() * (Header.BATCH_BYTES - BatchIndex.BYTES_PER_BATCH);
+        backlogBytes = upkeepFrom > logStart ? Math.max(logBytes - sparedBytes, bytes.pageBytes()) : 0;
     }
 
     private List<Logged> inFlight(int epoch) {

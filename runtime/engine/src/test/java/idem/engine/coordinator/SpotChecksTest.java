@@ -77,7 +77,9 @@ class SpotChecksTest implements Network, SpotChecks.Machines {
     @Test
     void samplesAreLongerOnlyWhileMostOfACheckGoesOnOtherThingsThanComparing() {
         fixedCostNs = 20 * MS;
-        costNs.putAll(Map.of(InKernels.class, 2 * MS, Scalar.class, MS / 10)); runFor(30); assertThat(spentOn(InKernels.class)).as("no sample passes over a class").isEqualTo(20 * spentOn(Scalar.class));
+        costNs.putAll(Map.of(InKernels.class, 2 * MS, Scalar.class, MS / 10));
+        runFor(30);
+        assertThat(spentOn(InKernels.class)).as("no sample passes over a class").isEqualTo(20 * spentOn(Scalar.class));
         assertThat(sampledNs).isEqualTo(8 * Sample.STRETCH_NS);
 
         costNs.replaceAll((_, _) -> 30 * MS);
