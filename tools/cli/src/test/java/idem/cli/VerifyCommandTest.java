@@ -2,6 +2,7 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,6 +87,22 @@ class VerifyCommandTest {
                 .contains("input file numbers.csv in the input differs")
                 .contains("the first object that differs is the\\doubler, at " + where + " (")
                 .contains(": take from source", "other objects that differ: 1, all downstream");
+    }
+
+    @Test
+    @OpenBug(name = "verify-cannot-locate-some-differences", symptom = "the child that differs")
+    void aDifferenceAmongChildrenIsLocatedToo() throws IOException {
+        jar = folder.resolve("brood.jar");
+        out = folder.resolve("brood");
+        Jars.pack(Path.of("target/test-classes"), "idem/samples/Brood", jar);
+        Files.writeString(input.resolve("bytes"), "abc");
+        assertThat(reference(out).exitCode()).isZero();
+        Files.writeString(input.resolve("bytes"), "aBc");
+
+        assertThat(differences())
+                .contains("the histories of children differ")
+                .as("the child that differs")
+                .contains("parent/1");
     }
 
     @Test

@@ -89,7 +89,12 @@ final class Floods {
                 senders.add(wiring.sender(each));
                 each.start();
             }
-            wiring.define(sink, new SharedSink(new SlowSink("sum", wiring.publisher("sum")), senders));
+            wiring.define(
+                    sink,
+                    new SharedSink(
+                            new SlowSink("sum", wiring.publisher("sum")),
+                            senders,
+                            new Sizes(wiring.input(), "steps").get("steps", 0, 0)));
         }
 
         private static final class SharedSink implements Sink, Selective {
@@ -97,7 +102,11 @@ final class Floods {
             private final List<Sender> senders;
             private int finished;
 
-            SharedSink(SlowSink sum, List<Sender> senders) {
+            private int stepsBeforeServing;
+            private long noise;
+
+            SharedSink(SlowSink sum, List<Sender> senders, int steps) {
+                stepsBeforeServing = steps;
                 this.sum = sum;
                 this.senders = senders;
             }
@@ -109,6 +118,11 @@ final class Floods {
 
             @Override
             public void put(long[] block) {
+                for (; stepsBeforeServing > 0; stepsBeforeServing--) {
+                    for (int round = 0; round < 2; round++) {
+                        noise = Scramble.mix(noise + round);
+                    }
+                }
                 sum.put(block);
             }
 

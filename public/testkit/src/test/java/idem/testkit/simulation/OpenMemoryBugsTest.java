@@ -118,8 +118,18 @@ class OpenMemoryBugsTest {
     /** Each of the other nodes logs up to its backlog's limit of 2 MiB. */
     @Test
     void aReplayIsHeldToItsCredit() {
+        assertReplayIsHeld(0);
+    }
+
+    @Test
+    @OpenBug(name = "waiting-replay-ignores-credit", symptom = "the peak during the replay")
+    void soIsOneWhoseReceiverFirstComputesForLong() {
+        assertReplayIsHeld(30_000_000);
+    }
+
+    private static void assertReplayIsHeld(int steps) {
         var script = new Script(
-                        Workload.sized(Floods.Converging.class),
+                        Workload.sized(Floods.Converging.class, "steps=" + steps),
                         new Conditions(
                                 17, 17, new HostSettings(1, 2 * MIB, Script.TUNING), MS / 10, MS, MS, MS, SECOND, 0, 0))
                 .withoutCheckpoints();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
+import idem.bugs.OpenBug;
 import idem.engine.host.HostSettings;
 import java.util.HashSet;
 import java.util.Set;
@@ -76,16 +77,44 @@ class WithheldResultsTest {
         var ticking = new Script(Workload.sized(Ticker.class), 5, 3);
         ticking.runUntilSaved(1);
         for (int kill = 0; kill < 6; kill++) {
-            int before = ticking.state().results().size();
-            long untilNs = ticking.cluster.timeline.nowNs() + 3 * SECOND;
-            ticking.restart(ticking.machineOf("talker"));
-            ticking.runUntil(() -> ticking.cluster.timeline.nowNs() >= untilNs);
+            int before = ticking.state().results().size(); killTheTalker(ticking);
             assertThat(ticking.state().results().size()).isGreaterThan(before);
         }
         assertThat(ticking.finish().violations()).isEmpty();
     }
 
-    /** Has the printer publish all its pages while the thinker replays, and returns by how much that filled any node. */
+    @Test
+    void aReplayThatIsLongerThanTheTimeBetweenKillsStillCatchesUp() {
+        assertThat(savesUnderSteadyKills(true)).isTrue();
+    }
+
+    @Test
+    @OpenBug(name = "overloaded-replays-never-catch-up", symptom = "the ticker's results")
+    void othersResultsAreSavedThoughNoEpochFitsBetweenTwoKills() {
+        assertThat(savesUnderSteadyKills(false)).as("the ticker's results").isTrue();
+    }
+
+    /** The talker has over ten seconds to replay when the kills begin. */
+    private static boolean savesUnderSteadyKills(boolean epochsFit) {
+var ticking = new Script(Workload.sized(Ticker.class), 7, 3).withoutCheckpoints();
+ticking.runUntil(() -> ticking.cluster.timeline.nowNs() > 15 * SECOND);
+if (epochsFit) { ticking.cluster.lost = _ -> false; }
+killTheTalker(ticking);
+int before = ticking.state().results().size();
+for (int kill = 0; kill < 20 && ticking.state().results().size() == before; kill++) { killTheTalker(ticking); }
+boolean saves = ticking.state().results().size() > before;
+ticking.cluster.lost = _ -> false;
+assertThat(ticking.finish().violations()).isEmpty();
+return saves;
+}
+
+private static void killTheTalker(Script ticking) {
+long untilNs = ticking.cluster.timeline.nowNs() + 3 * SECOND;
+ticking.restart(ticking.machineOf("talker"));
+ticking.runUntil(() -> ticking.cluster.timeline.nowNs() >= untilNs);
+}
+
+/** Has the printer publish all its pages while the thinker replays, and returns by how much that filled any node. */
     private long withhold() {
         script.runUntilSaved(1);
         assertThat(script.machineOf("thinker")).isNotSameAs(script.machineOf("printer"));
