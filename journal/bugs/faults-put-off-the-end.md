@@ -14,11 +14,9 @@ A run without one keeps the three epochs, which cost it little, and this rule ne
 The first commit after a loss was of no use for that. It was partial, or was called for so soon that the restored shard was still busy. So a run that was at rest at its last commit now abandons the checkpoints
 that a loss interrupts, once for each commit, and takes the next when its hosts are idle again, or when they are due anyway.
 
-A run that ends in a deadlock, with a shard that holds another's future which will never be filled, still needs three epochs in a row. One epoch can't tell that value from one that is on its way.
+A run that ends in a deadlock [needed more](deadlocked-run-outlasts-steady-faults.md).
 
 **Test.** `EndingTest`, of which eleven cases failed without the fix. `PartialCommitTest` had reached its quota of partial commits only because of this bug. Of twelve losses, its run of requests saved its last result before the sixth, and its run of values before the first.
 They now have 6,000 steps for 3,000, and 1,500 days for 60, with the same losses and the same quota.
 
 **Cost.** A number in each report of a checkpoint, so the protocol changed, and no stored format did. Each checkpoint looks through its table of futures once more, which was not measured.
-
-**Open** as `deadlocked-run-outlasts-steady-faults`. `EndingTest.soDoesOneThatIsDeadlocked` is expected to fail.

@@ -16,16 +16,19 @@ in its mail, and so is dropped. A value that a surviving shard passed on to it i
 
 What is left is time, never a wrong result. Saving still waits for the call to return in these cases:
 
-- The shard has ever had a batch or a value from an incarnation that has been replaced, even one that it has since agreed with. Its inboxes can't be read while it runs,
+- The shard has had a batch or a value from an incarnation that is replaced during the call, or just before it. Its inboxes can't be read while it runs,
   and not to wait for them could save results of two histories.
 - A replay needs words, a value or a receipt from it, or it has yet to hear that one of its results is saved.
 - Other shards that have something to compare [can't get a core](lost-shard-goes-to-a-node-in-a-long-call.md) because of it.
 
-Two ways to narrow the first case were considered, and neither was built. The host could compare a replay's words itself, but that is a second copy of each inbox's position and hash, kept outside the shard, and
-it would have to be as right as the first. Or a shard that has agreed could forget the replaced sources, but the host reads that set from another thread, and a source that it missed would open the gate wrongly.
-The first would also have to ack the replay's batches, give it credit, and exchange marks with senders that start level. Since no epoch commits during the call, a run would still stop once its logs were full.
+At first, one move of a sender at any earlier time made every later kill stop all saves. Now a shard notes the latest change of owners after which it has agreed with every replay, and has dropped the hashes of all values that it had seen by then.
+Its host overlooks the sources whose owners are no newer than that. The values matter since a replaced shard may have passed on one whose home is lost only later.
+
+The rest of the first case was designed twice, and not built. The host could compare a replay's words itself, but that is a second copy of each inbox's position and hash, and it would have to ack the replay's batches, give it credit, and exchange marks.
+Or the host could send the marks and let the sender compare, but the old incarnation's batches that wait in the mail are in no inbox yet, and the sender may be past the mark. A mistake in either saves results of two histories.
+Since no epoch commits during the call, a run would still stop once its logs were full.
 
 **Test.** `LongCallTest`. Its first case saved nothing without the fix. The second shows that the gate still holds for a shard with words to compare, and that the run says so.
-The third is the open part. In `BystanderTest` the replay differs, and nothing of it is saved, wherever the trace of the first execution is. Two of its cases fail if the host answers for every shard in a long call.
+The third is the open part. `aCallerThatWasReplacedAndHadCaughtUpBeforeTheCallHoldsUpNoResult` fails without the second fix. In `BystanderTest` the replay differs, and nothing of it is saved, wherever the trace of the first execution is. Two of its cases fail if the host answers for every shard in a long call.
 
 **Cost.** A lookup in a set for each batch and parcel, which was not measured. No packet, format or reading of the clock changed, but for earlier reports from a host with such a shard.

@@ -1,17 +1,19 @@
-# A replay that never catches up does not fail an endless run
+# A replay that left a request out did not fail an endless run
 
-Nothing was changed. All but the test is reasoning.
+**Fixed, unless the replay then only computes or sends.** That part is open, as `replay-that-never-catches-up`.
 
 **Found** as what was left of [the gate on results](replay-misleads-other-shards.md).
 
-**How it would show.** A faulty machine makes a replay leave out a request that others have had. If the program never ends, the run saves nothing more, and does not fail. After 20 s, `status` says that results are withheld.
+**How it showed.** In the simulator, a faulty machine made a replay leave out the last request that a receiver had had. The program never ended, so the run saved nothing more, and did not fail.
 
-**Why it stays.** A replay that will never send the request looks like one that has yet to, and to tell them apart is to decide whether a program halts. The gate could only guess, by a time limit.
-Opening it then could save results of two histories. Failing the run then would end sound ones, since a replay from the beginning, or on a starved node, may take any time.
+**Cause.** Hashes show that a replay has sent other words, but a replay that will never send them looked like one that has yet to. Only the audit at the end could tell. A time limit would have failed sound runs.
 
-A clock that replays exactly would decide it: if each message carried a count of its sender's loop iterations, a replay that had passed that count would have differed. Polls are spaced by the real clock and left out
-of vectors and the JDK's calls, so there is no such count today, and it would cost something in every loop.
+**Fix.** An object has a clock that replays exactly, its *age*: the requests that it has begun, and the futures, children and results that it has made. Each segment carries its sender's age, and an inbox keeps the latest, in its checkpoint too.
+After a loss the inbox sends that with its position. A sender that has grown older than that, or has finished its request at that age, without reaching the position, has differed, and the run fails (`Arrears`).
 
-Faults that each come before the last replay has caught up stop all results for the same reason, and only while they last.
+**Still open.** Loops and calls without futures add nothing to an age. So a replay that leaves a request out, and then does only those for ever within one request, is not caught. To count loops would cost something in each, and can't be done in vectors or the JDK's code.
+By reasoning, nor is one caught that then waits for ever within that request or in `nextSender`, or that never spawns the child that had the words, while another object never ends.
 
-**Open** as `replay-that-never-catches-up`. `DivergenceTest.aReplayThatLeavesARequestOutFailsTheRunThoughItNeverEnds` is expected to fail. Its run has saved nothing more, and still runs, after a simulated minute.
+**Test.** `DivergenceTest.aReplayThatLeavesARequestOutFailsTheRunThoughItNeverEnds` and the four cases of `soDoesOneThatPublishesNothingAfterwards` fail without the fix. `soDoesOneThatOnlyComputesAfterwards` is expected to fail.
+
+**Cost.** A byte or a few in each segment and in each inbox's checkpoint, and 8 bytes of heap at each end of a channel. The effect on speed was not measured. Batches and checkpoints changed, and only one build reads those.

@@ -14,7 +14,9 @@ which waits for the replay. So at each tick in which no deep queue has moved, th
 
 Two simpler forms did not pass the test, which allows 3.2 MB. Only stopping and starting the links, at an eighth of the heap, peaked at 4.8 MB, since their rooms had doubled by then. Sharing what was left of that eighth just missed.
 
-**Left.** By reasoning, a shard that can serve nothing for over about five seconds is still sent all its logs. The large values of futures are in no queue, and are not counted.
+**Left,** as the open bug `waiting-replay-ignores-credit`. A shard that serves nothing for over about five seconds is still sent all its logs, as `OpenMemoryBugsTest.soIsOneWhoseReceiverFirstComputesForLong` shows.
+To stop the slack at what the senders once had would hold the logs for good if the shard waits for another that waits for a commit, since that commit waits for the logs. A shard can't see that, so the slack was left to grow.
+By reasoning, the large values of futures are not counted either, since they are in no queue.
 
 **Test.** `OpenMemoryBugsTest.aReplayIsHeldToItsCredit` failed without the fix. `FlowControlTest.aLogThatWasWrittenOnAnOverdraftIsReplayedThoughQueuesAreLong` is stuck if the slack does not grow.
 

@@ -1,15 +1,12 @@
-# A node that spills can still stop its objects for a commit
+# A node that spilled still stopped its objects for a commit
 
-**This is open.** It costs only time.
+**Found by** an independent review of a limit in `SpillTest` that had been raised by an eighth. The backlog peaked at 1,064,000 bytes, where objects stop at 1,048,576. Without spilling it peaked at 1,181,424, so the raised limit said little.
 
-**Found by** an independent review of a limit in `SpillTest` that had been raised by an eighth. The backlog peaks at 1,064,000 bytes, where objects stop at 1,048,576. Without spilling it peaks at 1,181,424, so the raised limit said little.
+**Cause.** Each spilled batch left an object in the heap, which only a commit frees. While spills were cached, the node asked for a commit only once its room was full, and so only once its objects had stopped.
 
-**Cause.** Each spilled batch leaves a record in the heap, which only a commit frees. While spills are cached, `UncommittedBytes.isHalfFull` asks for a commit only once the room is full, and so only once the objects have stopped.
+**Fix.** It asks at three quarters of the room. That alone had been tried, and gave the same peak, since the test filled its room in about 220 ms and a commit takes 200. So a log now also keeps its batches' places in arrays (`BatchIndex`),
+and one that has spilled is charged 20 bytes for each, in place of 48. The peak is now 595,384 bytes.
 
-**Tried.** Asking at seven eighths, three quarters or half of the room gave the same peak. The test fills its room in about 220 ms. Asked for at half, the call came 100 ms later, and the commit about 100 ms after that.
-An earlier question may well help a real heap, which fills far more slowly, but that has not been measured.
+**Test.** `SpillTest.norDoLongerOnes`, which has the first limit, and failed before.
 
-Charging a log that has spilled 4 bytes for each batch, in place of 48, passes the test. That was only a trial, since the records still took their room. To make it true, a log would keep its batches' ends in arrays of ints.
-That was not built: it changes the path of every batch, for the sake of an option that is off by default.
-
-**Test.** `SpillTest.norDoLongerOnes` has the first limit. `logsOfEightTimesTheLimitStopNoObject` holds the node to it until eight times as much is on the disk.
+**Cost.** A node that spills may commit somewhat sooner. Every log uses the arrays, and their effect on speed was not measured. No format or protocol changed.

@@ -13,3 +13,5 @@ In each case the verdict is `different`, with exit code 1.
 
 **Fix.** None is possible in `verify`. It would take a record with a line for each child and a hash for each request, which grows with the run.
 For wired objects, `--audit` keeps such a record, and `verify --part` and `replay` then name the very request or reply.
+
+**Open** under this page's name. `VerifyCommandTest.aDifferenceAmongChildrenIsLocatedToo` is expected to fail.

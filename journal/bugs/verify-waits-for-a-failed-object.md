@@ -12,6 +12,6 @@ Requests to a stranded object are dropped, since its full queue could otherwise 
 
 A child that waits for a request from a parent which its own parent has let go of is not followed. That is reasoning, and was not tried.
 
-**Test.** In `TrueRecordsTest`: `theCheckEndsIfTheResultsNeedTheObjectThatOverflowed`, the seven ways of `orIfTheirPublisherWaitsForIt`, and `aPublisherIsNotHeldBackByAReceiverThatWaitsForIt`.
+**Test.** In `TrueRecordsTest`: `theCheckEndsIfTheResultsNeedTheObjectThatOverflowed`, the seven ways of `orIfTheirPublisherWaitsForIt`, and `aPublisherIsNotHeldBackByAReceiverThatWaitsForIt`. Without the fix, each waited until it was stopped after a minute.
 
 **Cost.** The reference notes each future's callee. No format or protocol changed.

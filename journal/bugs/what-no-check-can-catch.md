@@ -26,4 +26,4 @@ Whether arbitrary code is deterministic is undecidable, so a sound analysis must
 An agent or a patched JDK controls the JVM in which any test for it would run, and so could pass that test. Likewise, whoever can forge a history can compute any hash of it that has no secret key, however strong.
 These would be bugs only if Idem claimed to withstand an attacker on its nodes, which it does not.
 
-**Open** as `one-wrong-bit-is-saved`. `SpotCheckTest.oneWrongBitIsNotSaved` is expected to fail.
+**Open** as `one-wrong-bit-is-saved` and `twin-shares-faults`. `SpotCheckTest.oneWrongBitIsNotSaved` and both cases of `MissedFaultsTest` are expected to fail.

@@ -86,7 +86,8 @@ class EndingTest {
         var script = new Script(Workload.sized(Unanswered.class, "answers=1"), 7, 3);
         script.cluster.lost = packet -> PacketKind.of(packet) == PacketKind.VALUES;
         script.runUntil(() -> script.state().execution().hasBegun());
-        script.restart(script.machineOf("waiter"));
+        script.restart(script.machineOf("callee"));
+        assertThat(List.of("waiter", "callee", "caller")).map(script::machineOf).doesNotHaveDuplicates();
 
         assertThat(script.finish().violations()).isEmpty();
         assertThat(script.state().recoveries()).isPositive();

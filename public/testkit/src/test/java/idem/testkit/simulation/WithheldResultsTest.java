@@ -77,7 +77,8 @@ class WithheldResultsTest {
         var ticking = new Script(Workload.sized(Ticker.class), 5, 3);
         ticking.runUntilSaved(1);
         for (int kill = 0; kill < 6; kill++) {
-            int before = ticking.state().results().size(); killTheTalker(ticking);
+            int before = ticking.state().results().size();
+            killTheTalker(ticking);
             assertThat(ticking.state().results().size()).isGreaterThan(before);
         }
         assertThat(ticking.finish().violations()).isEmpty();
@@ -96,25 +97,29 @@ class WithheldResultsTest {
 
     /** The talker has over ten seconds to replay when the kills begin. */
     private static boolean savesUnderSteadyKills(boolean epochsFit) {
-var ticking = new Script(Workload.sized(Ticker.class), 7, 3).withoutCheckpoints();
-ticking.runUntil(() -> ticking.cluster.timeline.nowNs() > 15 * SECOND);
-if (epochsFit) { ticking.cluster.lost = _ -> false; }
-killTheTalker(ticking);
-int before = ticking.state().results().size();
-for (int kill = 0; kill < 20 && ticking.state().results().size() == before; kill++) { killTheTalker(ticking); }
-boolean saves = ticking.state().results().size() > before;
-ticking.cluster.lost = _ -> false;
-assertThat(ticking.finish().violations()).isEmpty();
-return saves;
-}
+        var ticking = new Script(Workload.sized(Ticker.class), 7, 3).withoutCheckpoints();
+        ticking.runUntil(() -> ticking.cluster.timeline.nowNs() > 15 * SECOND);
+        if (epochsFit) {
+            ticking.cluster.lost = _ -> false;
+        }
+        killTheTalker(ticking);
+        int before = ticking.state().results().size();
+        for (int kill = 0; kill < 20 && ticking.state().results().size() == before; kill++) {
+            killTheTalker(ticking);
+        }
+        boolean saves = ticking.state().results().size() > before;
+        ticking.cluster.lost = _ -> false;
+        assertThat(ticking.finish().violations()).isEmpty();
+        return saves;
+    }
 
-private static void killTheTalker(Script ticking) {
-long untilNs = ticking.cluster.timeline.nowNs() + 3 * SECOND;
-ticking.restart(ticking.machineOf("talker"));
-ticking.runUntil(() -> ticking.cluster.timeline.nowNs() >= untilNs);
-}
+    private static void killTheTalker(Script ticking) {
+        long untilNs = ticking.cluster.timeline.nowNs() + 3 * SECOND;
+        ticking.restart(ticking.machineOf("talker"));
+        ticking.runUntil(() -> ticking.cluster.timeline.nowNs() >= untilNs);
+    }
 
-/** Has the printer publish all its pages while the thinker replays, and returns by how much that filled any node. */
+    /** Has the printer publish all its pages while the thinker replays, and returns by how much that filled any node. */
     private long withhold() {
         script.runUntilSaved(1);
         assertThat(script.machineOf("thinker")).isNotSameAs(script.machineOf("printer"));

@@ -27,6 +27,7 @@ public final class SendTable extends CursorPages implements Senders {
     final Blocks blocks;
     final Deliveries deliveries;
     private final BatchAssembler assembler;
+    private final Surges.Surge surge;
     private final long queueBudgetWords;
     private final Arrears arrears = new Arrears(this);
 
@@ -63,7 +64,9 @@ public final class SendTable extends CursorPages implements Senders {
             Blocks blocks,
             Deliveries deliveries,
             BatchAssembler assembler,
+            Surges.Surge surge,
             long queueBudgetBytes) {
+        this.surge = surge;
         this.shard = shard;
         this.shardOf = shardOf;
         this.futures = futures;
@@ -111,6 +114,11 @@ public final class SendTable extends CursorPages implements Senders {
         }
         writtenRemotely.clear();
         writerId = 0;
+        surge.end();
+    }
+
+    public Surges.Surge surge() {
+        return surge;
     }
 
     public Arrears arrears() {

@@ -1,5 +1,6 @@
 package idem.engine.host;
 
+import idem.engine.channels.Surges;
 import idem.engine.futures.ValueDivergence;
 import idem.engine.links.LogLostException;
 import idem.engine.plan.GraphRules;
@@ -71,6 +72,9 @@ public final class MachineErrors {
         String location = Exceptions.location(thrown);
         String where =
                 (object.isEmpty() ? "" : " while running " + object) + (location.isEmpty() ? "" : " at " + location);
+        if (thrown instanceof Surges.Overflow) {
+            return "a node ran out of memory" + where + ": " + thrown.getMessage();
+        }
         if (isLackOfMemory(thrown)) {
             return "a node ran out of memory" + where + "; give nodes a larger heap, or keep less in each object";
         }

@@ -1,5 +1,6 @@
 package idem.engine.host;
 
+import idem.engine.channels.Surges;
 import idem.engine.ports.Network;
 import idem.engine.ports.SharedHeap;
 import idem.engine.protocol.Direction;
@@ -29,6 +30,7 @@ final class ShardStarter {
     private final Consumer<String> outOfMemory;
     private final FailoverAdmission admission = new FailoverAdmission();
     private final RestoreLimiter restoreLimiter;
+    private final Surges surges;
     private final long standbyBytes;
     private long shardsStarted;
     private long shardsRestored;
@@ -49,6 +51,7 @@ final class ShardStarter {
         this.backlog = backlog;
         this.outOfMemory = outOfMemory;
         restoreLimiter = new RestoreLimiter(settings.intakeBytes());
+        surges = new Surges(settings.heapBytes());
         standbyBytes = settings.standbyBytes();
     }
 
@@ -139,7 +142,7 @@ final class ShardStarter {
                 () -> "starts shard " + start.shard() + ", with "
                         + String.join(" ", surroundings.program().namesIn(start.shard()))));
         boolean moving = stateFetcher.prefetches().isMovingHere(start.shard());
-        boolean interim = stateFetcher.launch(start.shard(), runner, next, start.checkpoint());
+        boolean interim = stateFetcher.launch(start.shard(), surges, runner, next, start.checkpoint());
         if (start.checkpoint().isEmpty() && !interim) {
             shardsStarted++;
         } else {

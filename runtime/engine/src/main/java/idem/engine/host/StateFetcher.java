@@ -1,5 +1,6 @@
 package idem.engine.host;
 
+import idem.engine.channels.Surges;
 import idem.engine.checkpoint.Layer;
 import idem.engine.plan.Pack;
 import idem.engine.ports.BlobGoneException;
@@ -86,7 +87,7 @@ final class StateFetcher {
      * Starts a shard from a checkpoint, or as the wiring left it if that is empty. Says whether it found an interim
      * checkpoint here, and took that instead.
      */
-    boolean launch(int index, ShardRunner runner, RunView runView, List<Layer> checkpoint) {
+    boolean launch(int index, Surges surges, ShardRunner runner, RunView runView, List<Layer> checkpoint) {
         Optional<StandbyState> interim = prefetches
                 .complete(index)
                 .filter(offer -> offer.canReplace(checkpoint, runView.standing().committed()));
@@ -108,7 +109,7 @@ final class StateFetcher {
         var _ = world.thenAcceptBoth(
                 CompletableFuture.allOf(contents.toArray(CompletableFuture<?>[]::new)),
                 (surroundings, _) -> runner.launch(() -> {
-                    var shard = new Shard(index, runView, surroundings, runner);
+                    var shard = new Shard(index, runView, surroundings, surges, runner);
                     if (checkpoint.isEmpty() && interim.isEmpty()) {
                         shard.start(contents.getFirst().join());
                     } else {

@@ -134,6 +134,7 @@ public final class Server {
             }
             runAhead.worked(population.tracer().lookedNs() - startNs);
         } finally {
+            sends.surge().end();
             context.endSlice();
             Activity.enter(null);
         }

@@ -164,6 +164,7 @@ public final class Services extends Activity {
         if (!words.futures().isEmpty()) {
             throw Misuse.futureForTask();
         }
+        population.sends().surge().add(TaskQueue.TASK_BYTES + (long) Integer.BYTES * words.size());
         OwnTask future = tasks.start(caller.id, caller.futures++, function.getClass(), words.take());
         spareWords = words;
         pauseSoonIf(tasks.isCrowded());
@@ -212,6 +213,7 @@ public final class Services extends Activity {
     public void await(OwnTask task) {
         ContinuationContext.current().suspend();
         running().awaitedTask = task;
+        population.sends().surge().end();
     }
 
     /** Names the object that ran last, if any has. */
@@ -295,7 +297,7 @@ public final class Services extends Activity {
         }
         addToHistory(PUBLICATION, name, content);
         results.add(name, content, ordinal(object, 0));
-        pauseSoonIf(results.isCrowded());
+        pauseSoonIf(results.isCrowded() || population.sends().surge().isLarge());
     }
 
     private void append(String name, byte[] piece) {
@@ -306,11 +308,12 @@ public final class Services extends Activity {
         }
         addToHistory(APPENDING, name, piece);
         results.append(object.id, name, piece);
-        pauseSoonIf(results.isCrowded());
+        pauseSoonIf(results.isCrowded() || population.sends().surge().isLarge());
     }
 
     private void addToHistory(long event, String name, byte[] bytes) {
         ActiveObject object = running();
+        population.sends().surge().add(bytes.length);
         WordList words = encode(name);
         population.program().values().write(bytes, words);
         object.history = Fold.words(Fold.of(object.history, event), words.array(), 0, words.size());

@@ -4,6 +4,7 @@ import idem.engine.channels.BatchReceiver;
 import idem.engine.channels.Channel;
 import idem.engine.channels.DivergenceException;
 import idem.engine.channels.FusedShards;
+import idem.engine.channels.Surges;
 import idem.engine.checkpoint.Layer;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.ValueBatch;
@@ -55,9 +56,9 @@ public final class Shard {
     private long calledNs;
 
     /** Makes an empty shard, which must then be given a state by {@link #start} or {@link #restore}. */
-    public Shard(int index, RunView runView, ShardEnvironment world, Driver driver) {
+    public Shard(int index, RunView runView, ShardEnvironment world, Surges surges, Driver driver) {
         standing = runView.standing();
-        parts = new ShardParts(index, runView, world, driver);
+        parts = new ShardParts(index, runView, world, surges, driver);
         slices = new Slices(parts);
         pinner = new Pinner(parts);
         replays = new ReplayCheck(parts, runView.owners());

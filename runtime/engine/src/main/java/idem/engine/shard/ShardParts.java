@@ -7,6 +7,7 @@ import idem.engine.channels.ChannelCollector;
 import idem.engine.channels.ChannelTable;
 import idem.engine.channels.ReplayPacer;
 import idem.engine.channels.SendTable;
+import idem.engine.channels.Surges;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
@@ -52,7 +53,7 @@ final class ShardParts {
     final StallFinder stalls;
     final Meter meter = new Meter();
 
-    ShardParts(int index, RunView runView, ShardEnvironment world, Driver driver) {
+    ShardParts(int index, RunView runView, ShardEnvironment world, Surges surges, Driver driver) {
         this.index = index;
         this.world = world;
         this.driver = driver;
@@ -96,6 +97,7 @@ final class ShardParts {
                 blocks,
                 channelTable,
                 assembler,
+                surges.new Surge(),
                 world.tuning().queueBytes());
         replayPacer = new ReplayPacer(links);
         batchReceiver = new BatchReceiver(channelTable, assembler, subscriptions, links, replayPacer, tracer);

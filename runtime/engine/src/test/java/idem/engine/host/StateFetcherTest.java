@@ -2,6 +2,7 @@ package idem.engine.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.engine.channels.Surges;
 import idem.engine.checkpoint.Layer;
 import idem.engine.links.Pages;
 import idem.engine.ports.BlobRef;
@@ -47,6 +48,7 @@ class StateFetcherTest {
         var layer = new Layer(3, new BlobRef("0".repeat(64), 37 << 20, List.of(1, 2, 3)), 0, 37 << 20);
         stateFetcher.launch(
                 7,
+                new Surges(HostSettings.ENDLESS_HEAP),
                 new ShardRunner(
                         4,
                         null,

@@ -1,0 +1,16 @@
+# Faults that outpace the checkpoints stop all results
+
+**This is open.** Nothing was changed, and no result is wrong or lost.
+
+**Found by** [our own measurements](../million-on-64.md) of seven nodes on three cores, where replays and epochs took longer than the 10 s between two faults.
+
+**Cause.** A replay keeps its progress only by a checkpoint. If its node is lost before each one commits, it never catches up, and [the gate](replay-misleads-other-shards.md) withholds the results of the whole run meanwhile.
+
+**What the simulator shows.** A shard has over 10 s to replay, and is killed every 3 s. If epochs can commit between the kills, it catches up, and results come again. If none can, an unrelated object's results wait until the kills stop.
+
+**Why it stays.** The lost shard can't get on if nothing that it does outlives it. The others' results could be saved only by knowing that none depends on the replay. Futures can be passed on, and shards are checkpointed whole,
+so that would be a second gate, by the graph of objects, and a mistake in it would save results of two histories. It was not built.
+
+The measurement's other symptoms have pages of their own: [the changes of leader](overload-keeps-restarting-seats.md), and [replays that filled a heap](replays-ignore-credit.md).
+
+**Test.** `WithheldResultsTest.aReplayThatIsLongerThanTheTimeBetweenKillsStillCatchesUp` passes, and `othersResultsAreSavedThoughNoEpochFitsBetweenTwoKills` is expected to fail.
