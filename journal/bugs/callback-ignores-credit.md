@@ -13,9 +13,9 @@ receiver's queue, and the images of both.
 When its code has stopped, the object sends one page after another, and waits for credit in between. It runs nothing else until the last has left, so nothing overtakes them, and stalls and the
 end are found as for any sender. It does so even if it has halted. A checkpoint stores each page once. No more of the JDK is rewritten.
 
-**A run that does not fit** used to fill the heap, and then be told only to keep less. Now a node counts what its turns that are under way have sent, appended, published and given to tasks (`Surges`). What is sent counts twice, for the checkpoint.
-At three fifths of the heap the call is stopped, and the error names the object, the line and the cause. It counts as a lack of memory, so the run is first dealt out again if that could part several such objects.
-Before, with heaps of 228 MiB, 70 MiB of random requests got through and 100 did not, and 150 MiB could be appended. The limits are now 68 and 136.
+**A run that does not fit** used to fill the heap, and then be told only to keep less. Now a node counts what its turns that are under way have sent, appended, published and given to tasks (`Surges`).
+At three fifths of the heap, or once one call has sent a third, the call is stopped, and the error names the object, the line and the cause. It counts as a lack of memory, so the run is first dealt out again if that could part several such objects.
+Before, with heaps of 228 MiB, 70 MiB of random requests got through and 100 did not, and 150 MiB could be appended. The limits are now 76 and 136. Counting all that is sent twice, for the checkpoint, failed a run of two senders of 40 MiB on each node, which fits.
 
 **Still open.** Random numbers take their full size, and as much again while their first image is stored. Only a disk could bound that, and this was not built.
 A file of the node's own would not do: no log is trimmed until the sender has a checkpoint, which must hold the pages. They would have to be layers that are stored

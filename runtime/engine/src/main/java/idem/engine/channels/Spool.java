@@ -146,8 +146,7 @@ public final class Spool {
                 sample = Arrays.copyOf(bytes, Math.min(bytes.length, SAMPLE_BYTES));
             }
             add(new Page(written, mentioned, new Sealed(Deflation.deflate(bytes, sample))));
-            // The next checkpoint will take as much again.
-            sends.surge().add(2L * pages.getLast().words.bytes().length);
+            sends.surge().addSent(pages.getLast().words.bytes().length);
         }
     }
 

@@ -10,14 +10,19 @@ public final class Surges {
     /** A node stops a run anyway once three quarters of its heap are live. */
     private static final double MOST_OF_THE_HEAP = 0.6;
 
+    /** What one turn has sent must also fit in the next checkpoint's image. */
+    private static final int HEAP_PER_SENT_BYTE = 3;
+
     /** Most turns stay below this, and so never touch what the workers share. */
     private static final int STEP_BYTES = 256 << 10;
 
     private final long mostBytes;
+    private final long mostSentBytes;
     private final AtomicLong bytes = new AtomicLong();
 
     public Surges(long heapBytes) {
         mostBytes = (long) (MOST_OF_THE_HEAP * (double) heapBytes);
+        mostSentBytes = heapBytes / HEAP_PER_SENT_BYTE;
     }
 
     /** Like any lack of memory, it is seen by no handler of the program's, and another placement may avoid it. */
@@ -33,6 +38,15 @@ public final class Surges {
     public final class Surge {
         private long countedBytes;
         private long freshBytes;
+        private long sentBytes;
+
+        void addSent(long moreBytes) {
+            add(moreBytes);
+            sentBytes += moreBytes;
+            if (sentBytes > mostSentBytes) {
+                throw new Overflow();
+            }
+        }
 
         public void add(long moreBytes) {
             freshBytes += moreBytes;
@@ -53,6 +67,7 @@ public final class Surges {
 
         /** Hears that the program's code has stopped, so that it can be held back. */
         public void end() {
+            sentBytes = 0;
             freshBytes = 0;
             if (countedBytes > 0) {
                 bytes.addAndGet(-countedBytes);
