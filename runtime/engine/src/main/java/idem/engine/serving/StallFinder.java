@@ -81,7 +81,7 @@ public final class StallFinder {
             if (next == null) {
                 return;
             }
-            if (probe.steps() == STEPS_OF_LONG_CHAIN && deadEnd(probe) instanceof WaitForEdge back) {
+            WaitForEdge back = probe.steps() == STEPS_OF_LONG_CHAIN ? deadEnd(probe) : null; if (back != null) {
                 pursue(probe.then(back));
             }
             probe = probe.then(next);
