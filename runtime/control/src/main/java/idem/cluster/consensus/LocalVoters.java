@@ -76,6 +76,7 @@ public final class LocalVoters implements AutoCloseable {
 
     private volatile long ledAtNs;
     private volatile boolean everLed;
+    private volatile boolean reopenedSinceLed;
     private volatile boolean closed;
 
     /** @param onChange called, on any thread, when a ledger changes or a replica comes to lead */
@@ -127,14 +128,19 @@ public final class LocalVoters implements AutoCloseable {
         return new LinkedHashMap<>(foreignDisks);
     }
 
+    /** Says whether the group may have been down for long enough to be recovered without its voters. */
+    public boolean mayHaveMissedARecovery() {
+        return reopenedSinceLed || isLeaderlessFor(CachedHardState.LENGTH);
+    }
+
+    /** Must be called every few seconds, or the replicas take the process to have been paused. */
+    public void stayAwake() {
+        var _ = lease.lapses();
+    }
+
     /** Says why the group has no leader, if this node's surveys have shown that. */
     public Reply stalemate() {
         return noLeaderReporter.explanation();
-    }
-
-    /** Lets the group open on data folders that have gone back. */
-    public void acceptRestore() {
-        mark.progress().waive();
     }
 
     /** Returns the most that the timeouts of this node's replicas allow for a delay, or for a starved machine. */
@@ -178,6 +184,7 @@ public final class LocalVoters implements AutoCloseable {
         foreignDisks.clear();
         ledAtNs = loop.nanoTime();
         everLed = true;
+        reopenedSinceLed = false;
         retired.stream().map(held::get).filter(Objects::nonNull).forEach(LocalVoter::retire);
     }
 
@@ -292,6 +299,7 @@ public final class LocalVoters implements AutoCloseable {
     }
 
     private CompletableFuture<?> review(LocalVoter replica, CheckQuorum checkQuorum) {
+        replica.closeIfPaused();
         replica.closeIfStopped();
         replica.voter().ifPresent(this::noteGrowth);
         replica.restartIfMistimed();
@@ -300,7 +308,7 @@ public final class LocalVoters implements AutoCloseable {
                 .orElse(CompletableFuture.completedFuture(null));
     }
 
-    private void expectGrowth(Replica voter) {
+    private void expectGrowth(Replica voter) throws IOException {
         VoterConfiguration logged = voter.configuration();
         if (logged.replicas().contains(voter.replica())) {
             mark.expectVoters(firstVoters, logged, voter::committed);
@@ -375,11 +383,14 @@ public final class LocalVoters implements AutoCloseable {
                 mark.position(),
                 mark.drawsUpTo(now),
                 unusedIds,
-                mark.progress().inherited());
+                mark.progress().required());
     }
 
     private CompletableFuture<Void> conclude(HandshakeReplies survey, Map<LocalVoter, Fence> fences) {
         foreignDisks.putAll(survey.foreignDisks());
+        if (!fences.values().stream().allMatch(Fence::isOpen)) {
+            reopenedSinceLed = true;
+        }
         Optional<Fence.Floor> found = survey.floor();
         if (found.isPresent() && survey.awaitsFounders()) {
             unused.are(ownAmong(survey.electorate()).collect(Collectors.toSet()));

@@ -1,24 +1,39 @@
 package idem.cluster.node;
 
+import idem.cluster.client.FoundingNote;
 import idem.cluster.client.KnownNodes;
 import idem.cluster.consensus.ratis.MirroredFile;
-import idem.cluster.consensus.ratis.SealedFile;
+import idem.cluster.consensus.ratis.ProgressFile;
+import idem.cluster.consensus.ratis.VoterFolders;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.CommitWatermark;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.protocol.VoterId;
 import idem.cluster.time.Loop;
+import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
+import idem.cluster.transport.BadSetupException;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.DistinctLog;
+import idem.cluster.transport.Secrets;
+import idem.cluster.transport.Transport;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the cluster's folder on a node's machine up to date, for the commands and the nodes that start from it later. The
- * folder may be read-only, so nothing waits for it. A node that has a folder for its state keeps the notes there instead.
+ * Keeps the cluster's folder on a node's machine up to date, for the commands and the nodes that start from it later. Nothing
+ * waits for it. A node that has a folder for its state keeps the notes there instead, and one that may
+ * not write to the cluster's keeps them in its user's home.
  */
 final class ClusterNotes {
     private static final String GENERATION_FILE = "era";
@@ -39,43 +54,83 @@ final class ClusterNotes {
         config = settings.config();
         address = settings.address();
         this.loop = loop;
-        inStateFolder = settings.state() != null;
-        folder = inStateFolder ? settings.state() : config.folder();
+        Path shared = config.folder();
+        Path own = settings.state() == null && shared != null && !Files.isWritable(shared)
+                ? settings.spareFolder()
+                : settings.state();
+        inStateFolder = own != null;
+        folder = inStateFolder ? own : shared;
     }
 
     /** Returns the latest generation that is noted outside a node's data folder. */
     static ClusterGeneration latestGeneration(NodeSettings settings) {
         ClusterGeneration ofCluster = settings.config().generation();
         return Optional.ofNullable(settings.state())
+                .or(() -> Optional.ofNullable(settings.spareFolder()))
                 .flatMap(state -> MirroredFile.readAndMend(state.resolve(GENERATION_FILE)))
                 .map(bytes -> ClusterGeneration.parse(new String(bytes, StandardCharsets.UTF_8)))
                 .filter(generation -> generation.isAfter(ofCluster))
                 .orElse(ofCluster);
     }
 
-    /** Says whether a founder is noted, outside its data folder, to have joined this cluster. */
-    static boolean hasBegun(NodeSettings settings) {
-        return Files.exists(begunIn(settings.stateFolder(), settings.config()));
+    /** Says whether a founder is noted, outside its data folder, to have joined this cluster. One that would begin it also asks the others. */
+    static boolean hasBegun(NodeSettings settings) throws IOException {
+        boolean wouldBegin = !DataFolder.hasBeenUsed(settings.data())
+                && VoterId.founding(settings.config()).stream()
+                        .anyMatch(voter -> voter.address().equals(settings.address()));
+        return Stream.of(settings.stateFolder(), settings.spareFolder())
+                        .filter(Objects::nonNull)
+                        .anyMatch(folder -> new FoundingNote(folder, settings.config()).exists())
+                || (wouldBegin && isKnownElsewhereToHaveBegun(settings));
     }
 
-    /** A folder for a node's state may outlast its cluster. */
-    private static Path begunIn(Path folder, ClusterConfig config) {
-        return folder.resolve("begun-" + Integer.toHexString(config.id().hashCode()));
+    /** Fails for a server that could not note its progress, since it could never tell that its data folder has been restored. */
+    static void prepareProgress(NodeSettings settings, DataFolder data) throws IOException {
+        ProgressFile progress = settings.notesIn(data.generation()).progress();
+        if (!settings.worker() && !progress.isPermitted()) {
+            throw new BadSetupException(
+                    "a server notes its progress outside its data folder, to notice if that is restored, and may not write to "
+                            + settings.stateFolder() + "; allow that, or name another folder with --state");
+        }
+        if (data.wasImported()) {
+            progress.deleteIfAbandoned(VoterFolders.markIn(data.mark()));
+        }
     }
 
-    List<Address> knownNodes() {
-        return folder == null ? List.of() : new KnownNodes(folder, config).all();
+    private static boolean isKnownElsewhereToHaveBegun(NodeSettings settings) throws IOException {
+        ClusterConfig config = settings.config();
+        List<Address> others = knownNodes(settings).stream()
+                .filter(node -> !node.equals(settings.address()))
+                .toList();
+        if (others.isEmpty()) {
+            return false;
+        }
+        try (Transport transport = Transport.client(config.in(ClusterGeneration.FIRST))) {
+            var calls = new Calls(transport);
+            List<CompletableFuture<Boolean>> answers = others.stream()
+                    .map(node -> calls.send(node, new Request.Survey("", null), Timeouts.SLOW_ANSWER)
+                            .handle((reply, _) -> reply instanceof Reply.Surveyed disk
+                                    && !disk.mark().equals(CommitWatermark.NONE)))
+                    .toList();
+            return answers.stream().anyMatch(CompletableFuture::join);
+        }
+    }
+
+    static List<Address> knownNodes(NodeSettings settings) {
+        return Stream.of(
+                        settings.state(),
+                        settings.spareFolder(),
+                        settings.config().folder())
+                .filter(Objects::nonNull)
+                .flatMap(folder -> new KnownNodes(folder, settings.config()).all().stream())
+                .distinct()
+                .toList();
     }
 
     /** A data folder that is lost does not know that the cluster has begun, nor one from before a recovery of that. */
     void joinedIn(ClusterGeneration generation) {
         if (config.founders().contains(address)) {
-            write(into -> {
-                if (Files.notExists(begunIn(into, config))) {
-                    Files.write(begunIn(into, config), new byte[0]);
-                    SealedFile.sync(into);
-                }
-            });
+            write(into -> new FoundingNote(into, config).create());
         }
         if (generation.isAfter(config.generation()) && inStateFolder) {
             write(into -> MirroredFile.write(
@@ -99,7 +154,7 @@ final class ClusterNotes {
         if (into != null) {
             var _ = loop.offload(() -> {
                 try {
-                    note.write(into);
+                    note.write(inStateFolder ? Secrets.createPrivateFolder(into) : into);
                 } catch (IOException e) {
                     log.report("could not keep " + into + " up to date: " + e);
                 }
