@@ -13,7 +13,9 @@ Both save on comparing, but a simulated check costs 20 ms whatever it holds. So 
 | --- | --- | --- | --- |
 | before | 10 | 50 | 167; 500, 556, 595, 777, 783 |
 | with longer samples | 10 | 50 | 100; 175, 214, 216, 278, 525 |
-| and with no class passed over | @MOVE@ |
+| and with no class passed over | 9 | 51 | 99; 287, 298, 334, 379, 678 |
+
+Of the checks of the erring node, 53 in 103 had missed it. Now 17 in 68 do, and 10 in 60 did with the first change alone, so the second shows no gain here. Six misses in a row should now come once in some thousands of seeds, where they came once in fifty.
 
 **Test.** With the longer samples applied to `1eb7dc63`, that seed is caught after 159 results. `SpotChecksTest.samplesAreLongerOnlyWhileMostOfACheckGoesOnOtherThingsThanComparing` has the rule.
 

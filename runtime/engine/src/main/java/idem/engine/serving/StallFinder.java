@@ -81,7 +81,8 @@ public final class StallFinder {
             if (next == null) {
                 return;
             }
-            WaitForEdge back = probe.steps() == STEPS_OF_LONG_CHAIN ? deadEnd(probe) : null; if (back != null) {
+            WaitForEdge back = probe.steps() == STEPS_OF_LONG_CHAIN ? deadEnd(probe) : null;
+            if (back != null) {
                 pursue(probe.then(back));
             }
             probe = probe.then(next);
