@@ -18,14 +18,17 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * count | sealed bytes: count x inbox | the queue of each that has one, as QueueImage writes it, with its rows if it is sorted
  *
- * inbox = sender, receiver, flags, received, queued positions, hash:8, positions until credit is due, last key, age
+ * inbox = sender, receiver, age and flags, received, queued positions, hash:8, positions until credit is due, last key
  * </pre>
+ *
+ * An age is given as its difference from the one before, which mostly fits in the byte of the flags.
  */
 final class InboxGroup {
     private static final int MOST_MEMBERS = 256;
     private static final int HEAP_BYTES_PER_INBOX = 192;
     private static final int REPLIES = 1;
     private static final int CLOSED = 2;
+    private static final int FLAG_BITS = 2;
 
     private final List<Inbox> members = new ArrayList<>();
 
@@ -81,8 +84,10 @@ final class InboxGroup {
     static void read(ChannelTable table, ImageReader in) {
         int count = in.readInt();
         var counters = new ByteSource(in.readSealed().bytes());
+        long age = 0;
         for (int i = 0; i < count; i++) {
-            Inbox inbox = readCounters(table, counters);
+            Inbox inbox = readCounters(table, age, counters);
+            age = inbox.age;
             table.receivedWords += inbox.isSorted() ? 0 : inbox.received;
             table.queuedWords += inbox.received - inbox.consumed;
             if (inbox.consumed < inbox.received) {
@@ -101,9 +106,11 @@ final class InboxGroup {
         var out = new ByteSink();
         withQueues.clear();
         digest = 0;
+        long age = 0;
         for (Inbox inbox : members) {
             inbox.requireNoneLost();
-            writeCounters(inbox, out);
+            writeCounters(inbox, age, out);
+            age = inbox.age;
             digest += inbox.channel().digest(inbox.received, inbox.hash);
             if (!inbox.isEmpty()) {
                 withQueues.add(inbox);
@@ -113,22 +120,22 @@ final class InboxGroup {
         changed = false;
     }
 
-    private static void writeCounters(Inbox inbox, ByteSink out) {
+    private static void writeCounters(Inbox inbox, long ageBefore, ByteSink out) {
         out.putSigned(inbox.sender);
         out.putSigned(inbox.receiver);
-        out.putUnsigned((inbox.replies ? REPLIES : 0) | (inbox.closed ? CLOSED : 0));
+        out.putSigned(
+                ((inbox.age - ageBefore) << FLAG_BITS) | (inbox.replies ? REPLIES : 0) | (inbox.closed ? CLOSED : 0));
         out.putUnsigned(inbox.received);
         out.putUnsigned(inbox.received - inbox.consumed);
         out.putLong(inbox.hash);
         out.putSigned(inbox.creditAt - inbox.consumed);
         out.putSigned(inbox.lastKey);
-        out.putUnsigned(inbox.age);
     }
 
-    private static Inbox readCounters(ChannelTable table, ByteSource in) {
+    private static Inbox readCounters(ChannelTable table, long ageBefore, ByteSource in) {
         long sender = in.signed();
         long receiver = in.signed();
-        long flags = in.unsigned();
+        long flags = in.signed();
         Inbox inbox = table.inbox(new Channel(sender, receiver, (flags & REPLIES) != 0));
         inbox.closed = (flags & CLOSED) != 0;
         inbox.received = in.unsigned();
@@ -136,7 +143,7 @@ final class InboxGroup {
         inbox.hash = in.getLong();
         inbox.creditAt = inbox.consumed + in.signed();
         inbox.lastKey = in.signed();
-        inbox.age = in.unsigned();
+        inbox.age = ageBefore + (flags >> FLAG_BITS);
         return inbox;
     }
 }
