@@ -16,4 +16,4 @@ By reasoning, nor is one caught that then waits for ever within that request or 
 
 **Test.** `DivergenceTest.aReplayThatLeavesARequestOutFailsTheRunThoughItNeverEnds` and the four cases of `soDoesOneThatPublishesNothingAfterwards` fail without the fix. `soDoesOneThatOnlyComputesAfterwards` is expected to fail.
 
-**Cost.** A byte or a few in each segment, mostly none in a checkpoint, and 8 bytes of heap at each end of a channel. The effect on speed was not measured. Batches and checkpoints changed, and only one build reads those. Whole ages made checkpoints too large for `TroughsTest`, so they are stored as differences.
+**Cost.** Ages are written as differences, which mostly take no byte of their own. They take 8 bytes of heap at each end of a channel. The effect on speed was not measured. Batches and checkpoints changed, and only one build reads those. Whole ages lengthened the logs enough to shift a schedule of `TroughsTest`, which then failed. It had passed by 0.14%.

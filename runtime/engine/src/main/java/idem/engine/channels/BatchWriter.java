@@ -15,22 +15,26 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * where the segments end:4 | segment* | chain | padding to a word | futures, as CellWriter writes them | note*
  *
- * segment = sender, receiver, REQUESTS or REPLIES, age, start, positions, hash at start:8, hash at end:8,
+ * segment = sender, receiver, age and REQUESTS or REPLIES, start, positions, hash at start:8, hash at end:8,
  *           count, indexes of its futures, count of words, length:4, the words as EntryCodec packs them
- *         | sender, receiver, LONE_MARK, age, start, hash at start:8, key
+ *         | sender, receiver, age and LONE_MARK, start, hash at start:8, key
  * </pre>
  *
  * A segment's numbers take as few bytes as they can, unless a size is given. {@link BatchAssembler} has the notes. The
  * chain is for the trace alone: a count, and that many bytes. A batch with neither futures nor notes ends after the padding.
+ * An age is given as its difference from the one before, which mostly fits in the byte of the kind.
  */
 final class BatchWriter {
     static final int REQUESTS = 0;
     static final int REPLIES = 1;
     static final int LONE_MARK = 2;
+    static final int KIND_BITS = 2;
+    static final int KIND_MASK = (1 << KIND_BITS) - 1;
 
     private final ByteWriter out;
     private final boolean packed;
     private @Nullable CellWriter cells;
+    private long lastAge;
 
     /** Starts a batch, whose words are {@code packed} if bytes are dear on its way. */
     BatchWriter(ByteWriter out, boolean packed) {
@@ -57,8 +61,7 @@ final class BatchWriter {
         int positions = Entry.positionsBetween(words, from, to);
         out.putSigned(outbox.sender);
         out.putSigned(outbox.receiver());
-        out.putUnsigned(outbox.replies ? REPLIES : REQUESTS);
-        out.putUnsigned(outbox.age);
+        putAgeAndKind(outbox, outbox.replies ? REPLIES : REQUESTS);
         out.putUnsigned(outbox.position);
         out.putUnsigned(positions);
         out.putLong(outbox.hash);
@@ -87,8 +90,7 @@ final class BatchWriter {
         long key = outbox.takeLoneMark();
         out.putSigned(outbox.sender);
         out.putSigned(outbox.receiver());
-        out.putUnsigned(LONE_MARK);
-        out.putUnsigned(outbox.age);
+        putAgeAndKind(outbox, LONE_MARK);
         out.putUnsigned(start);
         out.putLong(outbox.hash);
         out.putSigned(key);
@@ -109,6 +111,11 @@ final class BatchWriter {
         out.putWords(futures.array(), 0, futures.size());
         out.putWords(notes.array(), 0, notes.size());
         return List.copyOf(unsettled);
+    }
+
+    private void putAgeAndKind(Outbox outbox, int kind) {
+        out.putSigned(((outbox.age - lastAge) << KIND_BITS) | kind);
+        lastAge = outbox.age;
     }
 
     private CellWriter cells() {

@@ -39,6 +39,7 @@ final class SegmentReader {
     /** Reads up to {@code end}, and returns the least time that any request will wait, or {@link Long#MAX_VALUE} if there is none. */
     long read(ByteSource in, int end, SharedBytes batch, Cell[] cells, long nowNs) {
         long leastSlackNs = Long.MAX_VALUE;
+        long age = 0;
         prefetchBytes(batch.array(), in.position(), Math.min(end - in.position(), MOST_BYTES_PREFETCHED));
         for (int count = 0; in.position() < end; count++) {
             if (count % SEGMENTS_PREFETCHED == 0 && table.inboxes.size() >= LEAST_COLD_INBOXES) {
@@ -46,10 +47,11 @@ final class SegmentReader {
             }
             long sender = in.signed();
             long receiver = in.signed();
-            long kind = in.unsigned();
+            long ageAndKind = in.signed();
+            long kind = ageAndKind & BatchWriter.KIND_MASK;
+            age += ageAndKind >> BatchWriter.KIND_BITS;
             Inbox inbox = table.receiving(sender, receiver, kind == BatchWriter.REPLIES);
             leastSlackNs = Math.min(leastSlackNs, inbox.slackNs(nowNs));
-            long age = in.unsigned();
             long start = in.unsigned();
             int positions = kind == BatchWriter.LONE_MARK ? Entry.MARK_WORDS : (int) in.unsigned();
             if (start + positions >= inbox.received) {
@@ -95,7 +97,7 @@ final class SegmentReader {
         for (; count < SEGMENTS_PREFETCHED && in.position() < end; count++) {
             long sender = in.signed();
             long receiver = in.signed();
-            long kind = in.unsigned();
+            long kind = in.signed() & BatchWriter.KIND_MASK;
             channelHashes[count] = Channel.hashOf(sender, receiver, kind == BatchWriter.REPLIES);
             if (kind == BatchWriter.LONE_MARK) {
                 skipLoneMark(in);
@@ -109,7 +111,7 @@ final class SegmentReader {
 
     /** Moves past the rest of a segment, after its kind. */
     private static void skip(ByteSource in) {
-        skipNumbers(in, 3);
+        skipNumbers(in, 2);
         in.seek(in.position() + 2 * Long.BYTES);
         skipNumbers(in, in.unsigned() + 1);
         int packedBytes = in.getInt();
@@ -117,7 +119,7 @@ final class SegmentReader {
     }
 
     private static void skipLoneMark(ByteSource in) {
-        skipNumbers(in, 2);
+        skipNumbers(in, 1);
         in.seek(in.position() + Long.BYTES);
         skipNumbers(in, 1);
     }
