@@ -157,6 +157,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [kernel-takes-hold-of-a-null](kernel-takes-hold-of-a-null.md): A kernel threw for a branch that no iteration took.
 - [key-ignores-audit](key-ignores-audit.md): `submit --key --audit` took a run that had no tapes.
 - [key-refuses-settings-in-another-order](key-refuses-settings-in-another-order.md): A retry with the same settings in another order was refused.
+- [key-retry-needs-a-twin-node](key-retry-needs-a-twin-node.md): A retry with a key was refused for what only a new run needs.
 - [key-starts-a-second-run-beside-a-forgotten-one](key-starts-a-second-run-beside-a-forgotten-one.md): A key started a second run while a live disk knew the first.
 - [key-takes-another-program-after-an-upgrade](key-takes-another-program-after-an-upgrade.md): After an upgrade, a key gave a changed program the old program's results.
 - [key-takes-one-program-for-another](key-takes-one-program-for-another.md): `--key` took one of a jar's programs for another.
