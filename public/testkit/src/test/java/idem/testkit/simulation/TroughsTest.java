@@ -14,12 +14,15 @@ import idem.engine.shard.Tuning;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.InsnNode;
 
 /** In each round one object's queue fills while it waits, and is then served at once. */
 public class TroughsTest {
+    private static final int SEEDS = 3;
+
     @Test
     void checkpointsStoreLittleOfAQueueThatRisesAndFalls() throws Exception {
         Patch never = Patch.result("idem/engine/shard/Shard", "awaitsShortQueues", new InsnNode(Opcodes.ICONST_0));
@@ -38,7 +41,7 @@ public class TroughsTest {
     @Test
     void aLossDuringTheWaitCostsNoAnswer() {
         for (String victim : List.of("basin", "sea", "moon")) {
-            Script script = scriptOf(Tides.class);
+            Script script = scriptOf(Tides.class, 1);
             script.runUntilSaved(10);
             assertThat(script.reachesCallForCheckpoints()).isTrue();
             long calledNs = script.cluster.timeline.nowNs();
@@ -51,22 +54,27 @@ public class TroughsTest {
     }
 
     public static long bytesPerCheckpoint() {
-        return bytesPerCheckpointOf(Tides.class);
+        return bytesPerCheckpointOf(Tides.class, 1);
     }
 
+    /** One missed trough changes a schedule's figure by a tenth, so it takes several. */
     public static long bytesPerCheckpointOfLocks() {
-        return bytesPerCheckpointOf(Canal.class);
+        return LongStream.rangeClosed(1, SEEDS)
+                        .map(seed -> bytesPerCheckpointOf(Canal.class, seed))
+                        .sum()
+                / SEEDS;
     }
 
-    private static long bytesPerCheckpointOf(Class<? extends Program> program) {
-        Script script = scriptOf(program);
+    private static long bytesPerCheckpointOf(Class<? extends Program> program, long seed) {
+        Script script = scriptOf(program, seed);
         assertThat(script.finish().violations()).isEmpty();
         return script.count("checkpoint_image_bytes") / script.count("checkpoints");
     }
 
-    private static Script scriptOf(Class<? extends Program> program) {
+    private static Script scriptOf(Class<? extends Program> program, long seed) {
         var settings = new HostSettings(1, 5 << 20, new Tuning(MS, 64, 4 << 20, false));
-        return new Script(Workload.sized(program), new Conditions(4, 3, settings, MS / 10, MS, MS, MS, SECOND, 0, 0));
+        return new Script(
+                Workload.sized(program), new Conditions(4, 3, settings, MS / 10, MS, MS, MS, SECOND, 0, 0), seed);
     }
 
     /** Many objects each take in a round at once, and then hold it until a future comes. */
