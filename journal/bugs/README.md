@@ -60,6 +60,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [dead-children-fill-the-references-heap](dead-children-fill-the-references-heap.md): Children that nobody held filled the reference's heap.
 - [dead-childrens-state-fills-the-heap](dead-childrens-state-fills-the-heap.md): Children that had been let go filled the heap.
 - [dead-spare-blocks-new-seats](dead-spare-blocks-new-seats.md): A spare that died while it opened its seat blocked all other replacements.
+- [deadlocked-run-outlasts-steady-faults](deadlocked-run-outlasts-steady-faults.md): A deadlocked run did not end while it kept losing nodes.
 - [deep-operand-stack-fails-on-a-cluster](deep-operand-stack-fails-on-a-cluster.md): The check accepted code that no node could load.
 - [deep-overload-evicts-a-healthy-node](deep-overload-evicts-a-healthy-node.md): An overload that delayed answers by over 12 s evicted healthy nodes.
 - [deep-value-report-differs](deep-value-report-differs.md): A cyclic value was reported with a line on a cluster, and without one on the reference.
@@ -268,6 +269,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [outage-is-called-bad-input](outage-is-called-bad-input.md): An outage during the wiring was called an endless loop.
 - [outage-of-other-nodes-fails-the-run](outage-of-other-nodes-fails-the-run.md): A run that fitted its cluster failed while other nodes were away.
 - [overload-keeps-restarting-seats](overload-keeps-restarting-seats.md): A starved control group could be without a leader for over a minute.
+- [overloaded-replays-never-catch-up](overloaded-replays-never-catch-up.md): Faults that outpace the checkpoints stop all results.
 - [oversized-entry-hangs-the-run](oversized-entry-hangs-the-run.md): A long name kept a run from ever saving.
 - [own-code-taken-for-a-library](own-code-taken-for-a-library.md): A program's own call of Math.random was accepted in another root package.
 - [pair-with-a-broken-link-waits](pair-with-a-broken-link-waits.md): One broken link stopped three nodes, if it broke while the third restarted.
@@ -415,6 +417,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [spilling-node-waits-for-a-commit](spilling-node-waits-for-a-commit.md): A node that spills can still stop its objects for a commit.
 - [spot-check-disputes-a-kernel-that-reads-a-constant](spot-check-disputes-a-kernel-that-reads-a-constant.md): A spot check failed a sound run whose kernel read a constant table.
 - [spot-check-disputes-a-serve-of-null](spot-check-disputes-a-serve-of-null.md): A spot check disputed a request that served nobody.
+- [spot-checks-miss-an-erring-node](spot-checks-miss-an-erring-node.md): Spot checks missed a node that erred in most of its requests.
 - [stack-overflow-pins-the-worker](stack-overflow-pins-the-worker.md): A stack overflow left the worker pinned.
 - [stale-answers-beside-a-disk-that-knows-better](stale-answers-beside-a-disk-that-knows-better.md): Commands gave stale answers, with a warning, though a live disk knew better.
 - [stall-unbounds-every-queue](stall-unbounds-every-queue.md): One deep queue loosened every other for good.
@@ -492,6 +495,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [verify-passes-withheld-results](verify-passes-withheld-results.md): `verify` exited with 0 for a record from which results were withheld.
 - [verify-rejects-an-earlier-build](verify-rejects-an-earlier-build.md): `verify` called an exact repeat of an earlier build's run different.
 - [verify-starves-behind-endless-objects](verify-starves-behind-endless-objects.md): `verify` never ended on a cancelled run with as many endless objects as cores.
+- [verify-waits-for-a-failed-object](verify-waits-for-a-failed-object.md): `verify` of a stopped run waited for ever for an object that had run out of stack or heap.
 - [voters-on-one-machine-keep-one-copy](voters-on-one-machine-keep-one-copy.md): Three voters on one machine kept one copy of each result.
 - [wait-gives-up-in-an-outage](wait-gives-up-in-an-outage.md): `wait` gave up if an outage had already begun.
 - [waiting-client-skips-results-after-a-restore](waiting-client-skips-results-after-a-restore.md): After a restore, a waiting `submit --out` left results out.

@@ -39,6 +39,7 @@ final class SegmentReader {
     /** Reads up to {@code end}, and returns the least time that any request will wait, or {@link Long#MAX_VALUE} if there is none. */
     long read(ByteSource in, int end, SharedBytes batch, Cell[] cells, long nowNs) {
         long leastSlackNs = Long.MAX_VALUE;
+        long age = 0;
         prefetchBytes(batch.array(), in.position(), Math.min(end - in.position(), MOST_BYTES_PREFETCHED));
         for (int count = 0; in.position() < end; count++) {
             if (count % SEGMENTS_PREFETCHED == 0 && table.inboxes.size() >= LEAST_COLD_INBOXES) {
@@ -46,12 +47,19 @@ final class SegmentReader {
             }
             long sender = in.signed();
             long receiver = in.signed();
-            long kind = in.unsigned();
+            long ageAndKind = in.signed();
+            long kind = ageAndKind & BatchWriter.KIND_MASK;
+            age += ageAndKind >> BatchWriter.KIND_BITS;
             Inbox inbox = table.receiving(sender, receiver, kind == BatchWriter.REPLIES);
             leastSlackNs = Math.min(leastSlackNs, inbox.slackNs(nowNs));
+            long start = in.unsigned();
+            int positions = kind == BatchWriter.LONE_MARK ? Entry.MARK_WORDS : (int) in.unsigned();
+            if (start + positions >= inbox.received) {
+                inbox.age = age;
+            }
             if (kind != BatchWriter.LONE_MARK) {
-                readInto(inbox, in, batch, cells);
-            } else if (inbox.takeMark(in.unsigned(), in.getLong(), in.signed())) {
+                readInto(inbox, start, positions, in, batch, cells);
+            } else if (inbox.takeMark(start, in.getLong(), in.signed())) {
                 segments++;
             }
             if (watcher != null) {
@@ -61,9 +69,7 @@ final class SegmentReader {
         return leastSlackNs;
     }
 
-    private void readInto(Inbox inbox, ByteSource in, SharedBytes batch, Cell[] cells) {
-        long start = in.unsigned();
-        int positions = (int) in.unsigned();
+    private void readInto(Inbox inbox, long start, int positions, ByteSource in, SharedBytes batch, Cell[] cells) {
         long startHash = in.getLong();
         long endHash = in.getLong();
         for (long left = in.unsigned(); left > 0; left--) {
@@ -91,7 +97,7 @@ final class SegmentReader {
         for (; count < SEGMENTS_PREFETCHED && in.position() < end; count++) {
             long sender = in.signed();
             long receiver = in.signed();
-            long kind = in.unsigned();
+            long kind = in.signed() & BatchWriter.KIND_MASK;
             channelHashes[count] = Channel.hashOf(sender, receiver, kind == BatchWriter.REPLIES);
             if (kind == BatchWriter.LONE_MARK) {
                 skipLoneMark(in);
@@ -103,7 +109,7 @@ final class SegmentReader {
         table.inboxes.prefetch(channelHashes, count);
     }
 
-    /** Moves past what {@link #readInto} would read. */
+    /** Moves past the rest of a segment, after its kind. */
     private static void skip(ByteSource in) {
         skipNumbers(in, 2);
         in.seek(in.position() + 2 * Long.BYTES);

@@ -27,7 +27,9 @@ public final class SendTable extends CursorPages implements Senders {
     final Blocks blocks;
     final Deliveries deliveries;
     private final BatchAssembler assembler;
+    private final Surges.Surge surge;
     private final long queueBudgetWords;
+    private final Arrears arrears = new Arrears(this);
 
     /** In the order of their making, which is about that of their places in memory. */
     private final Map<Channel, Outbox> outboxes = new LinkedHashMap<>();
@@ -62,7 +64,9 @@ public final class SendTable extends CursorPages implements Senders {
             Blocks blocks,
             Deliveries deliveries,
             BatchAssembler assembler,
+            Surges.Surge surge,
             long queueBudgetBytes) {
+        this.surge = surge;
         this.shard = shard;
         this.shardOf = shardOf;
         this.futures = futures;
@@ -105,10 +109,20 @@ public final class SendTable extends CursorPages implements Senders {
         for (int i = 0; i < writtenRemotely.size(); i++) {
             Outbox outbox = writtenRemotely.get(i);
             leaveTurn(outbox);
+            outbox.age = caller().age();
             assembler.add(outbox);
         }
         writtenRemotely.clear();
         writerId = 0;
+        surge.end();
+    }
+
+    public Surges.Surge surge() {
+        return surge;
+    }
+
+    public Arrears arrears() {
+        return arrears;
     }
 
     public long spooledBytes() {
@@ -159,7 +173,7 @@ public final class SendTable extends CursorPages implements Senders {
         if (outbox == null) {
             outbox = new Outbox(this, channel, shardOf.applyAsInt(channel.receiver()));
             outboxes.put(channel, outbox);
-            if (ObjectIds.isChild(channel.sender()) || ObjectIds.isChild(channel.receiver())) {
+            if (isCollectable(channel)) {
                 collectable.put(channel, new ChannelCollector.Candidate(outbox));
             }
         }
@@ -198,7 +212,8 @@ public final class SendTable extends CursorPages implements Senders {
 
     /** An outbox that is behind or ahead has words to show for it, and one that is forgotten a note that says so. */
     @Override
-    public void hear(CatchUp.Mark mark) {
+    public void hear(CatchUp.Mark mark, long age) {
+        arrears.hear(mark, age);
         Outbox outbox = outboxes.get(mark.channel());
         if (outbox != null && outbox.position == mark.position()) {
             assembler.level(outbox.receiverShard, CatchUp.Mark.of(outbox));
@@ -240,6 +255,10 @@ public final class SendTable extends CursorPages implements Senders {
         if (!isLocal(forgotten)) {
             assembler.hurry(forgotten.receiverShard);
         }
+    }
+
+    static boolean isCollectable(Channel channel) {
+        return ObjectIds.isChild(channel.sender()) || ObjectIds.isChild(channel.receiver());
     }
 
     boolean isLocal(Outbox outbox) {
@@ -302,6 +321,7 @@ public final class SendTable extends CursorPages implements Senders {
         if (isLocal(outbox)) {
             deliver(outbox);
         } else {
+            outbox.age = caller().age();
             assembler.logNow(outbox);
         }
     }

@@ -146,6 +146,7 @@ public final class Spool {
                 sample = Arrays.copyOf(bytes, Math.min(bytes.length, SAMPLE_BYTES));
             }
             add(new Page(written, mentioned, new Sealed(Deflation.deflate(bytes, sample))));
+            sends.surge().addSent(pages.getLast().words.bytes().length);
         }
     }
 
