@@ -6,6 +6,7 @@ import idem.cluster.ledger.Rewiring;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.twin.Sides;
+import idem.engine.ports.TooFewCopiesException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,9 +26,11 @@ final class FirstWirings {
     private final Term term;
     private final AwakeClock clock;
     private final BuildCalls calls;
+    private final ReplicationCheck replicationCheck;
     private final Map<String, Job> byIdentity = new HashMap<>();
 
-    FirstWirings(Term term, AwakeClock clock, BuildCalls calls) {
+    FirstWirings(Term term, AwakeClock clock, BuildCalls calls, ReplicationCheck replicationCheck) {
+        this.replicationCheck = replicationCheck;
         this.term = term;
         this.clock = clock;
         this.calls = calls;
@@ -37,23 +40,17 @@ final class FirstWirings {
     CompletableFuture<Reply> answer(
             Request.Submit submit, Request.Cut cut, Function<Request.Submit, CompletableFuture<Reply>> admit) {
         Job job = byIdentity.get(submit.identity());
-        if (job == null || job.wiring().isCompletedExceptionally()) {
+        if (job == null || hasLostItsNode(job)) {
             List<NodeRecord> nodes = nodesFor(submit.origin());
             if (nodes.isEmpty()) {
                 return CompletableFuture.completedFuture(new Reply.NotYet("no node that could wire it is live"));
             }
-            job = new Job(submit, calls.wire(submit, calls.chooseLargest(nodes), cut), clock.millis());
+            job = new Job(submit, wire(submit, calls.chooseLargest(nodes), cut), clock.millis());
         }
         byIdentity.put(submit.identity(), new Job(job.submit(), job.wiring(), clock.millis()));
 
         return job.wiring().isDone()
-                ? conclude(job, admit)
-                        .thenApplyAsync(
-                                reply -> {
-                                    byIdentity.remove(submit.identity());
-                                    return reply;
-                                },
-                                term.loop())
+                ? conclude(job, admit).whenCompleteAsync((_, _) -> byIdentity.remove(submit.identity()), term.loop())
                 : CompletableFuture.completedFuture(new Reply.StillWiring());
     }
 
@@ -66,6 +63,30 @@ final class FirstWirings {
             }
             return isAbandoned;
         });
+    }
+
+    /** Keeps the submission's blobs from being collected meanwhile, and fails as {@link ReplicationCheck#name} does if they go all the same. */
+    private CompletableFuture<Reply> wire(Request.Submit submit, NodeRecord node, Request.Cut cut) {
+        var reply = new CompletableFuture<Reply>();
+        CompletableFuture<Reply> checked = replicationCheck
+                .name(RunHandler.blobsOf(submit), () -> {
+                    CompletableFuture<Reply> call = calls.wire(submit, node, cut);
+                    var _ = reply.whenComplete((_, _) -> call.cancel(false));
+                    return call.thenApply(answer -> {
+                        reply.complete(answer);
+                        return term.ledger();
+                    });
+                })
+                .thenApply(_ -> reply.resultNow());
+        var _ = checked.whenComplete((_, _) -> reply.cancel(false));
+        return checked;
+    }
+
+    private static boolean hasLostItsNode(Job job) {
+        return job.wiring().isCancelled()
+                || (job.wiring().isCompletedExceptionally()
+                        && TooFewCopiesException.blobsOf(job.wiring().exceptionNow())
+                                .isEmpty());
     }
 
     private static CompletableFuture<Reply> conclude(

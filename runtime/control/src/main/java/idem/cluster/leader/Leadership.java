@@ -139,7 +139,7 @@ public final class Leadership implements BlobCatalogue {
                 replicationCheck,
                 confirmations,
                 planCheck,
-                new FirstWirings(term, clock, buildCalls));
+                new FirstWirings(term, clock, buildCalls, replicationCheck));
         this.deletions = new DeletionHandler(term, indexes, ports);
         this.access = new AccessHandler(
                 term, indexes, ports::wallClockMs, request -> notes.cover(request, dispatch(request)));

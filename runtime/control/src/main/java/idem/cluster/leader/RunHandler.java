@@ -115,10 +115,12 @@ final class RunHandler {
                     .exceptionallyCompose(RunHandler::explain);
         }
         Request.Cut cut = submit.cut();
-        return cut == null ? accept(submit) : firstWirings.answer(submit, cut, this::accept);
+        return cut == null
+                ? accept(submit)
+                : firstWirings.answer(submit, cut, this::accept).exceptionallyCompose(RunHandler::explain);
     }
 
-    private static List<BlobRef> blobsOf(Request.Submit submit) {
+    static List<BlobRef> blobsOf(Request.Submit submit) {
         return Stream.concat(submit.origin().blobs(), submit.state().durableBlobs().stream())
                 .filter(Origin::isKnown)
                 .toList();

@@ -1,27 +1,51 @@
 package idem.cluster.input;
 
 import idem.engine.ports.BlobRef;
+import idem.verifier.input.SpillFile;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Function;
 
-/** Reads files from the cluster for a wiring, and keeps the few chunks that it has read last. It is thread-safe. */
+/** Reads files from the cluster for a wiring, and keeps the few chunks that it has read last. One that it keeps coming back to goes to a temporary file. It is thread-safe. */
 public final class FetchedChunks {
     private static final int CHUNKS_KEPT = 4;
 
+    /** A few passes over a large file need no room on the disk. */
+    private static final int MOST_FETCHES = 5;
+
     private final Function<BlobRef, byte[]> fetch;
     private final SequencedMap<BlobRef, byte[]> recent = new LinkedHashMap<>();
+    private final Map<BlobRef, Integer> fetches = new HashMap<>();
+    private final Map<BlobRef, Long> spilledAt = new HashMap<>();
+    private final SpillFile spilled = new SpillFile("the input that the wiring reads again and again");
 
     public FetchedChunks(Function<BlobRef, byte[]> fetch) {
         this.fetch = fetch;
     }
 
     public synchronized void read(BlobRef chunk, long position, byte[] into, int offset, int length) {
-        byte[] bytes = recent.computeIfAbsent(chunk, fetch);
+        Long start = spilledAt.get(chunk);
+        if (start != null && !recent.containsKey(chunk)) {
+            spilled.read(start + position, into, offset, length);
+            return;
+        }
+        byte[] bytes = recent.computeIfAbsent(chunk, this::fetchAndCount);
         recent.putLast(chunk, bytes);
         if (recent.size() > CHUNKS_KEPT) {
             recent.pollFirstEntry();
         }
         System.arraycopy(bytes, (int) position, into, offset, length);
+    }
+
+    private byte[] fetchAndCount(BlobRef chunk) {
+        byte[] bytes = fetch.apply(chunk);
+        if (fetches.merge(chunk, 1, Integer::sum) == MOST_FETCHES) {
+            long start = spilled.size();
+            spilled.append(bytes, 0, bytes.length);
+            spilledAt.put(chunk, start);
+        }
+        return bytes;
     }
 }

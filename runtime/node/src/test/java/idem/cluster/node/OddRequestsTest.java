@@ -254,9 +254,13 @@ class OddRequestsTest {
     }
 
     private Reply ask(Role role, Request request) {
-        return new Calls(transports.get(role))
-                .send(record.address(), request, PATIENCE)
-                .join();
+        Reply reply;
+        do {
+            reply = new Calls(transports.get(role))
+                    .send(record.address(), request, PATIENCE)
+                    .join();
+        } while (reply instanceof Reply.StillWiring);
+        return reply;
     }
 
     private BlobAnswer askDisk(Role role, BlobRequest request) {

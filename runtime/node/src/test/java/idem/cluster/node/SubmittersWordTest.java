@@ -9,12 +9,15 @@ import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Request;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Authority;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.FreePorts;
 import idem.cluster.transport.Role;
 import idem.cluster.transport.Sha256;
+import idem.cluster.transport.Transport;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 import idem.verifier.heap.Layout;
@@ -30,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.FutureTask;
 import java.util.jar.Attributes;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
@@ -87,6 +91,20 @@ class SubmittersWordTest {
         @Override
         public void wire(Wiring wiring) {
             var timer = new Timer(Duration.ofSeconds(7), wiring.publisher("echo"));
+            wiring.create("timer", Writing.class, timer).write();
+        }
+    }
+
+    /** Computes for some seconds before it reads. */
+    public static final class Late implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            long x = 1;
+            for (long step = 0; step < 4_000_000_000L; step++) {
+                x = x * 31 + (x >>> 7);
+            }
+            int size = wiring.input().bytes("large").length;
+            var timer = new Timer(Duration.ofSeconds(x, size), wiring.publisher("echo"));
             wiring.create("timer", Writing.class, timer).write();
         }
     }
@@ -160,6 +178,28 @@ class SubmittersWordTest {
 
         assertThatThrownBy(() -> resultOf(Role.SUBMITTER, forged, NO_JAR, hashes()))
                 .hasMessageContainingAll("text", "other bytes");
+    }
+
+    @Test
+    void anotherClientThatGivesUpTakesNothingFromAWiringInProgress() throws Exception {
+        byte[] large = new byte[2_000_000];
+        files.put("large", large);
+        CheckedProgram late = check(Late.class);
+        var result = new FutureTask<>(() -> resultOf(Role.SUBMITTER, late, NO_JAR, hashes()));
+        Thread.startVirtualThread(result);
+        InProcessCluster.await(() -> result.isDone()
+                || Thread.getAllStackTraces().keySet().stream()
+                        .anyMatch(thread -> thread.getName().equals("rewire")));
+
+        ClusterConfig owner = ClusterConfig.load(root.resolve("owner"));
+        try (Transport other = Transport.client(owner)) {
+            var giveUp = new Request.GiveUp(List.of(Sha256.of(large)));
+            new Calls(other)
+                    .send(owner.founders().getFirst(), giveUp, Duration.ofMinutes(1))
+                    .join();
+        }
+
+        assertThat(result.get()).isEqualTo("2000000 ns");
     }
 
     private String resultOf(Role role, CheckedProgram program, byte[] jar, Map<String, String> hashes)

@@ -73,7 +73,7 @@ public final class SpillFile implements FileContent {
     private UnreadableInputError failure(IOException cause) {
         return new UnreadableInputError(
                 name,
-                "can't be unpacked into " + System.getProperty("java.io.tmpdir") + " (" + cause.getMessage()
+                "can't be kept in " + System.getProperty("java.io.tmpdir") + " (" + cause.getMessage()
                         + "); make room there, or name another folder with IDEM_JAVA_OPTS=-Djava.io.tmpdir=DIR");
     }
 }
