@@ -13,4 +13,6 @@ A cluster whose run has begun may have the only copy of saved results, so it sta
 
 **Test.** Both cases of `KilledRunTest`, and `LocalFolderTest.soDoesOneThatIsKilled`. All failed without the fix.
 
+**A regression.** At first the mark lay in the folder that gathers the results for `--out s3://`, so every such command refused it as not empty. `BucketOutTest` and `ArchiveTest` showed that in the full suite, and a tester found it too. A `ScratchFolder` now lies beside the mark.
+
 **Cost.** One listing of the temporary folder. Folders that earlier builds left have no mark, and stay.

@@ -3,21 +3,25 @@ package idem.cli;
 import idem.cluster.local.TemporaryFolder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** A temporary folder that goes when it is closed, or when the process exits. */
+/** An empty temporary folder that goes when it is closed, or when the process exits. */
 final class ScratchFolder implements AutoCloseable {
     private final TemporaryFolder folder;
+    private final Path path;
     private final Thread atExit;
 
     ScratchFolder() throws IOException {
         folder = TemporaryFolder.create();
+        // That one holds its mark, which must not pass for a result.
+        path = Files.createDirectory(folder.path().resolve("scratch"));
         atExit = new Thread(this::delete);
         Runtime.getRuntime().addShutdownHook(atExit);
     }
 
     Path path() {
-        return folder.path();
+        return path;
     }
 
     @Override
