@@ -12,3 +12,5 @@ The notes are read only when a page has an early value. Keeping the mark in the 
 **Test.** `PeersFilesTest.refusesEarlyDatesOnlyInSparksLegacyCalendar`. No file of Spark 2 or 3.0 was tried.
 
 **Cost.** One more pass over each page of dates, and one more reading of the footer for each page with an early one.
+
+**The far future.** Another tester found that Spark's year 290000 in an `INT96` column was read as -294554, since Spark's arithmetic wraps round when it writes. A negative Julian day is now refused. `ValueDecoderTest` fails without that.

@@ -22,7 +22,9 @@ final class OtherSettings {
     private OtherSettings() {}
 
     static void refuseOptions(Folder folder) {
-        refuseOptions(COMMAND_LINE, JsonObject.read(folder, COMMAND_LINE).names());
+        JsonObject options = JsonObject.read(folder, COMMAND_LINE);
+        refuseOptions(
+                COMMAND_LINE, options.names().stream().filter(options::isSet).toList());
     }
 
     /**

@@ -262,6 +262,7 @@ class ReportsTest {
     @Test
     void defaultsOfTheModelsThatTheAnalysisOverridesChangeNothing() throws Exception {
         String expected = folder.run().rows("gul_S1_palt");
+        folder.text("oasislmf.json", "{\"dynamic_footprint\": false}");
         folder.text("model_settings.json", """
                 {"model_default_samples": 10, "lookup_settings": {"supported_perils": [{"id": "WTC"}]},
                  "model_settings": {"event_set": {"default": "h"}, "event_occurrence_id": {"default": "lt"},

@@ -115,6 +115,12 @@ final class ValueDecoder {
             case TIMESTAMP -> {
                 ByteBuffer int96 = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
                 long day = int96.getInt(Long.BYTES) - JULIAN_DAY_OF_1970;
+                if (day < -JULIAN_DAY_OF_1970) {
+                    throw new InvalidInputException(
+                            file,
+                            "the column " + field.name()
+                                    + " has a timestamp beyond the range of INT96; save it in microseconds");
+                }
                 yield Instant.ofEpochSecond(day * SECONDS_IN_A_DAY, int96.getLong(0));
             }
             default -> text(bytes);

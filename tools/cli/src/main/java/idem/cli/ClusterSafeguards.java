@@ -75,6 +75,15 @@ final class ClusterSafeguards implements Witness {
         }
     }
 
+    /** Fails if a witness shows that the cluster has gone back. One that can't be used says nothing, so that it can be replaced. */
+    void refuseIfGoneBack(ClusterClient unvouched) {
+        try {
+            var _ = vouched(unvouched::status);
+        } catch (IOException | CommandException unusable) {
+            Errors.warn(err, "the cluster was not checked against its present archive: " + Errors.describe(unusable));
+        }
+    }
+
     private ClusterStatus vouched(Supplier<ClusterStatus> ask) throws IOException {
         while (true) {
             Optional<Choice> used = Optional.ofNullable(choice);

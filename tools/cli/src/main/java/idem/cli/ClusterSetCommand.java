@@ -53,6 +53,7 @@ final class ClusterSetCommand extends Subcommand {
 
     private void change(ClusterClient client) throws IOException {
         cluster.require(Role.OPERATOR);
+        new ClusterSafeguards(cluster.load(), cluster.folder(), stderr()).refuseIfGoneBack(client);
         var asked = new Safeguards(
                 archiveSetting(), confirm == null ? Setting.UNSET : ClusterSafeguards.draw(confirm.toString()));
         client.safeguard(asked, true);

@@ -102,6 +102,9 @@ class ArchiveTest extends ArchivedClusterFixture {
         restore();
 
         assertThat(idem(1, "runs")).contains("its machines were restored");
+        assertThat(idem(1, "cluster", "set", "--archive=" + folder.resolve("another")))
+                .contains("its machines were restored");
+        assertThat(idem(1, "cluster", "set", "--archive=off")).contains("its machines were restored");
         idem(0, "cluster", "recover");
         idem(0, "results", 1);
     }
