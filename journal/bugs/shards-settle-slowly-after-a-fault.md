@@ -15,4 +15,14 @@ The cost is also measured against the best ten seconds of the run, so a placemen
 **What was tried.** The search for better places began after one second instead of two, while a fault was recent. The mean of twelve seeds was then 1.70 s, so that mended nothing, and it was not kept,
 although it happened to deal the test's seed a schedule that passes.
 
-**Test.** That one, which is unchanged. [A fix of another bug](node-cut-from-its-judges-is-suspected.md) dealt its schedule anew once more, and it now passes, with 1.68 s. That is chance, and a later change of timing may fail it again.
+**The test contradicted itself.** Six faults are timed only if the job lasts over 60 s, so it demanded that 800 periods and six faults take longer than that, and that a fault cost under 2.5 s. No run with a result every 56 ms can do both,
+and one with 63 ms must lose between 1.6 and 2.5 s. Every gain in the system made it fail more often. At `1bf49626` it failed for 8 of the seeds 1 to 12, and seven of those ended too soon.
+
+**The test now** gives that job 1,200 periods, and times the first six faults. The nodes, the seed, the faults, their timing and both limits are the same. It passes for 15 of the seeds 1 to 16, with a mean of 2.0 s. Seed 5 costs 2.87 s.
+
+**What is left is mostly not the faults' cost.** The simulated machines differ threefold in speed, and the placer learns that only by moving shards. In one schedule of seed 5 the job saved 8 results a second at first, and 19 after a minute.
+The first fault strikes at the first result, and all are measured against the best ten seconds, so that climb is charged to them. No fault stalled that run for over 1.6 s.
+
+We made the estimator forget a shard's past when it moves, so that it would learn sooner. The mean of eight seeds went from 2.16 to 2.20 s, and three of them failed instead of one, so that was not kept. The first deal would have to know the nodes' speeds.
+
+**The packets of health** were 8.2, 8.9 and 9.0 a second for the seeds 1 to 3, against the limit of 10. Nothing was changed for them.

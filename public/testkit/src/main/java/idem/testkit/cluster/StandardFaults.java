@@ -54,6 +54,15 @@ public final class StandardFaults {
 
     /** Takes a program that saves results steadily, for a minute or more of virtual time. */
     public static FaultReport run(Subject subject, int nodes, long seed) {
+        return run(subject, nodes, seed, Integer.MAX_VALUE);
+    }
+
+    /** Does the same, but times each fault only once. */
+    static FaultReport timeOneRound(Subject subject, int nodes, long seed) {
+        return run(subject, nodes, seed, Fault.values().length);
+    }
+
+    private static FaultReport run(Subject subject, int nodes, long seed, int mostTimed) {
         return ClusterSimulation.onOwnThread(() -> {
             StandardFaults calm = new StandardFaults(subject, nodes, seed);
             calm.awaitFirstResult();
@@ -62,7 +71,7 @@ public final class StandardFaults {
             calm.world.servers.forEach(server -> server.traffic.clear());
             calm.pass(GAP_NS);
             double calmGapS = calm.hasStopped() ? Double.NaN : seconds(GAP_NS) / (calm.savedNs.size() - before);
-            return new StandardFaults(subject, nodes, seed).strikeToTheEnd(calmGapS, calm.world);
+            return new StandardFaults(subject, nodes, seed).strikeToTheEnd(calmGapS, calm.world, mostTimed);
         });
     }
 
@@ -74,7 +83,7 @@ public final class StandardFaults {
         }
     }
 
-    private FaultReport strikeToTheEnd(double calmGapS, World calm) {
+    private FaultReport strikeToTheEnd(double calmGapS, World calm, int mostTimed) {
         awaitFirstResult();
         List<DoubleFunction<FaultReport.Cost>> costs = new ArrayList<>();
         double usualGapS = calmGapS;
@@ -86,7 +95,7 @@ public final class StandardFaults {
             verdicts.clear();
             List<Server> victims = strike(fault);
             pass(GAP_NS);
-            if (!hasStopped()) {
+            if (!hasStopped() && costs.size() < mostTimed) {
                 costs.add(cost(fault, victims, startNs, before));
                 // Moves can leave a run faster than it was without faults, and that must not hide what the other faults
                 // cost.

@@ -13,10 +13,13 @@ class StandardFaultsTest {
     private static final int PERIODS = Integer.getInteger("idem.periods", 800);
     private static final long SEED = Long.getLong("idem.seed", 1);
 
-    /** It takes a quarter of the nodes, since each has far more to simulate. */
+    /**
+     * It takes a quarter of the nodes, since each has far more to simulate. Its periods are quicker too, so it has
+     * half as many again, or a job that lost little would be over before its sixth fault had been timed.
+     */
     @Test
     void aPipelinedJobLosesLittleToEachFault() {
-        FaultReport report = StandardFaults.run(Pipeline.on(NODES / 4, PERIODS), NODES / 4, SEED);
+        FaultReport report = StandardFaults.timeOneRound(Pipeline.on(NODES / 4, PERIODS * 3 / 2), NODES / 4, SEED);
         System.out.print(report.describe());
 
         assertThat(report.verdict().violations()).isEmpty();
