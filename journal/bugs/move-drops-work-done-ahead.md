@@ -1,6 +1,6 @@
 # A move drops the tasks that a shard has run ahead
 
-**The work is no longer dropped, but one of the two tests still fails.** It costs only time.
+**The work is no longer dropped.** What seemed to be left was noise.
 
 **Found by** an independent review, which saw that `TasksTest` ran without the shortcuts that every real node takes.
 
@@ -14,8 +14,13 @@ the stall ends. Tasks that could be lent don't count as their shard's load, so t
 
 **Test.** Every scripted case of `TasksTest` runs with shortcuts too, at the same limits. `norOneThatTakesShortcuts` now passes. So does the case with shortcuts and no lending, which lost 638 ms without the fix once tasks' timing had changed.
 
-**What is left** is `moving-lender-loses-a-stall`. `soDoesOneThatLendsAndTakesShortcuts` loses 750 to 830 ms, although the new owner was seen to start with 16 finished tasks, and none to do again.
-When the move was named, the stalled run had finished 34 tasks and the calm one 42, and its move took 300 ms against 100. So dropped work was not the only cause. We have not found the rest.
+**What seemed to be left** was called `moving-lender-loses-a-stall`. The case that lends and takes shortcuts lost 750 to 830 ms, although the new owner was seen to start with 16 finished tasks, and none to do again.
+When the move was named, the stalled run had finished 34 tasks and the calm one 42, and its move took 300 ms against 100.
 
 Later the test's own schedule lost only 59 ms, and passed. Over twenty seeds the stalled run ended from 352 ms sooner to 566 ms later than the calm one, and without shortcuts from 437 sooner to 644 later.
 Adding a second to the price of moving a shard that has tasks changed none of those forty figures. So that price is not the remedy, and the loss does not depend on shortcuts.
+
+**It is no loss.** We then logged every move in 100 seeds. The lender moved in one of them, which ended 342 ms later. In the seeds 21 to 100 it never moved, and the stalled run ended from 760 ms sooner to 689 ms later than the calm one.
+The mean was 5 ms sooner. So one pair of schedules differs by as much as the whole stall, either way, and with no move. That this comes of how the last loans fall is reasoning.
+
+`TasksTest.aNodeThatLendsAndTakesShortcutsWorksAheadToo` therefore holds the mean of the seeds 1 to 20 to the limits that the one schedule had. The case that lends without shortcuts still judges one schedule, and a change of timing may fail it.

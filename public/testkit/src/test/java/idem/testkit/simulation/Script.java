@@ -29,8 +29,12 @@ final class Script {
     }
 
     Script(Workload workload, Conditions conditions) {
+        this(workload, conditions, 1);
+    }
+
+    Script(Workload workload, Conditions conditions, long seed) {
         subject = workload.subject();
-        simulation = new Simulation(subject, conditions, 1);
+        simulation = new Simulation(subject, conditions, seed);
         cluster = simulation.cluster;
     }
 
