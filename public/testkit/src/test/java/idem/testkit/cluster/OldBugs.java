@@ -97,7 +97,11 @@ public final class OldBugs {
 
     /** One node calls all others in turn, and has lost the links to half of its neighbours. */
     public static Optional<String> callsAcrossBrokenLinks() {
-        return play(new Scene(Periods.on(2, 2), 36, 0, 1), scene -> {
+        return callsAcrossBrokenLinks(36, 10);
+    }
+
+    static Optional<String> callsAcrossBrokenLinks(int nodes, double mostSeconds) {
+        return play(new Scene(Periods.on(2, 2), nodes, 0, 1), scene -> {
             scene.finish();
             World world = scene.world;
             Server caller = scene.spares().getFirst();
@@ -112,7 +116,7 @@ public final class OldBugs {
             for (Server callee : world.others(List.of(caller))) {
                 chain = chain.thenCompose(_ -> callUntilAnswered(caller, callee));
             }
-            scene.await("the last answer", 10, chain::isDone);
+            scene.await("the last answer", mostSeconds, chain::isDone);
         });
     }
 

@@ -61,10 +61,13 @@ final class Quarantine {
                 WAIT_NS_PER_HOST * owners.size()
                         + WAIT_NS_PER_FURTHER_CULPRIT * (held + culprits(broken).size() - 1));
         broken.removeIf(pair -> isExcused(pair, statuses, waitNs, nowNs));
+        if (!broken.isEmpty()) {
+            prolongTerms(nowNs + FIRST_TERM_NS + waitNs, nowNs);
+        }
         for (int node : culprits(broken)) {
             Term last = terms.get(node);
             long lengthNs = last == null ? FIRST_TERM_NS : 2 * last.lengthNs;
-            terms.put(node, new Term(nowNs + lengthNs, lengthNs));
+            terms.put(node, new Term(nowNs + lengthNs + waitNs, lengthNs));
             LOG.log(Level.DEBUG, () -> "node " + node + " is out of touch with other hosts, and is set aside");
         }
     }
@@ -77,6 +80,12 @@ final class Quarantine {
         List<Member> admitted =
                 live.stream().filter(member -> !holds(member.node(), nowNs)).toList();
         return admitted.stream().allMatch(Member::draining) ? live : admitted;
+    }
+
+    /** Breaks may be found in waves. A node that was let back while the next wave is being waited out would begin another. */
+    private void prolongTerms(long leastEndNs, long nowNs) {
+        terms.replaceAll((node, term) ->
+                holds(node, nowNs) && term.endNs - leastEndNs < 0 ? new Term(leastEndNs, term.lengthNs) : term);
     }
 
     /** Of each pair, blames the node that is in more of them, unless one is blamed already. */

@@ -44,9 +44,7 @@ class QuarantineTest {
 
     @Test
     void aCrowdWhoseComplaintsComeAndGoIsLeftAloneButALastingSplitIsNot() {
-        List<Member> crowd = IntStream.range(0, 600)
-                .mapToObj(node -> new Member(node, node, node, 1, false, false))
-                .toList();
+        List<Member> crowd = crowd();
         for (int second = 0; second < 120; second++) {
             int shift = second / 20;
             complain(node -> node % 10 == 0 ? List.of(node + 1 + shift) : List.of());
@@ -56,6 +54,30 @@ class QuarantineTest {
             complain(node -> node < 200 ? List.of(200 + node, 400 + node) : List.of());
         }
         assertThat(quarantine.admitted(crowd, nowNs)).hasSize(400).allMatch(member -> member.node() >= 200);
+    }
+
+    /** Forty nodes each can't reach some other, and a stalled run meets only ten of them at a time. */
+    @Test
+    void nodesThatAreFoundInWavesAreAllSetAsideWithinAMinuteAWave() {
+        List<Member> crowd = crowd();
+        for (int second = 0;
+                second < 4 * 61 && quarantine.admitted(crowd, nowNs).size() > 560;
+                second++) {
+            List<Integer> wave = quarantine.admitted(crowd, nowNs).stream()
+                    .map(Member::node)
+                    .filter(node -> node < 40)
+                    .limit(10)
+                    .toList();
+            complain(node -> wave.contains(node) ? List.of(100 + node) : List.of());
+        }
+
+        assertThat(quarantine.admitted(crowd, nowNs).size()).isEqualTo(560);
+    }
+
+    private static List<Member> crowd() {
+        return IntStream.range(0, 600)
+                .mapToObj(node -> new Member(node, node, node, 1, false, false))
+                .toList();
     }
 
     private void complain(IntFunction<List<Integer>> unreachable) {

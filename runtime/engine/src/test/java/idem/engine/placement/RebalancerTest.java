@@ -3,6 +3,7 @@ package idem.engine.placement;
 import static idem.engine.placement.ModelRun.members;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.engine.partition.PlacementOrder;
 import idem.engine.ports.Member;
 import java.util.ArrayList;
@@ -88,6 +89,32 @@ class RebalancerTest {
         assertThat(run.shrinkTo(run.members.subList(1, NODES)).values()).doesNotContain(7);
         run.run(60);
         assertThat(run.shardsOn(7)).isZero();
+    }
+
+    @Test
+    @OpenBug(name = "restless-placement-and-slow-detours", symptom = "shards on the slow node")
+    void soDoesOneThatBeganWithASingleShard() {
+        var sparse = new ModelRun(NODES, NODES, 0.02);
+        sparse.slowness = node -> node == 7 ? 10 : 1;
+
+        sparse.run(60);
+
+        assertThat(sparse.shardsOn(7)).as("shards on the slow node").isZero();
+    }
+
+    /** How slow a node is in one second says nothing of the next, so no move can help. */
+    @Test
+    @OpenBug(name = "restless-placement-and-slow-detours", symptom = "moves in a minute")
+    void anOverloadThatKeepsShiftingMovesFewShards() {
+        Random random = new Random(3);
+
+        for (int second = 0; second < 60; second++) {
+            double[] slowness = random.doubles(NODES, 1, 4).toArray();
+            run.slowness = node -> slowness[node];
+            run.run(1);
+        }
+
+        assertThat(run.moves).as("moves in a minute").isLessThan(NODES);
     }
 
     @Test
