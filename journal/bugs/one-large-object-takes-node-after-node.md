@@ -20,14 +20,26 @@ when one node has restarted twice, or three nodes once. A run with company then 
 A node takes 15 s to restart, and is suspected sooner. So the object may have reached a few more nodes by the time that the third has reported. 
 An object that hoards strings inside a stream of the JDK's ran once on five real nodes of 512 MiB. Three restarted once each, the other two did not, and the run failed after 65 s.
 
-**Still open.** The review's script allows two fillings. It passed once on this fix, in three trials, but two of those ended 12 and 17 s after their second restart, so there probably was a third that it did not see.
-Two restarts were then made enough for a run that has no commit. The script then failed in its sixth trial: two nodes restarted, and one of them was filled again. Why was not found; the run may have had a commit by then.
-Giving up after any two restarts was not chosen, since shards that were brought together can fill two nodes and yet fit when they are spread out. The note would have to say which shards a node had.
-`RestartedNodesTest.aShardThatHasRestartedTwoNodesByItselfGetsNoThird` is expected to fail.
+**A third fix.** The review's script allows two fillings of three nodes, and still failed. Logs of the collector and thread dumps showed why nodes restarted at all. On a full heap no allocation fails, but each costs a whole collection,
+and the threads that want one queue unfairly. The guard needs hundreds for a verdict, since it links lambdas on the way. Then one restart did not count, and the second was reported only after the third node had been filled.
+
+- `HeapTripwire` is a thread that allocates nothing. After two collections between which next to nothing was allocated, on a heap that may be full, it marks the one run that is on the cores as starved. That run's shards unwind at their next poll,
+  which a checkpoint now makes for each batch. It also frees a reserve. If the heap stays stuck for 5 s, it restarts the node.
+- The note for the node's next life names the epoch and the shards, if one run alone was on the cores of a full heap. The next host sends the ordinary `Report.OutOfMemory` from that. So a shard that filled a node by itself
+  fails its run at the first restart, and shards that had been brought together are parted.
+
+**Wrong guesses.** The first tripwire waited for 83%, and a heap was stuck at 82%. The second used `Thread.sleep`, which allocates an event; so did the watchdog. The third called `Runtime.freeMemory`, which waits
+for the lock that collections take, and lost 8 to 13 of them there. Freeing the reserve does not always help, since the parallel collector may leave the young generation full.
+
+**Measured,** with three nodes of 600 MiB on two shared cores. Before, the script's first trial restarted all three. With the tripwire, but not yet its restart, eight trials filled one or two nodes each, and one node restarted in all.
+
+**What no fix can prevent.** A full node is silent, and its shards start elsewhere after a second or two. To wait instead would mean waiting for every paused or cut node. So on a larger cluster the object fills further nodes until the first report arrives.
+One that hoards inside a stream of the JDK's can't be unwound. On five nodes it restarted three, and its run failed after 34 s.
 
 **Test.** `OpenMemoryBugsTest.aRunThatFillsNodeAfterNodeFailsThoughEachReportIsLate`, the case after it, `OutOfMemoryTest.soDoesWhatHasEachFullNodeSuspectedBeforeItReports`
-and `PagedGraphTest.anImageCanBeAbandoned`. The guard's part has only the review's script, on real nodes.
+and `PagedGraphTest.anImageCanBeAbandoned` show the first fix, and `RestartedNodesTest` and `CrashLoopGuardTest` the second.
 
-`RestartedNodesTest` and `CrashLoopGuardTest` show the second fix.
+`HeapTripwireTest` and `RestartedNodesTest.aShardThatHasRestartedANodeByItselfGetsNoSecond` fail without the third. The latter replaces a case that allowed two restarts, and whose run was too short for any report to arrive.
 
-**Cost.** Two new kinds of packet. Three restarts stop a run even if it would have fitted once absent nodes were back.
+**Cost.** Two new kinds of packet, for the first two fixes. Three restarts stop a run even if it would have fitted once absent nodes were back. A node with runs has one more thread, and holds back a sixty-fourth of its heap, up to 16 MiB,
+which is not counted against them. A node may restart after 5 s that would have recovered within 15.

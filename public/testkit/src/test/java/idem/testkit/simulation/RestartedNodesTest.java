@@ -2,9 +2,9 @@ package idem.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.engine.host.MemoryHistory;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,16 +45,34 @@ class RestartedNodesTest {
     }
 
     @Test
-    @OpenBug(name = "one-large-object-takes-node-after-node", symptom = "the run after two fillings")
-    void aShardThatHasRestartedTwoNodesByItselfGetsNoThird() {
+    void aShardThatHasRestartedANodeByItselfGetsNoSecond() {
         script = new Script(
-                Workload.sized(Ring.class, "stops=2", "tokens=1", "laps=5000", "table_words=10", "filled=0"), 5, 1);
+                Workload.sized(Ring.class, "stops=2", "tokens=1", "laps=500000", "table_words=10", "filled=0"), 5, 1);
         script.runUntil(() -> script.state().committedEpoch() > 0);
-        tellOf("1 1");
+
+        blame(List.of(0));
 
         var _ = script.finish();
+        assertThat(script.state().error()).contains("ran a node out of memory");
+    }
 
-        assertThat(script.state().error()).as("the run after two fillings").contains("ran a node out of memory");
+    @Test
+    void shardsThatHaveRestartedANodeTogetherAreParted() {
+        script.runUntil(() -> script.state().committedEpoch() > 0);
+
+        int epoch = script.state().execution().epoch();
+
+        blame(List.of(0, 1, 2, 3, 4));
+
+        script.runUntil(() -> GatheringTest.owners(script) == 5
+                && script.state().execution().shards().stream()
+                        .allMatch(shard -> shard.owner().incarnation() > epoch));
+        GatheringTest.assertFinishes(script);
+    }
+
+    private void blame(List<Integer> shards) {
+        var culprits = new MemoryHistory.Tenants(script.state().execution().epoch(), shards);
+        script.cluster.nodes.getFirst().host.useHistory(new MemoryHistory(1, false, culprits));
     }
 
     private void tellOf(String restarts) {

@@ -92,6 +92,11 @@ final class Lifecycle {
         answeredEpoch = spent.answeredEpoch;
     }
 
+    /** Goes on making the report that the node's last life could not, until that is answered. */
+    void reportLate(Report.OutOfMemory report) {
+        lateReport = report;
+    }
+
     /** Says whether a view of that epoch was for the host before this one. */
     boolean isBeforeItsTime(int epoch) {
         return epoch < firstEpoch;

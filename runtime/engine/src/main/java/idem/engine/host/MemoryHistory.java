@@ -1,5 +1,8 @@
 package idem.engine.host;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a node has learnt of one run's need for memory. It outlasts the run's hosts there, and the node's restarts. Any thread may call
  * it, and it allocates nothing.
@@ -13,8 +16,18 @@ public final class MemoryHistory {
     private volatile boolean isSharingTasks;
     private int latestCommit;
     private int commits;
+    private volatile @Nullable Tenants tenants;
+    private volatile @Nullable Tenants culprits;
+
+    /** The shards that a lack of memory in an epoch is put down to. */
+    public record Tenants(int epoch, List<Integer> shards) {}
 
     public MemoryHistory(int restarts, boolean runsTasksInTurn) {
+        this(restarts, runsTasksInTurn, null);
+    }
+
+    public MemoryHistory(int restarts, boolean runsTasksInTurn, @Nullable Tenants culprits) {
+        this.culprits = culprits;
         this.restarts = restarts;
         this.runsTasksInTurn = runsTasksInTurn;
     }
@@ -28,10 +41,30 @@ public final class MemoryHistory {
         return runsTasksInTurn;
     }
 
-    /** One does not count if it may have come of running tasks side by side. */
-    public synchronized void countRestart() {
+    /** Returns the shards that restarted the node, until a host has taken it on to report them. */
+    public @Nullable Tenants culprits() {
+        return culprits;
+    }
+
+    /**
+     * One does not count if it may have come of running tasks side by side.
+     *
+     * @param isToBlame whether the node would have stopped this run, had it had the memory to do so
+     */
+    public synchronized void countRestart(boolean isToBlame) {
+        culprits = isToBlame && !isSharingTasks ? tenants : null;
         restarts += isSharingTasks ? 0 : 1;
         heapFilled();
+    }
+
+    void seeTenants(@Nullable Tenants present) {
+        tenants = present;
+    }
+
+    synchronized @Nullable Tenants takeCulprits() {
+        Tenants taken = culprits;
+        culprits = null;
+        return taken;
     }
 
     boolean isSharingTasks() {
@@ -46,6 +79,7 @@ public final class MemoryHistory {
         if (isSharingTasks) {
             runsTasksInTurn = true;
             isSharingTasks = false;
+            tenants = null;
         }
     }
 

@@ -187,8 +187,11 @@ public final class RunHost implements AutoCloseable {
     }
 
     /** Gives it what earlier hosts and lives of its node have learnt, to act on and to add to. */
-    public void useHistory(MemoryHistory history) {
+    public synchronized void useHistory(MemoryHistory history) {
         sharing.use(history);
+        if (history.takeCulprits() instanceof MemoryHistory.Tenants(int epoch, List<Integer> shards)) {
+            lifecycle.reportLate(new Report.OutOfMemory(epoch, shards, MachineErrors.fullHeap(heapBytes), false));
+        }
     }
 
     /** Has it share the limit on its backlog with the node's other runs, until it is closed. */
@@ -450,7 +453,9 @@ public final class RunHost implements AutoCloseable {
         } else if (view.standing().isAfter(ownership.standing())) {
             adoptOrGiveUp(() -> {
                 network.dedicate(view.spared());
+                sharing.history().seeTenants(null);
                 adopter.adopt(view);
+                noteTenants();
                 if (logsTurns) {
                     runners.tellAll(Shard::logTurns);
                 }
@@ -494,6 +499,7 @@ public final class RunHost implements AutoCloseable {
         if (declinedEpoch == ownership.standing().checkpointEpoch()) {
             network.toCoordinator(new Report.CheckpointDeclined(declinedEpoch).toPacket());
         }
+        noteTenants();
         sharing.history().seeCommit(ownership.standing().committed());
         int restarts = sharing.history().restarts();
         if (restarts > 0) {
@@ -503,6 +509,13 @@ public final class RunHost implements AutoCloseable {
         lifecycle
                 .trouble(ownership.epoch(), adopter::shardsToBlame)
                 .ifPresent(trouble -> network.toCoordinator(trouble.toPacket()));
+    }
+
+    /** A node that must restart has no memory left to work this out. */
+    private void noteTenants() {
+        if (adopter.hasRecentShards()) {
+            sharing.history().seeTenants(new MemoryHistory.Tenants(ownership.epoch(), adopter.shardsToBlame()));
+        }
     }
 
     private synchronized Report.OutOfMemory lackOfMemoryReport() {

@@ -276,6 +276,9 @@ final class ShardRunner implements Driver, Contention.Contender {
 
     @Override
     public boolean isDismissed() {
+        if (workers.areStarved()) {
+            dismissed = true;
+        }
         return dismissed;
     }
 

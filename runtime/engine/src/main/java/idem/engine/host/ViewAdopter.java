@@ -143,7 +143,9 @@ final class ViewAdopter {
     /** Lists the shards that a lack of memory is put down to. */
     List<Integer> shardsToBlame() {
         List<Integer> peopled = recentShards.stream()
-                .filter(shard -> peopledShards.contains(shard) || runners.has(shard))
+                .filter(shard -> peopledShards.contains(shard)
+                        || (runners.get(shard) instanceof ShardRunner runner
+                                && !runner.status().isEmpty()))
                 .toList();
         return peopled.isEmpty() ? List.copyOf(recentShards) : peopled;
     }

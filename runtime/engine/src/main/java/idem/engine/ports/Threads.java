@@ -17,6 +17,11 @@ public interface Threads extends Executor {
         return true;
     }
 
+    /** Says whether the run is about to be stopped here for lack of memory, so that what its tasks are doing is in vain. */
+    default boolean areStarved() {
+        return false;
+    }
+
     /** Counts the bytes that the calling thread has allocated so far, if that is known. */
     default long allocatedByThisThread() {
         return 0;

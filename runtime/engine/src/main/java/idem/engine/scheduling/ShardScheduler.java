@@ -255,6 +255,11 @@ public final class ShardScheduler {
             }
         }
 
+        /** As {@link Threads#areStarved}. */
+        public boolean areStarved() {
+            return workers.areStarved();
+        }
+
         /** Says whether the running turn should end even before its slice is over. */
         public boolean areUrgentlyWanted() {
             return workers.areUrgentlyWanted()

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The pieces of one incarnation of a shard, wired to each other. */
 final class ShardParts {
+    /** It is made beforehand, since the heap may be full when it is needed. */
+    private final ShardCancellation cancellation = new ShardCancellation();
+
     final int index;
     final int incarnation;
     final ShardEnvironment world;
@@ -156,7 +159,7 @@ final class ShardParts {
 
     void leaveIfDismissed() {
         if (driver.isDismissed()) {
-            throw new ShardCancellation();
+            throw cancellation;
         }
     }
 

@@ -69,22 +69,22 @@ final class Frontier {
     /** Visits every object, and all that those visits find. Boxes are passed over. */
     void drain(List<? extends Visitor> visitors, Paging paging) {
         while (!batches.isEmpty()) {
-            paging.poll().run();
             if (batches.size() < MANY_BATCHES) {
-                work(visitors.getFirst(), MANY_BATCHES);
+                work(visitors.getFirst(), MANY_BATCHES, paging);
             } else {
-                paging.forEach(visitors, Long.MAX_VALUE, visitor -> work(visitor, BATCHES_PER_ROUND));
+                paging.forEach(visitors, Long.MAX_VALUE, visitor -> work(visitor, BATCHES_PER_ROUND, paging));
             }
         }
     }
 
-    private void work(Visitor visitor, int mostBatches) {
+    private void work(Visitor visitor, int mostBatches, Paging paging) {
         var prefetcher = new Prefetcher(object -> {
             if (object != null && !References.isBox(object)) {
                 visitor.visit(object);
             }
         });
         for (int done = 0; done < mostBatches; done++) {
+            paging.poll().run();
             Object[] batch = visitor.found.size > 0 ? visitor.found.take() : poll();
             if (batch == null) {
                 break;

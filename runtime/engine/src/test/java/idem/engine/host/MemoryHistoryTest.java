@@ -2,6 +2,7 @@ package idem.engine.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -11,12 +12,30 @@ class MemoryHistoryTest {
         var history = new MemoryHistory(0, false);
         history.tasksShared();
 
-        history.countRestart();
+        history.countRestart(true);
         assertThat(history.restarts()).isZero();
         assertThat(history.runsTasksInTurn()).isTrue();
 
-        history.countRestart();
+        history.countRestart(true);
         assertThat(history.restarts()).isOne();
+    }
+
+    @Test
+    void shardsAreBlamedForARestartOnlyIfTheirRunIsAndItsTasksRanInTurn() {
+        var history = new MemoryHistory(0, false);
+        var tenants = new MemoryHistory.Tenants(3, List.of(1));
+
+        history.seeTenants(tenants);
+        history.countRestart(false);
+        assertThat(history.culprits()).isNull();
+
+        history.tasksShared();
+        history.countRestart(true);
+        assertThat(history.culprits()).isNull();
+
+        history.seeTenants(tenants);
+        history.countRestart(true);
+        assertThat(history.culprits()).isEqualTo(tenants);
     }
 
     @Test

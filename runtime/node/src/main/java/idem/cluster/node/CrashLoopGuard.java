@@ -2,6 +2,7 @@ package idem.cluster.node;
 
 import idem.engine.host.MemoryHistory;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -12,11 +13,14 @@ import org.jspecify.annotations.Nullable;
  * the node leaves each run's {@link MemoryHistory} for its next life, whose hosts tell the coordinators.
  *
  * <p>The note has a run's tag, {@code x}, its count of restarts, {@code s} if its tasks must run in turn, and a comma, for each such run.
+ * If the run is to blame, an epoch and its shards come before the comma, each after a colon.
  */
 final class CrashLoopGuard {
     static final int MOST_NOTE_CHARS = 4096;
     private static final int MOST_CHARS_PER_RUN = 40;
-    private static final Pattern NOTED = Pattern.compile("(-?\\d+)x(\\d+)(s?),");
+    private static final Pattern NOTED = Pattern.compile("(-?\\d+)x(\\d+)(s?)([:\\d]*),");
+
+    private static final int MOST_CHARS_PER_NUMBER = 11;
 
     /** If no run is on the cores, those are suspected that have ever allocated this part of the heap. */
     private static final int NOTABLE_DIVISOR = 8;
@@ -31,6 +35,11 @@ final class CrashLoopGuard {
             this.tag = tag;
             this.history = history;
         }
+
+        boolean isSuspect(long notableBytes) {
+            RunWorkers share = workers;
+            return share != null && (!share.isResting() || share.allocatedByEndedTasks() > notableBytes);
+        }
     }
 
     private final StringBuilder note = new StringBuilder(MOST_NOTE_CHARS);
@@ -43,11 +52,11 @@ final class CrashLoopGuard {
                 .map(run -> new Attempt(
                         Long.parseLong(run.group(1)),
                         new MemoryHistory(
-                                Integer.parseInt(run.group(2)), !run.group(3).isEmpty())))
+                                Integer.parseInt(run.group(2)), !run.group(3).isEmpty(), culpritsIn(run.group(4)))))
                 .toArray(Attempt[]::new);
         // Linking a call allocates, so each is made once now.
-        write(new Attempt(0, new MemoryHistory(1, true)));
-        suspectRuns();
+        write(new Attempt(0, new MemoryHistory(1, true, culpritsIn(":0:0"))));
+        suspectRuns(false);
     }
 
     /** Takes the attempts that are to have hosts, and forgets the others. */
@@ -72,10 +81,20 @@ final class CrashLoopGuard {
         return attempt.history;
     }
 
-    /** Counts the restart that is about to come against the runs on the cores. The guard has asked all to rest by now. It allocates nothing. */
-    void suspectRuns() {
-        if (!suspect(Long.MAX_VALUE)) {
-            var _ = suspect(Runtime.getRuntime().maxMemory() / NOTABLE_DIVISOR);
+    /**
+     * Counts the restart that is about to come against the runs on the cores. The guard has asked all to rest by now. It allocates nothing.
+     *
+     * @param isHeapFull whether the guard would have stopped a run, and so a lone suspect
+     */
+    void suspectRuns(boolean isHeapFull) {
+        long notableBytes = countSuspects(Long.MAX_VALUE) > 0
+                ? Long.MAX_VALUE
+                : Runtime.getRuntime().maxMemory() / NOTABLE_DIVISOR;
+        boolean isAlone = countSuspects(notableBytes) == 1;
+        for (Attempt attempt : attempts) {
+            if (attempt.isSuspect(notableBytes)) {
+                attempt.history.countRestart(isHeapFull && isAlone);
+            }
         }
     }
 
@@ -88,16 +107,12 @@ final class CrashLoopGuard {
         return note;
     }
 
-    private boolean suspect(long notableBytes) {
-        boolean any = false;
+    private int countSuspects(long notableBytes) {
+        int count = 0;
         for (Attempt attempt : attempts) {
-            RunWorkers workers = attempt.workers;
-            if (workers != null && (!workers.isResting() || workers.allocatedByEndedTasks() > notableBytes)) {
-                attempt.history.countRestart();
-                any = true;
-            }
+            count += attempt.isSuspect(notableBytes) ? 1 : 0;
         }
-        return any;
+        return count;
     }
 
     private void write(Attempt attempt) {
@@ -108,7 +123,27 @@ final class CrashLoopGuard {
             if (history.runsTasksInTurn()) {
                 note.append('s');
             }
+            write(history.culprits());
             note.append(',');
         }
+    }
+
+    private void write(MemoryHistory.@Nullable Tenants culprits) {
+        int room = (MOST_NOTE_CHARS - note.length()) / MOST_CHARS_PER_NUMBER - 2;
+        if (culprits != null && culprits.shards().size() <= room) {
+            note.append(':').append(culprits.epoch());
+            // An iterator would be an allocation.
+            for (int i = 0; i < culprits.shards().size(); i++) {
+                note.append(':').append(culprits.shards().get(i).intValue());
+            }
+        }
+    }
+
+    private static MemoryHistory.@Nullable Tenants culpritsIn(String noted) {
+        List<Integer> numbers =
+                Stream.of(noted.split(":", -1)).skip(1).map(Integer::valueOf).toList();
+        return numbers.isEmpty()
+                ? null
+                : new MemoryHistory.Tenants(numbers.getFirst(), numbers.subList(1, numbers.size()));
     }
 }

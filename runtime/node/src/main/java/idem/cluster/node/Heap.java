@@ -161,7 +161,8 @@ final class Heap {
 
     /** Returns {@link idem.cluster.protocol.Load#heapPercent}. If that is of interest, a {@link #tidy} will soon rid it of garbage. Any thread may call it. */
     int weigh(int percentOfInterest) {
-        int percent = (int) (100 * Math.max(0, oldBytes() - IDLE_BYTES - reserveBytes()) / maxBytes);
+        int percent = (int)
+                (100 * Math.max(0, oldBytes() - IDLE_BYTES - reserveBytes() - HeapTripwire.RESERVE_BYTES) / maxBytes);
         weighingWanted = percent > percentOfInterest;
         return percent;
     }
@@ -185,8 +186,8 @@ final class Heap {
         return usedBytes() > NEARLY_FULL * maxBytes && oldExceeds(OLD_NEARLY_FULL);
     }
 
-    boolean isFull(long liveBytes) {
-        return liveBytes > NEARLY_FULL * maxBytes;
+    static boolean isFull(long liveBytes) {
+        return liveBytes > NEARLY_FULL * Runtime.getRuntime().maxMemory();
     }
 
     /** Collects everything, and returns what is left. */
@@ -204,7 +205,7 @@ final class Heap {
                 .getValue());
     }
 
-    private static long usedBytes() {
+    static long usedBytes() {
         return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
     }
 

@@ -53,6 +53,7 @@ final class MemoryGuard implements AutoCloseable {
 
     private final Map<RunWorkers, Ward> runs = new ConcurrentHashMap<>();
     private final LongSupplier nanoClock;
+    private final HeapTripwire tripwire;
     private @Nullable Thread thread;
     private volatile @Nullable Heap watched;
     private int turns;
@@ -65,6 +66,7 @@ final class MemoryGuard implements AutoCloseable {
 
     MemoryGuard(LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
+        tripwire = new HeapTripwire(nanoClock);
     }
 
     /** The thread and the heap's reserve exist only while there are runs. */
@@ -77,7 +79,13 @@ final class MemoryGuard implements AutoCloseable {
         }
         if (thread == null) {
             thread = Thread.ofPlatform().name("memory-guard").daemon().start(this::run);
+            tripwire.start();
         }
+    }
+
+    /** See {@link HeapTripwire#whenHopeless}. */
+    void whenHopeless(Runnable action) {
+        tripwire.whenHopeless(action);
     }
 
     SharedHeap roomOf(RunWorkers run) {
@@ -85,7 +93,7 @@ final class MemoryGuard implements AutoCloseable {
             @Override
             public boolean isFull() {
                 Heap heap = watched;
-                return heap != null && heap.seemsFull() && heap.isFull(lastingBytes(heap));
+                return heap != null && heap.seemsFull() && Heap.isFull(lastingBytes(heap));
             }
 
             @Override
@@ -122,6 +130,7 @@ final class MemoryGuard implements AutoCloseable {
         if (runs.isEmpty()) {
             thread = null;
             watched = null;
+            tripwire.stop();
         }
         return thread != null;
     }
@@ -143,8 +152,9 @@ final class MemoryGuard implements AutoCloseable {
 
     private void guard(Heap heap) throws InterruptedException {
         List<RunWorkers> all = List.copyOf(runs.keySet());
-        all.stream().filter(RunWorkers::isStarved).forEach(run -> fail(run, heap));
+        all.stream().filter(RunWorkers::areStarved).forEach(run -> fail(run, heap));
         heap.observePassing(passingBytes());
+        tripwire.measure(excusedBytes(heap));
         heap.lookAhead();
         heap.tidy();
         if (heap.seemsFull()) {
@@ -152,8 +162,10 @@ final class MemoryGuard implements AutoCloseable {
             if (culprit.isPresent()) {
                 fail(largestShelterer().orElse(culprit.get()), heap);
                 // It lets go of its memory in tasks of its own, and no other run must be blamed meanwhile.
-                waitWhile(() -> heap.isFull(lastingBytes(heap)), OVERRUN_MS, TRIAL_MS);
+                waitWhile(() -> Heap.isFull(lastingBytes(heap)), OVERRUN_MS, TRIAL_MS);
             }
+        } else {
+            tripwire.arm(all);
         }
         if (all.size() > 1 && heap.isTight()) {
             rest(all);
@@ -175,7 +187,7 @@ final class MemoryGuard implements AutoCloseable {
         long liveBytes = lastingBytes(heap);
         List<RunWorkers> overrunning =
                 all.stream().filter(run -> !run.isResting()).toList();
-        if (heap.isFull(liveBytes) && !overrunning.isEmpty()) {
+        if (Heap.isFull(liveBytes) && !overrunning.isEmpty()) {
             // A task that can't be held, such as a checkpoint, may leave no room in which to measure a turn.
             if (all.size() == 1) {
                 waitWhile(() -> !all.getFirst().isResting(), LONE_OVERRUN_MS, 1);
@@ -188,13 +200,13 @@ final class MemoryGuard implements AutoCloseable {
             liveBytes = lastingBytes(heap);
             if (overrunning.size() == 1
                     && !overrunning.getFirst().isResting()
-                    && heap.isFull(liveBytes)
+                    && Heap.isFull(liveBytes)
                     && isClear(liveBytes - before, heap)) {
                 return Optional.of(overrunning.getFirst());
             }
         }
         long deadlineNs = nanoClock.getAsLong() + PATIENCE.toNanos();
-        while (heap.isFull(liveBytes) && !all.isEmpty()) {
+        while (Heap.isFull(liveBytes) && !all.isEmpty()) {
             for (RunWorkers run : all) {
                 giveTurn(run, TRIAL_MS, (heap.maxBytes() - liveBytes) / 8);
                 long before = liveBytes;
@@ -203,7 +215,7 @@ final class MemoryGuard implements AutoCloseable {
             }
             var most = Collections.max(growth.entrySet(), Map.Entry.comparingByValue());
             boolean clear = isClear(most.getValue(), heap);
-            if (heap.isFull(liveBytes) && (clear || nanoClock.getAsLong() - deadlineNs > 0)) {
+            if (Heap.isFull(liveBytes) && (clear || nanoClock.getAsLong() - deadlineNs > 0)) {
                 return Optional.of(most.getKey());
             }
         }
@@ -226,8 +238,13 @@ final class MemoryGuard implements AutoCloseable {
     /** Collects everything, and returns what is left that a run could be blamed for. */
     private long lastingBytes(Heap heap) {
         BlockPool.dropShared();
-        long liveBytes = heap.liveBytes();
-        return liveBytes - Math.min(passingBytes(), heap.maxBytes() / EXCUSED_DIVISOR);
+        tripwire.excuseCollection();
+        long liveBytes = heap.liveBytes() - tripwire.heldBytes();
+        return liveBytes - excusedBytes(heap);
+    }
+
+    private long excusedBytes(Heap heap) {
+        return Math.min(passingBytes(), heap.maxBytes() / EXCUSED_DIVISOR);
     }
 
     private long passingBytes() {
@@ -268,6 +285,7 @@ final class MemoryGuard implements AutoCloseable {
         if (ward != null) {
             String why = MachineErrors.fullHeap(heap.maxBytes());
             ward.fail().accept(why);
+            tripwire.disarm();
             forget(run);
             LOG.warn("stopping a run here: {}", why);
         }

@@ -214,6 +214,7 @@ public final class Node implements AutoCloseable {
         member.membership().alsoSeekAt(machine.notes.knownNodes());
         member.start();
         logs.start();
+        workers.whenHeapIsHopeless(watchdog::restartForFullHeap);
         watchdog.start();
     }
 

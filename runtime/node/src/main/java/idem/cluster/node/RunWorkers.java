@@ -87,9 +87,14 @@ final class RunWorkers implements Threads {
         return allocated.sum();
     }
 
-    /** Says whether a task ended for lack of memory, and left its work half done. */
-    boolean isStarved() {
+    @Override
+    public boolean areStarved() {
         return starved;
+    }
+
+    /** Acts as if one of the run's tasks had ended for lack of memory, and left its work half done. It allocates nothing. */
+    void starve() {
+        starved = true;
     }
 
     /** Starts no more of the run's tasks until {@link #release}. */
@@ -121,7 +126,7 @@ final class RunWorkers implements Threads {
                 task.run();
             }
         } catch (OutOfMemoryError e) {
-            starved = true;
+            starve();
         } finally {
             running.remove(Thread.currentThread());
             unfinished.decrementAndGet();

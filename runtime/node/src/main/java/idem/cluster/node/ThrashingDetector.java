@@ -2,7 +2,9 @@ package idem.cluster.node;
 
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 
 /**
@@ -35,9 +37,20 @@ final class ThrashingDetector {
         var _ = tick() || hasLasted();
     }
 
+    /** Waits for about so long, and says whether the thread may go on. {@link Thread#sleep} would allocate. */
+    static boolean pause(Duration time) {
+        LockSupport.parkNanos(time.toNanos());
+        return !Thread.currentThread().isInterrupted();
+    }
+
     /** Says whether the process is thrashing just now. */
     boolean tick() {
-        boolean thrashes = isFull() && pausedMs() - pausedMsThen > COLLECTING * elapsedMs();
+        return tick(isFull());
+    }
+
+    /** Does the same, for a caller that has its own sign of a full heap. */
+    boolean tick(boolean isFull) {
+        boolean thrashes = isFull && pausedMs() - pausedMsThen > COLLECTING * elapsedMs();
         if (!thrashes) {
             beginWindow();
         }
@@ -46,7 +59,11 @@ final class ThrashingDetector {
 
     /** Says whether it has done so for too long. */
     boolean hasLasted() {
-        return elapsedMs() >= WINDOW_MS && collections() - collectionsThen >= LEAST_COLLECTIONS;
+        return hasLasted(WINDOW_MS, LEAST_COLLECTIONS);
+    }
+
+    boolean hasLasted(long leastMs, int leastCollections) {
+        return elapsedMs() >= leastMs && collections() - collectionsThen >= leastCollections;
     }
 
     private long elapsedMs() {
@@ -58,7 +75,7 @@ final class ThrashingDetector {
         return runtime.totalMemory() - runtime.freeMemory() >= FULL * runtime.maxMemory();
     }
 
-    private void beginWindow() {
+    void beginWindow() {
         sinceNs = nanoClock.getAsLong();
         collectionsThen = collections();
         pausedMsThen = pausedMs();

@@ -61,6 +61,8 @@ final class Watchdog implements AutoCloseable {
         this.health = health;
         this.breakdown = breakdown;
         this.thrashing = new ThrashingDetector(nanoClock);
+        // Linking a call allocates, so these are made once now.
+        var _ = Heap.isFull(Heap.usedBytes());
         this.restart = settings.ownsProcess() ? new Restart() : null;
         this.disk = new DiskProbe(data.probe(), TICKS_BETWEEN_PROBES, write -> {
             var _ = caughtUp.get()
@@ -75,6 +77,11 @@ final class Watchdog implements AutoCloseable {
         thread.start();
     }
 
+    /** Any thread may call it, and it allocates nothing. */
+    void restartForFullHeap() {
+        restartForMemory(outOfHeap, true);
+    }
+
     void stackRanOut() {
         disabledClasses.stackRanOut();
     }
@@ -85,10 +92,9 @@ final class Watchdog implements AutoCloseable {
     }
 
     private void run() {
-        while (true) {
+        while (ThrashingDetector.pause(TICK)) {
             try {
                 reviewFailedCheck();
-                Thread.sleep(TICK);
                 // On a full heap each allocation costs a whole collection, so the other checks wait.
                 if (!thrashing.tick()) {
                     breakdown
@@ -101,15 +107,13 @@ final class Watchdog implements AutoCloseable {
                         disabledClasses.tick().ifPresent(this::restartFor);
                     }
                 } else if (thrashing.hasLasted()) {
-                    restartForMemory(outOfHeap);
+                    restartForMemory(outOfHeap, Heap.isFull(Heap.usedBytes()));
                 }
             } catch (OutOfMemoryError e) {
                 // Watching the heap needs no memory, and comes first in the next round.
             } catch (LinkageError | RuntimeException e) {
                 // What the checks themselves need may be what is disabled.
                 failedCheck = e;
-            } catch (InterruptedException e) {
-                return;
             }
         }
     }
@@ -124,17 +128,17 @@ final class Watchdog implements AutoCloseable {
     }
 
     private void restartFor(String disabledClass) {
-        restartForMemory(Restart.lastWords(MachineErrors.whyDisabled(disabledClass)));
+        restartForMemory(Restart.lastWords(MachineErrors.whyDisabled(disabledClass)), false);
     }
 
-    private void restartForMemory(byte[] lastWords) {
+    private synchronized void restartForMemory(byte[] lastWords, boolean isHeapFull) {
         if (restart != null) {
-            suspects.suspectRuns();
+            suspects.suspectRuns(isHeapFull);
             restart(lastWords);
         }
     }
 
-    private void restart(byte[] lastWords) {
+    private synchronized void restart(byte[] lastWords) {
         if (restart != null) {
             restart.now(lastWords, suspects.noteForNextLife());
         }

@@ -83,6 +83,11 @@ final class Workers implements AutoCloseable {
         return suspects;
     }
 
+    /** See {@link HeapTripwire#whenHopeless}. */
+    void whenHeapIsHopeless(Runnable action) {
+        guard.whenHopeless(action);
+    }
+
     long comingPauseMs() {
         return guard.comingPauseMs();
     }

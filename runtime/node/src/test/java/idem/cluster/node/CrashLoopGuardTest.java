@@ -3,6 +3,7 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.host.MemoryHistory;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Phaser;
 import org.junit.jupiter.api.AutoClose;
@@ -55,6 +56,15 @@ class CrashLoopGuardTest {
         assertThat(suspects.add(7, new RunWorkers(pool)).restarts()).isZero();
     }
 
+    @Test
+    void theShardsThatWereToBlameAreKeptUntilAHostHasThem() {
+        String note =
+                new CrashLoopGuard("101x0s,-107x1:12:0:3,").noteForNextLife().toString();
+
+        assertThat(historyOf(7, note).culprits()).isEqualTo(new MemoryHistory.Tenants(12, List.of(0, 3)));
+        assertThat(historyOf(1, note).culprits()).isNull();
+    }
+
     private MemoryHistory historyOf(long run, String note) {
         return lifeAfter(note).add(run, new RunWorkers(pool));
     }
@@ -78,7 +88,7 @@ class CrashLoopGuardTest {
             });
         }
         steps.arriveAndAwaitAdvance();
-        suspects.suspectRuns();
+        suspects.suspectRuns(true);
         steps.arriveAndAwaitAdvance();
         return suspects.noteForNextLife().toString();
     }
