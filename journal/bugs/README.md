@@ -87,6 +87,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [fallback-names-a-lost-chunk](fallback-names-a-lost-chunk.md): A run that had lost a chunk of an open result went back to its fallback for ever.
 - [false-stall-runs-a-sound-run-out-of-memory](false-stall-runs-a-sound-run-out-of-memory.md): A stall that was none ran a sound run out of memory.
 - [faults-put-off-the-end](faults-put-off-the-end.md): Steady faults kept a run from ending after its last result.
+- [fetch-across-restarts-calls-results-gone](fetch-across-restarts-calls-results-gone.md): Across two restarts, `results` said that saved results had no intact copy.
 - [finished-run-is-not-computed-again](finished-run-is-not-computed-again.md): A restored run computed nothing again if a voter's log had it as finished.
 - [first-try-of-a-deleted-run-returns](first-try-of-a-deleted-run-returns.md): An uncommitted submission escapes its run's tombstone.
 - [forgotten-run-is-called-deleted](forgotten-run-is-called-deleted.md): A forgotten run is called deleted, if another with its number was.
@@ -159,6 +160,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [key-starts-a-second-run-beside-a-forgotten-one](key-starts-a-second-run-beside-a-forgotten-one.md): A key started a second run while a live disk knew the first.
 - [key-takes-another-program-after-an-upgrade](key-takes-another-program-after-an-upgrade.md): After an upgrade, a key gave a changed program the old program's results.
 - [key-takes-one-program-for-another](key-takes-one-program-for-another.md): `--key` took one of a jar's programs for another.
+- [killed-clients-upload-blocks-a-run](killed-clients-upload-blocks-a-run.md): Each restart made garbage young again.
 - [lagging-voter-refuses-new-seats](lagging-voter-refuses-new-seats.md): A voter that had missed a change of seats refused the new ones.
 - [lagging-voter-surveys-old-seats](lagging-voter-surveys-old-seats.md): After a power cut, a voter that had missed a change of seats never reopened.
 - [large-task-holds-its-shard](large-task-holds-its-shard.md): One task with a large argument stopped every object of its shard.
@@ -230,6 +232,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [oasis-counts-a-waiting-period-as-a-deductible](oasis-counts-a-waiting-period-as-a-deductible.md): `oasis` refunded a waiting period under a maximum deductible.
 - [oasis-empty-footprint-loses-nothing](oasis-empty-footprint-loses-nothing.md): `oasis` gave losses of 0 for a table with only a header.
 - [oasis-ignores-building-counts](oasis-ignores-building-counts.md): `oasis` passed over tables that it did not know.
+- [oasis-ignores-model-settings](oasis-ignores-model-settings.md): `oasis` passed over the model's settings.
+- [oasis-ignores-ri-layers](oasis-ignores-ri-layers.md): `oasis` counted treaties by their folders.
 - [oasis-ignores-zipped-settings](oasis-ignores-zipped-settings.md): `oasis` passed over `settings.csv.gz`.
 - [oasis-pays-a-loss-equal-to-the-franchise](oasis-pays-a-loss-equal-to-the-franchise.md): `oasis` paid in full a loss that equals the franchise.
 - [oasis-pays-layers-many-times](oasis-pays-layers-many-times.md): `oasis` overpaid policies with layers below the top level.
@@ -262,6 +266,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [oversized-entry-hangs-the-run](oversized-entry-hangs-the-run.md): A long name kept a run from ever saving.
 - [own-code-taken-for-a-library](own-code-taken-for-a-library.md): A program's own call of Math.random was accepted in another root package.
 - [pair-with-a-broken-link-waits](pair-with-a-broken-link-waits.md): One broken link stopped three nodes, if it broke while the third restarted.
+- [parquet-calls-sparks-zstd-damaged](parquet-calls-sparks-zstd-damaged.md): A sound Zstandard page was called damaged.
+- [parquet-shifts-sparks-legacy-dates](parquet-shifts-sparks-legacy-dates.md): Early dates in Spark's legacy calendar were shifted.
 - [part-fails-a-sound-run-with-many-failures](part-fails-a-sound-run-with-many-failures.md): A part failed a sound record with over 1,000 failures of a class whose name is not ASCII.
 - [parts-miss-a-circle-of-waits](parts-miss-a-circle-of-waits.md): An audit in parts missed a circle of waits.
 - [parts-pass-a-merge-that-never-ran](parts-pass-a-merge-that-never-ran.md): Every part passed a merge that would have waited for a silent sender.
@@ -396,6 +402,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [small-results-use-up-the-inodes](small-results-use-up-the-inodes.md): Small results used up the inodes, and after the next election the cluster never answered.
 - [small-shared-parts-are-copied](small-shared-parts-are-copied.md): Small parts of a shared value count as each holder's own.
 - [snapshot-takes-the-logs-room](snapshot-takes-the-logs-room.md): A snapshot that had no room took what was left for the log.
+- [some-runs-fail-in-an-upgrade](some-runs-fail-in-an-upgrade.md): A run whose wiring had read over 256 MiB failed in an upgrade.
 - [spawn-rules-skipped](spawn-rules-skipped.md): The rules on a child's interface were skipped when reflection threw.
 - [spill-restart-says-null](spill-restart-says-null.md): A restart for an unreadable spill gave `null` as its reason.
 - [spilling-node-waits-for-a-commit](spilling-node-waits-for-a-commit.md): A node that spills can still stop its objects for a commit.
@@ -416,6 +423,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [stream-of-large-values-is-never-forgotten](stream-of-large-values-is-never-forgotten.md): A stream or history of large values was forgotten at one value a commit.
 - [submitted-file-is-not-synced](submitted-file-is-not-synced.md): A power cut could take a run out of the file `submitted`.
 - [submitter-chooses-identity-and-origin](submitter-chooses-identity-and-origin.md): A submitter could take a deleted run's identity.
+- [submitter-is-not-sandboxed](submitter-is-not-sandboxed.md): Nodes ran whatever first state a submitter sent.
 - [substitute-skips-an-override](substitute-skips-an-override.md): A rewrite skipped the program's own override of a JDK method.
 - [successor-and-founder-evict-each-other](successor-and-founder-evict-each-other.md): Two nodes under one host name replaced each other without end.
 - [successor-loses-its-seat-at-a-drain](successor-loses-its-seat-at-a-drain.md): A node at a removed one's address lost its replica at a mere drain.
@@ -441,6 +449,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [two-ups-lose-the-nodes](two-ups-lose-the-nodes.md): After two `cluster up`s at once, `down` could not stop the nodes.
 - [unacked-batches-store-large-values](unacked-batches-store-large-values.md): Small batches that were not yet acked made checkpoints store large values.
 - [unborn-child-escapes-the-replay-check](unborn-child-escapes-the-replay-check.md): The futures of a child that a replay is slow to spawn are not compared.
+- [unfit-spare-holds-the-group-up](unfit-spare-holds-the-group-up.md): A spare that could take no replica held the group up.
 - [unknown-object-is-no-bad-usage](unknown-object-is-no-bad-usage.md): `status --object` exited with 1 for a name that the run does not have.
 - [unlike-jdk-objects-are-the-same](unlike-jdk-objects-are-the-same.md): == was true for some of the JDK's objects that are not the same.
 - [unread-digest-empties-the-ledger](unread-digest-empties-the-ledger.md): One error in reading a snapshot's digest left a voter with an empty ledger.

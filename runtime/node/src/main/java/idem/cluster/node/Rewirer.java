@@ -3,7 +3,9 @@ package idem.cluster.node;
 import idem.api.InvalidInputException;
 import idem.cluster.input.WiringFiles;
 import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.ProgramDigest;
 import idem.cluster.ledger.Rewiring;
+import idem.cluster.ledger.StoredBlobs;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.transport.Build;
@@ -17,6 +19,7 @@ import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 import idem.verifier.input.UnreadableInputError;
 import idem.verifier.program.CheckedProgram;
+import idem.verifier.program.Originals;
 import idem.verifier.refusal.RefusedException;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -90,32 +93,54 @@ final class Rewirer {
             return wire(request);
         } catch (RefusedException refused) {
             return new Reply.Refused("the check now refuses it, for " + SecondCheck.describe(refused));
+        } catch (IOException e) {
+            return new Reply.Refused("the node can't write the jar to its temporary folder (" + e + ")");
         } catch (BadProgramException | InvalidInputException | UnreadableInputError | MalformedException e) {
             return new Reply.Refused(String.valueOf(e.getMessage()));
         }
     }
 
-    private Reply wire(Request.Rewire request) {
+    private Reply wire(Request.Rewire request) throws IOException {
         WiringFiles files = WiringFiles.CODEC.decode(fetch(request.files()));
-        ProgramSource source = ProgramSource.of(SecondCheck.decode(fetch(request.originals())));
+        byte[] sent = fetch(request.originals());
+        Origin origin = request.claimed();
+        ClaimedOrigin claim = origin == null
+                ? null
+                : new ClaimedOrigin(fetch(origin.jar()), StoredBlobs.inputHashes(fetch(origin.inputs())));
+
+        Originals code = SecondCheck.decode(sent);
+        ProgramSource source = claim == null ? ProgramSource.of(code) : claim.source(code);
         CheckedProgram program = Verifier.check(source, files.open(this::fetch), WIRING_LIMIT);
         if (!files.handedOver().keySet().containsAll(program.input().files().keySet())) {
             return new Reply.Refused("its wiring now hands other files to its objects");
         }
-        Submission plain = Submission.of(program, request.nodes(), request.cores(), _ -> {}, files::handedOver);
+        if (claim == null) {
+            // The first check may have read class files that this one did not, and that a third build's will need.
+            return new Reply.Rewired(cutAndStore(program, files, sent, request), ProgramDigest.UNKNOWN);
+        }
+        return claim.objectionTo(program, files)
+                .or(() -> files.objectionTo(program.input(), this::fetch))
+                .<Reply>map(Reply.Refused::new)
+                .orElseGet(() -> new Reply.Rewired(
+                        cutAndStore(program, files, SecondCheck.encode(program.originals()), request),
+                        ProgramDigest.of(program.originals(), claim.jar())));
+    }
+
+    private Rewiring cutAndStore(CheckedProgram program, WiringFiles files, byte[] originals, Request.Rewire request) {
+        Request.Cut cut = request.cut();
+        Submission plain = Submission.of(program, cut.nodes(), cut.cores(), _ -> {}, files::handedOver);
         Submission submission = request.isAudited() ? plain.audited() : plain;
-        // The first check may have read class files that this one did not, and that a third build's will need.
-        List<BlobRef> packs = Stream.concat(submission.packs().stream(), Stream.of(fetch(request.originals())))
+        List<BlobRef> packs = Stream.concat(submission.packs().stream(), Stream.of(originals))
                 .map(this::store)
                 .toList();
-        return new Reply.Rewired(new Rewiring(
+        return new Rewiring(
                 Build.describe(),
                 Runtime.version().toString(),
                 Origin.codeSha256Of(program),
                 store(submission.plan()),
                 packs,
                 submission.shards(),
-                submission.line()));
+                submission.line());
     }
 
     private byte[] fetch(BlobRef blob) {
