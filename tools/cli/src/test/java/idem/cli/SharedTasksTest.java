@@ -24,6 +24,18 @@ class SharedTasksTest {
     }
 
     @Test
+    void norIfAllAreAwaitedAtOnceOnOneCore(@TempDir Path folder) throws IOException {
+        Path jar = folder.resolve("awaited.jar");
+        Jars.pack(Path.of("target/test-classes"), "idem/samples/AwaitedTasks", jar);
+        Path out = folder.resolve("out");
+
+        var run = Invocation.of("run", jar, "--out", out, "--nodes", 1, "--heap", "256m", "--cores", 1);
+
+        assertThat(run.exitCode()).as(run.err()).isZero();
+        assertThat(out.resolve("total.txt")).hasContent(Long.toString(20L * 20_000 * 128 * 200));
+    }
+
+    @Test
     void norDoTheyFailTheRunIfTheyFollowSmallOnes(@TempDir Path folder) throws IOException {
         Path jar = folder.resolve("growing.jar");
         Jars.pack(Path.of("target/test-classes"), "idem/samples/GrowingTasks", jar);

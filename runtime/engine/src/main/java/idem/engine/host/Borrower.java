@@ -104,7 +104,7 @@ final class Borrower {
             if (next == null) {
                 loans.decrementAndGet();
                 results.complete(tasks.results());
-            } else if (!closed) {
+            } else if (!closed && !slot.areStarved()) {
                 slot.execute(this::runSlice, new Demand(false, null, next));
             }
         }

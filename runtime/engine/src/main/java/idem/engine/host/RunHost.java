@@ -280,7 +280,7 @@ public final class RunHost implements AutoCloseable {
      * of memory may have left work half done, so this host starts none of those, and {@link #isSpent} instead.
      */
     public synchronized void outOfMemory(String why) {
-        if (!adopter.hasRecentShards()) {
+        if (!adopter.hasRecentShards() && !sharing.history().isSharingTasks()) {
             // No placement is to blame.
             fail(why, true);
         } else if (lifecycle.runOutOfMemory(why, sharing.history().isSharingTasks())) {
@@ -419,8 +419,7 @@ public final class RunHost implements AutoCloseable {
     private void receive(int fromNode, TaskLoan loan) {
         switch (loan) {
             case TaskLoan.Out out -> {
-                var _ = world.thenAccept(
-                        surroundings -> borrower.borrow(fromNode, out, surroundings, spotChecker.sample()));
+                var _ = world.thenAccept(surroundings -> sharing.borrow(fromNode, out, surroundings));
             }
             case TaskLoan.Back back -> takeBack(fromNode, back);
         }
@@ -432,7 +431,7 @@ public final class RunHost implements AutoCloseable {
     }
 
     private void offerRoom(int asker) {
-        if (borrower.hasRoom(cores)) {
+        if (sharing.hasRoom()) {
             TaskBacklog own = taskBacklog();
             network.toHost(asker, new Direction.Room(node, own.waitingNs(), (int) (1e3 * own.spareCores())).toPacket());
         }

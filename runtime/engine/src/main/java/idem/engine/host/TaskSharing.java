@@ -4,6 +4,7 @@ import idem.engine.ports.Threads;
 import idem.engine.replay.Sample;
 import idem.engine.scheduling.ShardScheduler;
 import idem.engine.shard.Shard;
+import idem.engine.shard.ShardEnvironment;
 import idem.engine.tasks.TaskLoan;
 import idem.engine.tasks.TaskQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Tasks that run side by side need more memory than they would in turn. So the loans that are out are limited by what their
  * shards' tasks have lately allocated, and one that outgrows the limit is given up. If the heap fills all the same, as when each begins
- * with one huge array, the node's next host for the run shares nothing. See journal/bugs/shared-tasks-fill-the-heap.md.
+ * with one huge array, the node's next host for the run shares and borrows nothing. See journal/bugs/shared-tasks-fill-the-heap.md.
  */
 final class TaskSharing {
     private static final int HEAP_PER_LOANED_BYTE = 4;
@@ -57,6 +58,19 @@ final class TaskSharing {
 
     void use(MemoryHistory nodesHistory) {
         history = nodesHistory;
+    }
+
+    /** Says whether it would take another node's tasks. */
+    boolean hasRoom() {
+        return !history.runsTasksInTurn() && borrower.hasRoom(cores);
+    }
+
+    /** Runs another node's tasks, or leaves them to it. The run must not fail if they fill the heap. */
+    void borrow(int lender, TaskLoan.Out loan, ShardEnvironment world) {
+        if (!history.runsTasksInTurn()) {
+            history.tasksShared();
+            borrower.borrow(lender, loan, world, sample.get());
+        }
     }
 
     /** What one loan may allocate. The worker that has the loan calls it. */
@@ -101,6 +115,11 @@ final class TaskSharing {
 
         void beforeSlice(Shard shard) {
             TaskQueue tasks = shard.tasks();
+            if (history.runsTasksInTurn()) {
+                tasks.runInTurn();
+            } else if (tasks.hasInterleaved()) {
+                history.tasksShared();
+            }
             isMeasuring = cores > 1 && !history.runsTasksInTurn() && tasks.size() > 0;
             if (isMeasuring) {
                 share(shard);

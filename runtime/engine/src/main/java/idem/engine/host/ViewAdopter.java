@@ -142,10 +142,10 @@ final class ViewAdopter {
 
     /** Lists the shards that a lack of memory is put down to. */
     List<Integer> shardsToBlame() {
+        Set<Integer> running =
+                Set.copyOf(runners.shardsThat(runner -> !runner.status().isEmpty()));
         List<Integer> peopled = recentShards.stream()
-                .filter(shard -> peopledShards.contains(shard)
-                        || (runners.get(shard) instanceof ShardRunner runner
-                                && !runner.status().isEmpty()))
+                .filter(shard -> peopledShards.contains(shard) || running.contains(shard))
                 .toList();
         return peopled.isEmpty() ? List.copyOf(recentShards) : peopled;
     }

@@ -24,6 +24,8 @@ final class Execution extends TaskActivity {
     /** How long the task has run since it last went to the back of the queue. */
     long stintNs;
 
+    boolean hasGivenWay;
+
     /** Null unless the task is being recorded. */
     @Nullable
     TaskRecording recording;

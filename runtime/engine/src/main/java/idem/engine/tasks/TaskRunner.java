@@ -33,6 +33,9 @@ public final class TaskRunner implements Dispatcher {
 
     private static final int SLICES_PER_STINT = 8;
 
+    /** Tasks that run in turn must still get past one that never ends. Each that outlasts its first stint doubles this. */
+    private static final long SLICES_PER_FIRST_STINT_IN_TURN = 4096;
+
     /** Tasks are timed together while that many take less than this, since reading the clock costs as much as a brief one. */
     private static final int MOST_TIMED_TOGETHER = 32;
 
@@ -58,6 +61,7 @@ public final class TaskRunner implements Dispatcher {
     private int timedTogether = 1;
     private long lookedNs;
     private long steps;
+    private long firstStintInTurnSlices = SLICES_PER_FIRST_STINT_IN_TURN;
     private long latestCaller;
     private @Nullable Sample sample;
 
@@ -201,9 +205,13 @@ public final class TaskRunner implements Dispatcher {
     private void rotateIfDue(Task suspended, long ranNs) {
         Execution execution = requireNonNull(suspended.execution);
         execution.stintNs += ranNs;
-        if (suspended.awaited && execution.stintNs >= SLICES_PER_STINT * sliceNs) {
+        boolean isLong = queue.runsInTurn && !execution.hasGivenWay;
+        if (suspended.awaited && execution.stintNs >= (isLong ? firstStintInTurnSlices : SLICES_PER_STINT) * sliceNs) {
+            firstStintInTurnSlices *= isLong ? 2 : 1;
             execution.stintNs = 0;
+            execution.hasGivenWay = true;
             queue.rotate();
+            queue.hasInterleaved |= requireNonNull(queue.first()).execution != execution;
         }
     }
 

@@ -103,7 +103,8 @@ final class HeapTripwire {
         if (!thrashing.tick(isStuck)) {
             allocatedBytesThen = allocatedBytes;
         } else if (thrashing.hasLasted(0, LEAST_COLLECTIONS) && mayBeFull(allocatedBytes) && reserve != null) {
-            if (loneRunOnTheCores() instanceof RunWorkers culprit) {
+            RunWorkers culprit = loneRunOnTheCores();
+            if (culprit != null) {
                 culprit.starve();
             }
             disarm();

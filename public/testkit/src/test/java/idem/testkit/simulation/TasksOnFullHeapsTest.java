@@ -1,0 +1,48 @@
+package idem.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.engine.host.MemoryHistory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TasksOnFullHeapsTest {
+    /** With one shard, the borrower has none of its own. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aNodeThatBorrowedTasksHaveFilledBorrowsNoMoreAndTheRunFinishes(int shards) {
+        var script = new Script(Workload.sized(TasksTest.Paced.class, "lag=30"), 2, shards);
+        script.runUntil(() -> script.count("tasks_borrowed") > 0);
+        Node borrower = script.cluster.nodes.get(1 - script.machineOf("worker").node.number);
+
+        GatheringTest.fill(script, borrower.number);
+
+        GatheringTest.assertFinishes(script);
+        assertThat(borrower.host.counters().get("tasks_borrowed"))
+                .as("by its next host")
+                .isZero();
+    }
+
+    @Test
+    void aRunGoesOnIfItFillsANodeWithSeveralTasksHalfDone() {
+        var script = new Script(Workload.sized(TasksTest.Hogged.class), 1, 1);
+        script.runUntilSaved(1);
+
+        GatheringTest.fill(script, 0);
+
+        GatheringTest.assertFinishes(script);
+    }
+
+    @Test
+    void tasksThatRunInTurnStillGetPastAVeryLongOne() {
+        var script = new Script(Workload.sized(TasksTest.Hogged.class), 1, 1);
+        script.runUntil(() -> script.state().execution().hasBegun());
+        script.cluster.nodes.getFirst().host.useHistory(new MemoryHistory(0, true));
+
+        script.runUntilSaved(1);
+
+        assertThat(script.cluster.timeline.nowNs()).isGreaterThan(4 * Timeline.SECOND);
+        assertThat(script.state().results().getFirst().name()).isEqualTo("quick");
+    }
+}

@@ -1,0 +1,47 @@
+package idem.samples;
+
+import idem.api.Future;
+import idem.api.Idem;
+import idem.api.Program;
+import idem.api.Publisher;
+import idem.api.Wiring;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Twenty tasks that each hold 20 MiB for many slices. Their futures are passed on, so all count as awaited. */
+public final class AwaitedTasks implements Program {
+    public interface Counter {
+        Future<Long> count(int passes);
+    }
+
+    @Override
+    public void wire(Wiring wiring) {
+        Publisher results = wiring.publisher("total.txt");
+        Counter counter = wiring.create("counter", Counter.class, passes -> Idem.task(AwaitedTasks::count, passes));
+        wiring.create("adder", Runnable.class, () -> {
+                    List<Future<Long>> counts = new ArrayList<>();
+                    for (int i = 0; i < 20; i++) {
+                        counts.add(counter.count(200));
+                    }
+                    long total = 0;
+                    for (Future<Long> count : counts) {
+                        total += count.get();
+                    }
+                    results.publish("total.txt", Long.toString(total));
+                })
+                .run();
+    }
+
+    private static long count(int passes) {
+        long[][] table = new long[20_000][128];
+        long cells = 0;
+        for (int pass = 0; pass < passes; pass++) {
+            for (long[] row : table) {
+                for (long cell : row) {
+                    cells += cell + 1;
+                }
+            }
+        }
+        return cells;
+    }
+}
