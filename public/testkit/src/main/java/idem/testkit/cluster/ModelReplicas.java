@@ -7,7 +7,7 @@ import idem.cluster.consensus.Replica;
 import idem.cluster.consensus.RestartMarker;
 import idem.cluster.consensus.VoterDisk;
 import idem.cluster.protocol.CommitWatermark;
-import idem.cluster.protocol.LogPosition;
+import idem.cluster.protocol.NotedProgress;
 import idem.cluster.protocol.VoterConfiguration;
 import idem.cluster.protocol.VoterId;
 import idem.cluster.protocol.VoterReport;
@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A model of the folders of one process's replicas. Their logs are never trimmed, and their disk never fills. */
@@ -134,13 +135,13 @@ final class ModelReplicas implements VoterDisk {
     }
 
     @Override
-    public LogPosition progress() {
+    public NotedProgress progress() {
         return server.progress;
     }
 
     @Override
-    public void keepProgress(LogPosition committed) {
-        server.progress = committed;
+    public void keepProgress(NotedProgress note) {
+        server.progress = note;
     }
 
     @Override
@@ -166,6 +167,11 @@ final class ModelReplicas implements VoterDisk {
     @Override
     public long uptimeNs() {
         return world.timeline.nowNs();
+    }
+
+    @Override
+    public long wallClockMs() {
+        return TimeUnit.NANOSECONDS.toMillis(uptimeNs()) + server.suspendedMs;
     }
 
     @Override

@@ -10,6 +10,7 @@ import idem.cluster.consensus.ReconfigurationMarker;
 import idem.cluster.consensus.RestartMarker;
 import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.LogPosition;
+import idem.cluster.protocol.NotedProgress;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.VoterConfiguration;
@@ -151,14 +152,13 @@ class OpenGroupBugsTest {
     }
 
     @Test
-    @OpenBug(name = "too-many-stale-disks", symptom = "was committed, and the leader of term")
     void evenIfTheyStoppedJustAfterTheOnlyLaterCommit() {
         restoreEveryVoter(0, _ -> {});
     }
 
     private static void takeBackTheClustersFolder(Server server) {
         server.growth = ReconfigurationMarker.NONE;
-        server.progress = LogPosition.EMPTY;
+        server.progress = NotedProgress.NONE;
     }
 
     /** The simulator fails any second history. */
@@ -320,6 +320,89 @@ class OpenGroupBugsTest {
 
         scene.world.boot(followers.getLast());
         assertCommits(scene);
+    }
+
+    /** No recovery is quicker than the pause. For all that the two can tell, the third has been through one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soDoesAMajorityThatWasPausedForAsLong(boolean withLeader) {
+        Scene scene = idle(3);
+        Server third = withLeader ? scene.followers().getFirst() : scene.world.leader();
+        scene.world.others(List.of(third)).forEach(voter -> scene.world.pause(voter, seconds(16)));
+        scene.world.kill(third, false);
+        assertWaitsFor(third, scene);
+    }
+
+    @Test
+    void orWhoseMachinesWereSuspended() {
+        Scene scene = idle(3);
+        Server third = scene.followers().getFirst();
+        scene.world.kill(third, false);
+        scene.world.others(List.of(third)).forEach(voter -> voter.suspendedMs += 16_000);
+        assertWaitsFor(third, scene);
+    }
+
+    @Test
+    void aMajorityGoesOnByItselfAfterAShorterPause() {
+        Scene scene = idle(3);
+        Server third = scene.followers().getFirst();
+        scene.world.others(List.of(third)).forEach(voter -> scene.world.pause(voter, seconds(14)));
+        scene.world.kill(third, false);
+        assertCommits(scene);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 5})
+    void allTheVotersGoOnAfterAPauseOfAnyLength(int voters) {
+        Scene scene = idle(voters);
+        scene.voters().forEach(voter -> scene.world.pause(voter, seconds(60)));
+        scene.pass(1);
+        assertCommits(scene);
+    }
+
+    private static void assertWaitsFor(Server silent, Scene scene) {
+        var answered = scene.simulation.client.ask(new Request.Status(), Reply.Status.class);
+        scene.pass(50);
+        assertThat(answered).isNotDone();
+        scene.world.boot(silent);
+        assertCommits(scene);
+    }
+
+    @Test
+    void aLoneVoterGoesOnAfterAPowerCutWithoutTheNodeThatItHadOnlyOfferedAReplica() {
+        Scene scene = idle(1);
+        World world = scene.world;
+        Server founder = world.leader();
+        world.boot(world.addServer());
+        stepUntil(world, () -> founder.partner != null);
+        scene.cutPower();
+
+        world.boot(founder);
+
+        assertCommits(scene);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void itDoesNotOnADiskFromThenOnceThePairHasFormed(long seed) {
+        var scene = new Scene(Periods.on(2, 2), 1, seed);
+        scene.finish();
+        World world = scene.world;
+        Server founder = world.leader();
+        Server partner = world.addServer();
+        world.boot(partner);
+        stepUntil(world, () -> founder.partner != null);
+        ModelDisk backup = founder.disk.copy();
+        var paired = new AtomicBoolean();
+        world.history.observe(entry -> paired.set(!entry.configuration.isChanging()
+                && entry.configuration.replicas().size() == 2));
+        stepUntil(world, paired::get);
+        scene.cutPower();
+        founder.disk = backup;
+
+        world.boot(founder);
+
+        assertWaitsFor(partner, scene);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package idem.cluster.leader;
 
+import idem.cluster.consensus.LocalVoters;
 import idem.cluster.consensus.Quorum;
 import idem.cluster.consensus.Replica;
 import idem.cluster.consensus.VoterDisk;
@@ -15,12 +16,12 @@ import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.CopyStatus;
 import idem.cluster.protocol.Leader;
-import idem.cluster.protocol.NodeReport;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.BlobCatalogue;
 import idem.cluster.store.Holders;
 import idem.cluster.time.Loop;
+import idem.cluster.time.RoundBatcher;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.Principal;
@@ -71,6 +72,8 @@ public final class Leadership implements BlobCatalogue {
     private final DrainAudit audit;
     private final NodeHandler nodes;
     private final RecoveryHandler recovery;
+    private final VoterNotes notes;
+    private final CompletableFuture<Void> rollCall;
     private final LateNodeNotifier lateNodes;
     private final NodeReaper reaper;
     private final FallbackKeeper fallbacks;
@@ -79,7 +82,7 @@ public final class Leadership implements BlobCatalogue {
     public Leadership(
             Leader self,
             Replica voter,
-            Map<Address, NodeReport> foreignDisks,
+            LocalVoters local,
             VoterDisk disk,
             Calls calls,
             RunPorts ports,
@@ -94,7 +97,7 @@ public final class Leadership implements BlobCatalogue {
                 self,
                 loop.random().nextLong() | 1,
                 voter,
-                new ReadBatcher(() -> Quorum.confirmsLedger(voter, self.term(), calls)),
+                new RoundBatcher(() -> Quorum.confirmsLedger(voter, self.term(), calls)),
                 loop);
         var _ = term.commit(new Entry.TermBegun(term.draw())).whenComplete((_, failure) -> {
             if (failure != null && !isOver()) {
@@ -109,12 +112,13 @@ public final class Leadership implements BlobCatalogue {
 
         this.replicationCheck = new ReplicationCheck(term, holders, policy);
         this.recovery = new RecoveryHandler(term, calls.generation());
+        this.notes = new VoterNotes(term, calls, recovery);
         var changeAudit = new ChangeAudit(term, policy, blobs, census, replicationCheck, recovery);
         this.replicas = new VoterReconfigurer(term, policy, changeAudit, disk, calls, clock);
         this.confirmations = new SaveConfirmer(term, holders, policy, replicas, calls);
         this.health = membership.health();
 
-        this.registrar = new Registrar(term, calls, replicas, membership::publish);
+        this.registrar = new Registrar(term, calls, replicas, recovery, membership::publish);
         this.queue = new RunQueue(term, clock, calls);
         this.coordinators = new Coordinators(term, replicationCheck, queue, ports, coordinating);
         health.preside(new Court(term, coordinators));
@@ -137,8 +141,12 @@ public final class Leadership implements BlobCatalogue {
                 planCheck,
                 new FirstWirings(term, clock, buildCalls));
         this.deletions = new DeletionHandler(term, indexes, ports);
-        this.access = new AccessHandler(term, indexes, ports::wallClockMs, this::dispatch);
-        foreignDisks.forEach(recovery::haltUnlessReconciled);
+        this.access = new AccessHandler(
+                term, indexes, ports::wallClockMs, request -> notes.cover(request, dispatch(request)));
+        local.foreignDisks().forEach(recovery::haltUnlessReconciled);
+        this.rollCall = local.mayHaveMissedARecovery()
+                ? RollCall.of(term.ledger().roster(), calls).thenRunAsync(() -> {}, loop)
+                : CompletableFuture.completedFuture(null);
         this.audit = new DrainAudit(term, holders, policy, replicationCheck, recovery);
         this.nodes = new NodeHandler(term, replicas, audit, policy, layers, indexes, calls);
         this.fallbacks = new FallbackKeeper(term, policy, layers);
@@ -163,7 +171,8 @@ public final class Leadership implements BlobCatalogue {
         registrar.tick(ledger);
         coordinators.tick(ledger, replicas.addresses(), clock.millis());
         confirmations.tick(ledger);
-        if (!recovery.isUnderWay()) {
+        var _ = notes.read();
+        if (hasAskedAround() && !recovery.isUnderWay()) {
             queue.tick(ledger);
             oldOutcomes.tick(ledger, clock.millis());
             rewirer.tick(ledger, clock.millis());
@@ -177,9 +186,18 @@ public final class Leadership implements BlobCatalogue {
     }
 
     public CompletableFuture<Reply> answer(Principal who, Request.ForLeader request) {
-        return recovery.holdsBack(request)
-                ? CompletableFuture.completedFuture(recovery.excuse(request))
-                : access.answer(who, request);
+        if (!rollCall.isDone() && RecoveryHandler.needsWholeLedger(request)) {
+            return rollCall.thenCompose(_ -> answer(who, request));
+        }
+        return notes.read()
+                .thenCompose(_ -> recovery.holdsBack(request)
+                        ? CompletableFuture.completedFuture(recovery.excuse(request))
+                        : access.answer(who, request));
+    }
+
+    /** See {@link RecoveryHandler#isRestored}. */
+    public boolean isRestored() {
+        return recovery.isRestored();
     }
 
     /** The group may have halted since the request came. */
@@ -267,6 +285,9 @@ public final class Leadership implements BlobCatalogue {
 
     @Override
     public CompletableFuture<Wanted> wanted() {
+        if (!hasAskedAround()) {
+            return CompletableFuture.failedFuture(new IllegalStateException("the leader has only just been elected"));
+        }
         if (recovery.isUnderWay()) {
             return CompletableFuture.failedFuture(
                     new IllegalStateException(recovery.delay().why()));
@@ -344,6 +365,10 @@ public final class Leadership implements BlobCatalogue {
         public CompletableFuture<?> commit(Entry verdict) {
             return term.commit(verdict);
         }
+    }
+
+    private boolean hasAskedAround() {
+        return notes.areRead() && rollCall.isDone();
     }
 
     private boolean mayHaveForgotten(@Nullable CommandId id) {

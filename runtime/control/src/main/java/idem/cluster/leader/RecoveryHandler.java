@@ -25,6 +25,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -45,6 +46,9 @@ final class RecoveryHandler {
 
     /** The node for which a halt is on its way into the ledger. */
     private volatile @Nullable Address halting;
+
+    /** Completes once the latest {@link Entry.WentBack} is there. */
+    private volatile CompletableFuture<?> closing = CompletableFuture.completedFuture(null);
 
     RecoveryHandler(Term term, ClusterGeneration generation) {
         this.term = term;
@@ -71,6 +75,23 @@ final class RecoveryHandler {
         }
     }
 
+    /** Holds clients back from this moment, and under any later leader, until a recovery has ended. */
+    CompletableFuture<?> wentBack() {
+        if (!hasGoneBack()) {
+            closing = term.commit(new Entry.WentBack()).whenComplete((_, failure) -> {
+                if (failure != null) {
+                    var _ = term.voter().handOver(null);
+                }
+            });
+        }
+        return closing;
+    }
+
+    /** Says whether the group only awaits a recovery that keeps it. May be called from any thread. */
+    boolean isRestored() {
+        return hasGoneBack() && !isUnusable();
+    }
+
     /** A halted group will never serve a run again, so its clients are not left waiting for one. */
     Reply excuse(Request.ForLeader heldBack) {
         boolean halted = forkedAt() != null;
@@ -82,34 +103,42 @@ final class RecoveryHandler {
     /** Says why requests are held back. May be called from any thread. */
     Reply.NotYet delay() {
         Address forkedAt = forkedAt();
-        return forkedAt == null ? UNFINISHED : haltedBy(forkedAt);
+        if (forkedAt != null) {
+            return haltedBy(forkedAt);
+        }
+        return isRestored() ? Reply.NotYet.RESTORED : UNFINISHED;
     }
 
     /** Says whether the ledger may still lack runs that the disks hold. May be called from any thread. */
     boolean isUnderWay() {
-        return generation.isAfter(term.ledger().generation()) || forkedAt() != null;
+        return isUnusable() || hasGoneBack();
     }
 
     boolean holdsBack(Request.ForLeader request) {
-        return isUnderWay()
-                && switch (request) {
-                    case Request.Submit _,
-                            Request.Watch _,
-                            Request.Cancel _,
-                            Request.Delete _,
-                            Request.Hold _,
-                            Request.Retain _,
-                            Request.Archived _,
-                            Request.Safeguard _,
-                            Request.AwaitArchive _,
-                            Request.Status _,
-                            Request.Locate _,
-                            Request.Unreachable _,
-                            Request.Drained _,
-                            Request.Remove _,
-                            Request.UpdateIndex _ -> true;
-                    default -> false;
-                };
+        return isUnderWay() && needsWholeLedger(request);
+    }
+
+    static boolean needsWholeLedger(Request.ForLeader request) {
+        return switch (request) {
+            case Request.Submit _,
+                    Request.Watch _,
+                    Request.Trace _,
+                    Request.Drain _,
+                    Request.Cancel _,
+                    Request.Delete _,
+                    Request.Hold _,
+                    Request.Retain _,
+                    Request.Archived _,
+                    Request.Safeguard _,
+                    Request.AwaitArchive _,
+                    Request.Status _,
+                    Request.Locate _,
+                    Request.Unreachable _,
+                    Request.Drained _,
+                    Request.Remove _,
+                    Request.UpdateIndex _ -> true;
+            default -> false;
+        };
     }
 
     /** Needs no quorum: whatever a leader has applied was committed, even if it has since been deposed. */
@@ -304,6 +333,14 @@ final class RecoveryHandler {
 
     private @Nullable IndexSummary reportOf(NodeRecord node) {
         return reportsByNode.getOrDefault(node.node(), reportsByNode.get(node.former()));
+    }
+
+    private boolean isUnusable() {
+        return generation.isAfter(term.ledger().generation()) || forkedAt() != null;
+    }
+
+    private boolean hasGoneBack() {
+        return closing.state() != Future.State.SUCCESS || term.ledger().roster().restored();
     }
 
     private @Nullable Address forkedAt() {
