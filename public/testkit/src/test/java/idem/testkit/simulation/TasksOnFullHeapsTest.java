@@ -3,6 +3,7 @@ package idem.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.host.MemoryHistory;
+import idem.engine.shard.Tuning;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -12,7 +13,7 @@ class TasksOnFullHeapsTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void aNodeThatBorrowedTasksHaveFilledBorrowsNoMoreAndTheRunFinishes(int shards) {
-        var script = new Script(Workload.sized(TasksTest.Paced.class, "lag=30"), 2, shards);
+        var script = script(Workload.sized(TasksTest.Paced.class, "lag=30"), 2, shards);
         script.runUntil(() -> script.count("tasks_borrowed") > 0);
         Node borrower = script.cluster.nodes.get(1 - script.machineOf("worker").node.number);
 
@@ -26,7 +27,7 @@ class TasksOnFullHeapsTest {
 
     @Test
     void aRunGoesOnIfItFillsANodeWithSeveralTasksHalfDone() {
-        var script = new Script(Workload.sized(TasksTest.Hogged.class), 1, 1);
+        var script = script(Workload.sized(TasksTest.Hogged.class), 1, 1);
         script.runUntilSaved(1);
 
         GatheringTest.fill(script, 0);
@@ -36,7 +37,7 @@ class TasksOnFullHeapsTest {
 
     @Test
     void tasksThatRunInTurnStillGetPastAVeryLongOne() {
-        var script = new Script(Workload.sized(TasksTest.Hogged.class), 1, 1);
+        var script = script(Workload.sized(TasksTest.Hogged.class), 1, 1);
         script.runUntil(() -> script.state().execution().hasBegun());
         script.cluster.nodes.getFirst().host.useHistory(new MemoryHistory(0, true));
 
@@ -44,5 +45,9 @@ class TasksOnFullHeapsTest {
 
         assertThat(script.cluster.timeline.nowNs()).isGreaterThan(4 * Timeline.SECOND);
         assertThat(script.state().results().getFirst().name()).isEqualTo("quick");
+    }
+
+    private static Script script(Workload workload, int machines, int shards) {
+        return new Script(workload, Conditions.calm(machines, shards, new Tuning(Timeline.MS, 8, 1 << 20, false)));
     }
 }
