@@ -1,6 +1,6 @@
 # Placement is restless, and detours are slow
 
-**One of its four parts is fixed, and one is eased.** They cost only time.
+**One of its four parts is fixed.** They cost only time.
 
 **Found by** an independent review, among the limits that the manual stated. All four have now been reproduced, in models or in the simulator.
 
@@ -16,26 +16,15 @@
 
 **Cost.** A node whose links have been mended stays without shards for up to two minutes after the last other node was set aside.
 
-## Many broken paths: eased
+## Many broken paths: open
 
-**How it showed.** A simulated node that had lost half of its links called all others in turn.
+**How it shows.** A simulated node that could no longer send to half of its neighbours called all others in turn. That took 3.7 s among 36 nodes, 45 s among 100, and 132 s among 144. A sweep probes only 64 peers.
 
-| nodes | before | now |
-| --- | --- | --- |
-| 36 | 3.7 s | 3.7 s |
-| 100 | 45 s | 12 s |
-| 144 | 132 s | 82 s |
+**What was tried.** The sweep went on to the next 64 whenever eight more detours had been taken. The caller then had all its detours within 12 s, and 144 nodes took 82 s. A hundred took 12 s in one schedule, but over a minute in another, so it was not kept.
+The rest is the callees' paths back. Each was probed, and was confirmed, and yet failed when its reply came to be sent. We guess that a link which is cut one way lasts for some seconds in the other.
+To have a callee probe its path as soon as it saw a detour changed nothing.
 
-**Cause.** A sweep probed only 64 peers, and much the same ones each time.
-
-**Fix.** It goes on to the next 64 whenever eight more detours have been taken (`Router`, `SearchLimits`). Nothing changes for up to 65 nodes.
-
-**What is left.** Among 144 nodes the caller has all its detours after 12 s, and yet twelve later calls wait 4 to 7 s each. We guessed that the callees' own paths were broken, and had each probe its path back as soon as it saw a detour.
-That changed nothing, and was not kept.
-
-**Test.** `ManyDetoursTest`, whose case of 144 nodes is expected to fail.
-
-**Cost.** A node with many detours may probe every peer once in 20 s.
+**Test.** `ManyDetoursTest` is expected to fail.
 
 ## An overload that keeps shifting: open
 

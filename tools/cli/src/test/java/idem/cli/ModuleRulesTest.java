@@ -114,6 +114,8 @@ class ModuleRulesTest {
                         "Workers",
                         "NodeRunner",
                         "MemoryGuard",
+                        "HeapTripwire",
+                        "ThrashingDetector",
                         "LogBuffer",
                         "CheckProcess",
                         "CheckQueue",

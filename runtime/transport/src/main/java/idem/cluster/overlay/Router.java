@@ -11,7 +11,6 @@ import idem.cluster.transport.Peer;
 import idem.cluster.transport.Route;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,7 +24,7 @@ import java.util.stream.Stream;
 
 /** Sends a node's routed frames along the {@link Grid}, and passes on those of others. It is thread-safe. */
 public final class Router {
-    private static final int MOST_PROBES_AT_ONCE = 64;
+    private static final int MOST_PROBES_PER_SWEEP = 64;
 
     /**
      * A node that returns has no connections, and may have compiled nothing. It passes on no frames until gossip has
@@ -44,10 +43,6 @@ public final class Router {
     private final Map<Address, BaseDelay> baseDelays = new ConcurrentHashMap<>();
     private final Map<Address, Loop.Timer> warming = new HashMap<>();
     private final Map<Long, Set<Address>> dedicatedByRun = new HashMap<>();
-
-    /** The peers that the last sweep has not come to. Only the thread that ticks uses it. */
-    private final List<Address> unswept = new ArrayList<>();
-
     private volatile Grid grid = Grid.UNKNOWN;
 
     public Router(Address self, Links links, Handlers handlers) {
@@ -227,8 +222,6 @@ public final class Router {
             });
             if (limits.spendSweep()) {
                 sweep();
-            } else if (!unswept.isEmpty() && limits.spendFurtherSweep()) {
-                probeUnswept();
             }
         } finally {
             tickPending.set(false);
@@ -243,20 +236,11 @@ public final class Router {
      * two at each, so they are all looked for at once. Peers that this node has talked to come first.
      */
     private void sweep() {
-        unswept.clear();
         Stream.concat(List.copyOf(pairs.keySet()).stream(), grid.places().stream())
                 .filter(peer -> !peer.equals(self) && grid.isLive(peer.key()))
                 .distinct()
-                .forEach(unswept::add);
-        probeUnswept();
-    }
-
-    private void probeUnswept() {
-        List<Address> next = unswept.subList(0, Math.min(MOST_PROBES_AT_ONCE, unswept.size()));
-        next.stream()
-                .filter(peer -> grid.isLive(peer.key()))
+                .limit(MOST_PROBES_PER_SWEEP)
                 .forEach(peer -> pairWith(peer).probe(grid));
-        next.clear();
     }
 
     private Envelope timedAtCorner(Address hop, Envelope envelope) {

@@ -2,7 +2,7 @@ package idem.cluster.overlay;
 
 import idem.cluster.time.AdaptiveTimeout;
 import idem.cluster.time.Loop;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -18,10 +18,9 @@ final class SearchLimits {
     private static final int SCOUTS_PER_TICK = 64;
     private static final long LAST_RESORT_EVERY_MS = 2_000;
     private static final long SWEEP_EVERY_MS = 20_000;
-    private static final int DETOURS_TO_SWEEP_ON = 8;
 
     private final AdaptiveTimeout timeout;
-    private final AtomicInteger detours = new AtomicInteger();
+    private final AtomicBoolean detour = new AtomicBoolean();
     private final AtomicLong nowMs = new AtomicLong();
 
     private int scoutsLeft;
@@ -48,21 +47,16 @@ final class SearchLimits {
 
     /** Notes that this node or a peer had to leave the usual path between them. */
     void detourTaken() {
-        detours.incrementAndGet();
+        detour.set(true);
     }
 
     /** Says whether a detour has just given cause to try the paths that are idle. Only the thread that ticks may ask. */
     boolean spendSweep() {
-        boolean due = nowMs() >= nextSweepMs && detours.getAndSet(0) > 0;
+        boolean due = nowMs() >= nextSweepMs && detour.getAndSet(false);
         if (due) {
             nextSweepMs = nowMs() + SWEEP_EVERY_MS;
         }
         return due;
-    }
-
-    /** Says whether a sweep has found so many breaks that it should go on to further paths. Only the thread that ticks may ask. */
-    boolean spendFurtherSweep() {
-        return detours.get() >= DETOURS_TO_SWEEP_ON && detours.getAndSet(0) > 0;
     }
 
     /** Only the thread that ticks may spend. */
