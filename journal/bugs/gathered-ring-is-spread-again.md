@@ -23,4 +23,7 @@ That the real audit failed in this way is likely, but has not been shown.
 But the gathered ring had 1.6 to 8.2 of its 14 shards ready, probably for mail, and was spread as before. Counting only shards that leave work undone was not tried, since parallel programs with short turns leave none either.
 Otherwise the estimate would have to outlast an election, and be scaled by the nodes' slowness.
 
+A second attempt raised the estimate to 5 ms whenever a run came to be on one node, which a new leader could do too. The ring was still spread within 10 s of a slowdown, in four schedules of four. Its shards' waits for each other made it seem
+to need 1.5 cores, and the placer takes all that work to be divisible. It would need a measure of how much can run side by side, which hosts don't report.
+
 **Test.** `GatheredRingTest`, which is expected to fail.

@@ -14,4 +14,7 @@ earlier run is promised precedence.
 heap that is over a third full. After the first stop it made the test pass. But in the same simulated cluster a sound run, which only could not share, then took the earlier run off the nodes for 4 s, and back to its checkpoint.
 `AdmissionPolicyTest` forbids such an eviction.
 
+**No fix keeps both rules,** by this reasoning. Take two programs that do the same until each has filled the room beside the neighbour. One then stops growing, and the other never does. Every node sees the same of both for as long as
+the neighbour holds its memory, so any policy treats them alike. To fail them breaks the promise that a run which fits does not fail beside others. To take the neighbour off the nodes is the attempt above. So both wait, as any run does that has no room.
+
 **Test.** `QueueTest.soDoesOneBesideARunThatHoldsMuch` is expected to fail.

@@ -32,6 +32,7 @@ and the threads that want one queue unfairly. The guard needs hundreds for a ver
 for the lock that collections take, and lost 8 to 13 of them there. Freeing the reserve does not always help, since the parallel collector may leave the young generation full.
 
 **Measured,** with three nodes of 600 MiB on two shared cores. Before, the script's first trial restarted all three. With the tripwire, but not yet its restart, eight trials filled one or two nodes each, and one node restarted in all.
+With the whole fix the script exits with 0, after five trials. Six trials on five nodes filled one or two each.
 
 **What no fix can prevent.** A full node is silent, and its shards start elsewhere after a second or two. To wait instead would mean waiting for every paused or cut node. So on a larger cluster the object fills further nodes until the first report arrives.
 One that hoards inside a stream of the JDK's can't be unwound. On five nodes it restarted three, and its run failed after 34 s.
