@@ -452,7 +452,9 @@ public final class RunHost implements AutoCloseable {
         } else if (view.standing().isAfter(ownership.standing())) {
             adoptOrGiveUp(() -> {
                 network.dedicate(view.spared());
-                sharing.history().seeTenants(null);
+                if (!view.owners().after(ownership.epoch()).isEmpty()) {
+                    sharing.history().seeTenants(null);
+                }
                 adopter.adopt(view);
                 noteTenants();
                 if (logsTurns) {
