@@ -1,6 +1,6 @@
 # A move drops the tasks that a shard has run ahead
 
-**The work is no longer dropped.** What seemed to be left was noise.
+**The work is no longer dropped.** Most of what seemed to be left was noise, but a lender that moves may still lose time.
 
 **Found by** an independent review, which saw that `TasksTest` ran without the shortcuts that every real node takes.
 
@@ -20,7 +20,8 @@ When the move was named, the stalled run had finished 34 tasks and the calm one 
 Later the test's own schedule lost only 59 ms, and passed. Over twenty seeds the stalled run ended from 352 ms sooner to 566 ms later than the calm one, and without shortcuts from 437 sooner to 644 later.
 Adding a second to the price of moving a shard that has tasks changed none of those forty figures. So that price is not the remedy, and the loss does not depend on shortcuts.
 
-**It is no loss.** We then logged every move in 100 seeds. The lender moved in one of them, which ended 342 ms later. In the seeds 21 to 100 it never moved, and the stalled run ended from 760 ms sooner to 689 ms later than the calm one.
+**Without a move there is no loss.** We then logged every move in 100 seeds. The lender moved in one of them, which ended 342 ms later. In the seeds 21 to 100 it never moved, and the stalled run ended from 760 ms sooner to 689 ms later than the calm one.
 The mean was 5 ms sooner. So one pair of schedules differs by as much as the whole stall, either way, and with no move. That this comes of how the last loans fall is reasoning.
 
-`TasksTest.aNodeThatLendsAndTakesShortcutsWorksAheadToo` therefore holds the mean of the seeds 1 to 20 to the limits that the one schedule had. The case that lends without shortcuts still judges one schedule, and a change of timing may fail it.
+`TasksTest.aNodeThatLendsAndTakesShortcutsWorksAheadToo` therefore holds the mean of the seeds 1 to 20 to the limits that the one schedule had. A second reader noted that this hardly tests a move.
+So `soDoesALenderThatIsDrainedMeanwhile` drains the lender's node in the middle of the stall, and holds that mean to the same limits. It passes, but in at least one of its runs the lender had not moved by the end, so the bug stays open. The case that lends without shortcuts still judges one schedule, and a change of timing may fail it.

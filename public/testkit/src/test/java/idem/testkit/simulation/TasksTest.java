@@ -8,6 +8,7 @@ import idem.api.Idem;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
+import idem.bugs.OpenBug;
 import idem.engine.protocol.Direction;
 import idem.engine.run.Phase;
 import idem.engine.shard.Tuning;
@@ -48,7 +49,8 @@ public class TasksTest {
     @CsvSource({"true, false", "false, false", "false, true"})
     void aNodeWorksAheadWhileWhatItWaitsForIsStalled(boolean lending, boolean shortcuts) {
         assertLittleIsLost(
-                timeLostToAStall(0, lending, shortcuts, 1), timeLostToAStall(STEPS / 2, lending, shortcuts, 1));
+                timeLostToAStall(0, lending, shortcuts, 1, false),
+                timeLostToAStall(STEPS / 2, lending, shortcuts, 1, false));
     }
 
     private static void assertLittleIsLost(Loss inStep, Loss ahead) {
@@ -70,11 +72,12 @@ public class TasksTest {
     @ParameterizedTest
     @ValueSource(ints = {WORK, 2 * WORK})
     void onlyTheTasksThatCouldNotBeginAreLeftAfterTheStallOfABorrower(int work) {
-        long[] aloneNs = timesOf(STEPS / 2, 0, Borrowers.NOBODY, false, work, 1).savedNs();
+        long[] aloneNs =
+                timesOf(STEPS / 2, 0, Borrowers.NOBODY, false, work, 1, false).savedNs();
         long taskNs = (aloneNs[LAST_STEPS - 1] - aloneNs[0]) / (LAST_STEPS - 1);
         int lateTasks = STEPS - (STEPS / 4 + STEPS / 2 + 1);
 
-        Times stalled = timesOf(STEPS / 2, STALL_NS, Borrowers.ALL, false, work, 1);
+        Times stalled = timesOf(STEPS / 2, STALL_NS, Borrowers.ALL, false, work, 1, false);
 
         assertThat(stalled.savedNs()[LAST_STEPS - 1] - stalled.resumedNs())
                 .as(LOST)
@@ -112,9 +115,20 @@ public class TasksTest {
     /** How the last loans fall moves the end by as much as the stall, either way, so one schedule shows nothing. */
     @Test
     void aNodeThatLendsAndTakesShortcutsWorksAheadToo() {
-        Loss inStep = timeLostToAStall(0, true, true, 1);
+        assertLittleIsLostOnAverage(false);
+    }
+
+    /** Its node is drained in the middle of the stall, and at the same moment in the calm run. */
+    @Test
+    @OpenBug(name = "moving-lender-loses-a-stall", symptom = LOST, sometimes = true)
+    void soDoesALenderThatIsDrainedMeanwhile() {
+        assertLittleIsLostOnAverage(true);
+    }
+
+    private static void assertLittleIsLostOnAverage(boolean moves) {
+        Loss inStep = timeLostToAStall(0, true, true, 1, false);
         List<Loss> ahead = LongStream.rangeClosed(1, 20)
-                .mapToObj(seed -> timeLostToAStall(STEPS / 2, true, true, seed))
+                .mapToObj(seed -> timeLostToAStall(STEPS / 2, true, true, seed, moves))
                 .toList();
 
         assertLittleIsLost(
@@ -215,13 +229,13 @@ public class TasksTest {
     }
 
     /** The node that stalls borrows nothing here, so the stall takes no core from the tasks. */
-    private static Loss timeLostToAStall(int lag, boolean lending, boolean shortcuts, long seed) {
+    private static Loss timeLostToAStall(int lag, boolean lending, boolean shortcuts, long seed, boolean moves) {
         Borrowers borrowers = lending ? Borrowers.ALL_BUT_THE_CLOCKS_NODE : Borrowers.NOBODY;
         // Two nodes get twice the work, so that the tasks ahead can fill the stall as they do for one.
         int work = lending ? 2 * WORK : WORK;
         long[] stalledNs =
-                timesOf(lag, STALL_NS, borrowers, shortcuts, work, seed).savedNs();
-        long[] calmNs = timesOf(lag, 0, borrowers, shortcuts, work, seed).savedNs();
+                timesOf(lag, STALL_NS, borrowers, shortcuts, work, seed, moves).savedNs();
+        long[] calmNs = timesOf(lag, 0, borrowers, shortcuts, work, seed, moves).savedNs();
         long[] lostNs = IntStream.range(0, LAST_STEPS)
                 .mapToLong(i -> stalledNs[i] - calmNs[i])
                 .toArray();
@@ -230,10 +244,11 @@ public class TasksTest {
 
     /** With {@code lending}, idle nodes speed the calm run up, so that less work is left to fill a stall with. */
     private static long[] timesOfLastResults(int lag, long stallNs, Borrowers borrowers, boolean shortcuts) {
-        return timesOf(lag, stallNs, borrowers, shortcuts, WORK, 1).savedNs();
+        return timesOf(lag, stallNs, borrowers, shortcuts, WORK, 1, false).savedNs();
     }
 
-    private static Times timesOf(int lag, long stallNs, Borrowers borrowers, boolean shortcuts, int work, long seed) {
+    private static Times timesOf(
+            int lag, long stallNs, Borrowers borrowers, boolean shortcuts, int work, long seed, boolean moves) {
         var script = paced(Workload.sized(Paced.class, "lag=" + lag, "work=" + work), 3, 3, shortcuts, seed);
         script.cluster.lost = packet -> PacketKind.of(packet) == PacketKind.DIRECTION
                 && Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.Room room
@@ -245,6 +260,10 @@ public class TasksTest {
         script.runUntilSaved(STEPS / 4);
         Node clock = script.machineOf("clock").node;
         assertThat(clock).isNotSameAs(script.machineOf("worker").node);
+        Node lender = script.machineOf("worker").node;
+        if (moves) {
+            script.cluster.timeline.after(STALL_NS / 2, () -> lender.draining = true);
+        }
         clock.pause();
         script.cluster.timeline.after(stallNs, clock::resume);
         long resumedNs = script.cluster.timeline.nowNs() + stallNs;
