@@ -187,8 +187,11 @@ public final class RunHost implements AutoCloseable {
     }
 
     /** Gives it what earlier hosts and lives of its node have learnt, to act on and to add to. */
-    public void useHistory(MemoryHistory history) {
+    public synchronized void useHistory(MemoryHistory history) {
         sharing.use(history);
+        if (history.takeCulprits() instanceof MemoryHistory.Tenants(int epoch, List<Integer> shards)) {
+            lifecycle.reportLate(new Report.OutOfMemory(epoch, shards, MachineErrors.fullHeap(heapBytes), false));
+        }
     }
 
     /** Has it share the limit on its backlog with the node's other runs, until it is closed. */
@@ -277,7 +280,7 @@ public final class RunHost implements AutoCloseable {
      * of memory may have left work half done, so this host starts none of those, and {@link #isSpent} instead.
      */
     public synchronized void outOfMemory(String why) {
-        if (!adopter.hasRecentShards()) {
+        if (!adopter.hasRecentShards() && !sharing.history().isSharingTasks()) {
             // No placement is to blame.
             fail(why, true);
         } else if (lifecycle.runOutOfMemory(why, sharing.history().isSharingTasks())) {
@@ -416,8 +419,7 @@ public final class RunHost implements AutoCloseable {
     private void receive(int fromNode, TaskLoan loan) {
         switch (loan) {
             case TaskLoan.Out out -> {
-                var _ = world.thenAccept(
-                        surroundings -> borrower.borrow(fromNode, out, surroundings, spotChecker.sample()));
+                var _ = world.thenAccept(surroundings -> sharing.borrow(fromNode, out, surroundings));
             }
             case TaskLoan.Back back -> takeBack(fromNode, back);
         }
@@ -429,7 +431,7 @@ public final class RunHost implements AutoCloseable {
     }
 
     private void offerRoom(int asker) {
-        if (borrower.hasRoom(cores)) {
+        if (sharing.hasRoom()) {
             TaskBacklog own = taskBacklog();
             network.toHost(asker, new Direction.Room(node, own.waitingNs(), (int) (1e3 * own.spareCores())).toPacket());
         }
@@ -450,7 +452,11 @@ public final class RunHost implements AutoCloseable {
         } else if (view.standing().isAfter(ownership.standing())) {
             adoptOrGiveUp(() -> {
                 network.dedicate(view.spared());
+                if (!view.owners().after(ownership.epoch()).isEmpty()) {
+                    sharing.history().seeTenants(null);
+                }
                 adopter.adopt(view);
+                noteTenants();
                 if (logsTurns) {
                     runners.tellAll(Shard::logTurns);
                 }
@@ -494,6 +500,7 @@ public final class RunHost implements AutoCloseable {
         if (declinedEpoch == ownership.standing().checkpointEpoch()) {
             network.toCoordinator(new Report.CheckpointDeclined(declinedEpoch).toPacket());
         }
+        noteTenants();
         sharing.history().seeCommit(ownership.standing().committed());
         int restarts = sharing.history().restarts();
         if (restarts > 0) {
@@ -503,6 +510,13 @@ public final class RunHost implements AutoCloseable {
         lifecycle
                 .trouble(ownership.epoch(), adopter::shardsToBlame)
                 .ifPresent(trouble -> network.toCoordinator(trouble.toPacket()));
+    }
+
+    /** A node that must restart has no memory left to work this out. */
+    private void noteTenants() {
+        if (adopter.hasRecentShards()) {
+            sharing.history().seeTenants(new MemoryHistory.Tenants(ownership.epoch(), adopter.shardsToBlame()));
+        }
     }
 
     private synchronized Report.OutOfMemory lackOfMemoryReport() {

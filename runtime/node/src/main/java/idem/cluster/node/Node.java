@@ -214,6 +214,7 @@ public final class Node implements AutoCloseable {
         member.membership().alsoSeekAt(ClusterNotes.knownNodes(settings));
         member.start();
         logs.start();
+        workers.whenHeapIsHopeless(watchdog::restartForFullHeap);
         watchdog.start();
     }
 
