@@ -144,3 +144,13 @@ The same method showed no cost. The fixes were not timed apart.
 | `medium` | `7fc1b9c1` | 7.8, 7.4, 7.6 | 180, 168, 171 |
 | `flood` | `12a9e77c` | 28.7, 25.3, 26.9 | 683, 625, 656 |
 | `flood` | `7fc1b9c1` | 25.9, 25.2, 26.9 | 636, 619, 660 |
+
+## From `1bf49626` to `2d2cd0aa`
+Nor did these fixes show a cost, with the owner's folder. [A submitter's](bugs/submitter-is-not-sandboxed.md) is another matter.
+
+| Workload | Commit | Seconds | Core-seconds |
+| --- | --- | --- | --- |
+| `medium` | `1bf49626` | 9.9, 7.6, 7.6 | 203, 168, 168 |
+| `medium` | `2d2cd0aa` | 7.8, 7.1, 7.4 | 176, 165, 169 |
+| `flood` | `1bf49626` | 29.7, 26.6, 26.0 | 680, 632, 625 |
+| `flood` | `2d2cd0aa` | 26.5, 25.9, 26.3 | 630, 620, 634 |
