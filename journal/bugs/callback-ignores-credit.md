@@ -25,3 +25,5 @@ without passing through an image, and fetched only when they are due. But a chec
 `FlowControlTest` runs such senders under random faults, with merges, futures, children, a receiver that never serves, and a halt.
 
 **Cost.** Such floods are deflated and inflated, also where they would have fitted. Checkpoints have a new field for each object.
+
+**A tester of that limit** found that a stream of a million small tasks, which fitted, now failed. Each was charged the 300 bytes that throttling assumes. It is now charged the 80 that it surely takes. `SurgesTest.smallTasksThatFitAreNotFailed` fails without that.

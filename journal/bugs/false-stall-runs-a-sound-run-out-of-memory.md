@@ -11,4 +11,4 @@ An endless sender whose receiver would never serve again did the same, and so en
 
 **Test.** `StallFinderTest.oneThatWaitsBehindASenderWhichASlowReceiverHoldsBackDoesNot`.
 
-**Cost.** A sender whose receiver will never go on again waited for a quiet run, as it used to. It [now gets what the receiver's node can spare](stall-waits-for-a-quiet-run.md).
+**Cost.** A sender whose receiver will never go on again waits for a quiet run, as it used to. Its case in that test is now expected to fail.

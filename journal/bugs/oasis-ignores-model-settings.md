@@ -14,3 +14,5 @@ A model's other parameters go only to its own code, so they are passed over.
 **Tests.** `ReportsTest.aDefaultOfTheModelsIsNotPassedOver`, `theModelsSettingsMayHaveAnyName` and `FinancialModuleTest.anOptionInOasissOwnConfigurationIsNotPassedOver`.
 
 **Cost.** Such a folder needs the setting repeated in its analysis settings.
+
+A tester of this fix found that a model's options were still passed over in a run without analysis settings. Every kind of run now refuses them (`ReportsTest.norIsAnOptionOfTheModelsInARunWithoutAnalysisSettings`).

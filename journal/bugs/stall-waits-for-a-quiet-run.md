@@ -18,15 +18,17 @@ stall of the whole run would widen it. So the queue of a receiver that is only s
 Inquiries go from host to host, outside the links. They are in no log and no census, so they can't keep a run from seeming quiet, and the older way still undoes whatever they miss. An inquiry can only give credit, which changes no history.
 Reports of every wait to the coordinator were not built, since they would grow with the objects.
 
-**A second fix** is for waits that can't be followed back to the sender. An inquiry may meet a dead end, such as an object that has halted or a name that two objects have, or a cycle of other objects, or go on for over 256 steps.
-Or it may come back by way of a second sender that another receiver could free. The first fix gave some such senders more without limit, and [that filled the heap of a sound run](false-stall-runs-a-sound-run-out-of-memory.md).
-Now the receiver's shard notes in the inquiry whether its node could take twice that shard's queues more, and stay within the sixteenth of the heap that queues may freely take. Only then does such a sender get more.
-Letting inquiries go further did not help by itself: one along 2,100 relays took 167 simulated seconds to come back.
+What is left is time, until the run is quiet. An inquiry is given up after 4,096 steps, at the future of a call that was made to an object known to have halted, and at a name
+that both a wired object and the caller's child have, if the caller still has a channel to each. `UnfollowedWaitsTest` shows the first two, and the bug stays open for them. Its case of a namesake with one channel failed until the inquiry looked at the channels.
+Letting every second inquiry go twice as far, and every fourth four times, was tried and taken out. No inquiry along 2,100 relays came back within the test's minute, probably because each step there waits for a turn of another shard. By reasoning only: an inquiry follows a held sender only to the channel that stopped it, so one that passes a second sender with an overdraft may find a cycle which that sender's other receivers would have undone in time.
 
-**Still open.** Such a sender that needs more than that room waits for a quiet run. An inquiry that has passed a second sender with several full channels is still dropped at a dead end. `UnfollowedWaitsTest.theyDoEvenIfTheirQueuesTakeMuchOfTheNode` is expected to fail.
-Four other cases there, and `StallFinderTest.soDoesOneWhoseReceiverWillNeverGoOn`, fail without the second fix. Its cost is that an endless sender to a dead receiver, or to a very long pipeline, fills that room.
+A sender also waits for a quiet run if its receiver will never go on (`StallFinderTest.soDoesOneWhoseReceiverWillNeverGoOn`), or if the cycle has a second sender that has overrun several channels.
+The fix at first served those too, but [that filled the heap of a sound run](false-stall-runs-a-sound-run-out-of-memory.md).
 
 **Test.** `StallBesideWorkTest` and `StallFinderTest`: five kinds of wait, three slow receivers whose senders get no more, and the replay. Without the fix, all fail that expect more credit.
 Once, the schedules of three other tests were run with inquiries after every commit, whose verdicts were only noted. Of 1,238 senders that were found held by a stuck channel, all but six stayed so until a stall of the whole run was undone. Those six had overdrafts, which their other channels can give back, and which that trial did not weigh as the fix does.
 
 **Cost.** A look at each object at a commit. A channel that has been full for four commits costs a small packet for each step, at each further commit. Each widening takes four commits. Packets changed, and no stored format did.
+
+**A second attempt was undone.** A sender whose inquiry met a dead end, or went on for 256 steps, got more credit while its receiver's queues had room. The open cases passed.
+But a tester then ran a sound run out of memory with a chain of 150 objects, since a queue's size leaves out the values of the futures that it keeps alive. The wait is the lesser harm.

@@ -8,7 +8,7 @@
 
 **Fix.** Each result has one publisher, and an object that can't move waits for exactly one sender or one future. So after such an error the reference follows those waits backwards from whatever has failed, once a second (`Stranded`).
 If they reach the publisher of a result that is still wanted, `verify` names the object that failed and exits with 1. No time limit is involved, so a true record of slow work is still confirmed.
-Requests to a stranded object are dropped, since its full queue could otherwise hold back a publisher that does not need it.
+At first, requests to a stranded object were dropped. A tester showed that its sender could then start tasks without limit, and fill the heap. Its queue is now only widened, as any that stays full.
 
 A child that waits for a request from a parent which its own parent has let go of is not followed. That is reasoning, and was not tried.
 

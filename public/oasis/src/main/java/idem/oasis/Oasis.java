@@ -19,7 +19,7 @@ public final class Oasis implements Program {
         List<String> files = wiring.input().files();
         boolean means = files.stream().anyMatch(file -> file.startsWith(MeanRun.PORTFOLIO));
         Folder folder = new Folder(wiring.input(), !means);
-        OtherSettings.refuseOptions(folder);
+        OtherSettings.refuseOptions(folder, files);
         if (means) {
             MeanRun.wire(wiring, folder, HARMLESS);
         } else if (folder.has(GivenLossRun.LOSSES)) {

@@ -21,7 +21,10 @@ final class OtherSettings {
 
     private OtherSettings() {}
 
-    static void refuseOptions(Folder folder) {
+    static void refuseOptions(Folder folder, List<String> files) {
+        for (String file : ofModels(folder, files)) {
+            refuseOptions(file, withDefaults(JsonObject.read(folder, file).object("computation_settings")));
+        }
         JsonObject options = JsonObject.read(folder, COMMAND_LINE);
         refuseOptions(
                 COMMAND_LINE, options.names().stream().filter(options::isSet).toList());
@@ -32,13 +35,8 @@ final class OtherSettings {
      * its command line names their file.
      */
     static void refuseDefaults(Folder folder, List<String> files, JsonObject analysis) {
-        String named = nameOf(JsonObject.read(folder, COMMAND_LINE).text("model_settings_json"));
-        for (String file : files) {
-            if (!nameOf(file).equals(MODEL) && !nameOf(file).equals(named)) {
-                continue;
-            }
+        for (String file : ofModels(folder, files)) {
             JsonObject model = JsonObject.read(folder, file);
-            refuseOptions(file, withDefaults(model.object("computation_settings")));
             for (String name : withDefaults(model.object("model_settings"))) {
                 if (name.matches(VARIANTS) && !analysis.object("model_settings").isSet(name)) {
                     throw notRead(file, name, "set it under model_settings in the analysis settings");
@@ -48,6 +46,13 @@ final class OtherSettings {
                 throw notRead(file, SAMPLES, "set number_of_samples in the analysis settings");
             }
         }
+    }
+
+    private static List<String> ofModels(Folder folder, List<String> files) {
+        String named = nameOf(JsonObject.read(folder, COMMAND_LINE).text("model_settings_json"));
+        return files.stream()
+                .filter(file -> nameOf(file).equals(MODEL) || nameOf(file).equals(named))
+                .toList();
     }
 
     private static void refuseOptions(String file, List<String> names) {

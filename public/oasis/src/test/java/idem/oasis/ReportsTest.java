@@ -253,6 +253,13 @@ class ReportsTest {
     }
 
     @Test
+    void norIsAnOptionOfTheModelsInARunWithoutAnalysisSettings() {
+        folder.files.remove(SETTINGS);
+        folder.text("model_settings.json", "{\"computation_settings\": {\"kernel_alloc_rule_gul\": 2}}");
+        folder.assertRefused("model_settings.json: kernel_alloc_rule_gul is not read from this file");
+    }
+
+    @Test
     void theModelsSettingsMayHaveAnyName() {
         folder.text("oasislmf.json", "{\"model_settings_json\": \"./meta/wind.json\"}");
         folder.text("meta/wind.json", "{\"model_settings\": {\"footprint_set\": \"f\"}}");

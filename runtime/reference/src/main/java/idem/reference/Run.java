@@ -105,8 +105,6 @@ final class Run {
     /** Has the run aborted once a setback keeps one of these results from ever being published. It must come before {@link #toEnd}. */
     void want(Set<String> names) {
         motion.afterSetback(() -> Stranded.among(knownObjects()).forEach((object, setback) -> {
-            // Its senders may have results of their own to get to.
-            object.mailbox.lanes().forEach(Lane::discard);
             if (owesAny(object, names)) {
                 motion.abortFor(setback);
             }

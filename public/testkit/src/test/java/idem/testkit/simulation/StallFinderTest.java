@@ -4,6 +4,7 @@ import static idem.testkit.simulation.Timeline.MS;
 import static idem.testkit.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.engine.host.HostSettings;
 import idem.engine.run.SavedResult;
 import idem.engine.shard.Tuning;
@@ -32,6 +33,7 @@ class StallFinderTest {
     }
 
     @Test
+    @OpenBug(name = "stall-waits-for-a-quiet-run", symptom = "loaded-first")
     void soDoesOneWhoseReceiverWillNeverGoOn() {
         oneWhoseReceiversCannotGoOnDoes(Wait.DEADLOCK);
     }

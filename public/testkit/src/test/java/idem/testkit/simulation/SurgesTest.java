@@ -13,6 +13,7 @@ import idem.engine.run.Phase;
 import idem.examples.common.Sizes;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -47,10 +48,35 @@ class SurgesTest {
         assertThat(script.state().phase()).isEqualTo(Phase.FINISHED);
     }
 
+    @Test
+    void smallTasksThatFitAreNotFailed() {
+        Script script = script(Workload.sized(SmallTasks.class));
+
+        assertThat(script.finish().violations()).isEmpty();
+        assertThat(script.state().phase()).isEqualTo(Phase.FINISHED);
+    }
+
+    public static final class SmallTasks implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher results = wiring.publisher("last");
+            wiring.create("source", Floods.Source.class, () -> {
+                        var futures = IntStream.range(0, HEAP_BYTES / 400)
+                                .mapToObj(number -> Idem.task((Integer given) -> given + 1, number))
+                                .toList();
+                        results.publish("last", "" + futures.getLast().get());
+                    })
+                    .start();
+        }
+    }
+
     private static Script script(Deed deed, String place) {
+        return script(Workload.sized(Surging.class, "deed=" + deed.ordinal(), place));
+    }
+
+    private static Script script(Workload workload) {
         return new Script(
-                Workload.sized(Surging.class, "deed=" + deed.ordinal(), place),
-                new Conditions(3, 2, HostSettings.of(1, HEAP_BYTES), MS / 10, MS, MS, MS, SECOND, 0, 0));
+                workload, new Conditions(3, 2, HostSettings.of(1, HEAP_BYTES), MS / 10, MS, MS, MS, SECOND, 0, 0));
     }
 
     public static final class Surging implements Program {

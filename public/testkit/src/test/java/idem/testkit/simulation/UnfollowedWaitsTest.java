@@ -13,9 +13,6 @@ import idem.bugs.OpenBug;
 import idem.engine.host.HostSettings;
 import idem.engine.shard.Tuning;
 import idem.examples.common.Sizes;
-import java.util.ArrayList;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -23,8 +20,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 class UnfollowedWaitsTest {
     private static final String SAVED = "the loader's result was saved within a minute";
     private static final int TICKS = 300_000;
-    private static final int AMPLE_BYTES = 1 << 30;
-    private static final int SCANT_BYTES = 1 << 20;
 
     /** What the receiver waits for. */
     public enum Wait {
@@ -46,6 +41,7 @@ class UnfollowedWaitsTest {
 
     @ParameterizedTest
     @EnumSource(names = {"LONG_CHAIN", "HALTED"})
+    @OpenBug(name = "stall-waits-for-a-quiet-run", symptom = SAVED)
     void soAreOtherWaits(Wait wait) {
         assertSaved(wait, TICKS);
     }
@@ -56,83 +52,16 @@ class UnfollowedWaitsTest {
         assertSaved(wait, 0);
     }
 
-    @Test
-    void aSenderWhoseReceiverNeverGoesOnGetsOnlyWhatTheNodeCanSpare() {
-        Workload flood = Workload.sized(Detours.class, "wait=" + Wait.HALTED.ordinal(), "ticks=" + TICKS, "blocks=100");
-
-        assertThat(savedInAMinute(flood, AMPLE_BYTES)).as(SAVED).isOne();
-        assertThat(savedInAMinute(flood, SCANT_BYTES)).isZero();
-    }
-
-    @Test
-    void twoSendersWithSeveralReceiversEachGetMore() {
-        assertThat(savedInAMinute(Workload.sized(Crossed.class), AMPLE_BYTES))
-                .as(SAVED)
-                .isPositive();
-    }
-
-    @Test
-    @OpenBug(name = "stall-waits-for-a-quiet-run", symptom = SAVED)
-    void theyDoEvenIfTheirQueuesTakeMuchOfTheNode() {
-        assertThat(savedInAMinute(Workload.sized(Crossed.class), SCANT_BYTES))
-                .as(SAVED)
-                .isPositive();
-    }
-
     private static void assertSaved(Wait wait, int ticks) {
-        Workload workload = Workload.sized(Detours.class, "wait=" + wait.ordinal(), "ticks=" + ticks);
-        assertThat(savedInAMinute(workload, AMPLE_BYTES)).as(SAVED).isOne();
-    }
-
-    private static int savedInAMinute(Workload workload, long backlogBytes) {
         // The clock is slow, so that the ticks take minutes.
-        var settings = new HostSettings(1, backlogBytes, new Tuning(10 * MS, 8, 1 << 15, false));
-        var script = new Script(workload, new Conditions(1, 1, settings, 5 * MS, MS, MS, MS, SECOND, 0, 0));
+        var settings = new HostSettings(1, 1 << 30, new Tuning(10 * MS, 8, 1 << 15, false));
+        var script = new Script(
+                Workload.sized(Detours.class, "wait=" + wait.ordinal(), "ticks=" + ticks),
+                new Conditions(1, 1, settings, 5 * MS, MS, MS, MS, SECOND, 0, 0));
 
         script.runUntil(() -> !script.state().results().isEmpty() || script.cluster.timeline.nowNs() > 60 * SECOND);
 
-        return script.state().results().size();
-    }
-
-    /** Each of two loaders fills two sinks, twice. Those wait for its first round, which earns it an overdraft, and then for the other's second. */
-    public static final class Crossed implements Program {
-        public interface Loader {
-            Future<Integer> load(boolean isLast);
-        }
-
-        @Override
-        public void wire(Wiring wiring) {
-            List<Detours.Sink> sinks = new ArrayList<>();
-            List<Future<Integer>> gates = new ArrayList<>();
-            for (int i = 0; i < 4; i++) {
-                sinks.add(wiring.create("sink-" + i, Detours.Sink.class, new Detours.Gated()));
-            }
-            for (int side = 0; side < 2; side++) {
-                String name = "loaded-" + side;
-                Publisher results = wiring.publisher(name);
-                List<Detours.Sink> own = List.of(sinks.get(side), sinks.get(side + 2));
-                Loader loader = wiring.create("loader-" + side, Loader.class, isLast -> {
-                    for (int block = 0; block < 80; block++) {
-                        own.get(block % 2).put(new long[500]);
-                    }
-                    if (isLast) {
-                        results.publish(name, "");
-                    }
-                    return Future.of(0);
-                });
-                Future<Integer> first = loader.load(false);
-                for (Detours.Sink sink : own) {
-                    sink.await(first);
-                }
-                gates.add(loader.load(true));
-            }
-            for (int side = 0; side < 2; side++) {
-                Future<Integer> gate = gates.get(side);
-                sinks.get(1 - side).await(gate);
-                sinks.get(3 - side).await(gate);
-            }
-            Detours.startTicker(wiring, TICKS);
-        }
+        assertThat(script.state().results()).as(SAVED).hasSize(1);
     }
 
     public static final class Detours implements Program {
@@ -164,7 +93,7 @@ class UnfollowedWaitsTest {
 
         @Override
         public void wire(Wiring wiring) {
-            var sizes = new Sizes(wiring.input(), "wait", "ticks", "blocks");
+            var sizes = new Sizes(wiring.input(), "wait", "ticks");
             Wait wait = Wait.values()[sizes.get("wait", 0, 0)];
             Relay[] relays = new Relay[wait == Wait.LONG_CHAIN ? 2100 : 3];
             for (int i = 0; i < relays.length; i++) {
@@ -173,30 +102,22 @@ class UnfollowedWaitsTest {
             }
             Sink sink = wiring.create("sink", Sink.class, new Gated());
             Doomed doomed = wiring.create("doomed", Doomed.class, new Halting());
-            wiring.create(
-                            "loader",
-                            Loader.class,
-                            new Eager(
-                                    wait, sizes.get("blocks", 0, 10), relays, doomed, sink, wiring.publisher("loaded")))
+            wiring.create("loader", Loader.class, new Eager(wait, relays, doomed, sink, wiring.publisher("loaded")))
                     .load();
-            startTicker(wiring, sizes.get("ticks", 0, 0));
-        }
-
-        private static void startTicker(Wiring wiring, int ticks) {
             wiring.create("ticker", Ticker.class, left -> {
                         if (left > 0) {
                             Idem.self(Ticker.class).tick(left - 1);
                         }
                     })
-                    .tick(ticks);
+                    .tick(sizes.get("ticks", 0, 0));
         }
 
-        private record Eager(Wait awaited, int blocks, Relay[] relays, Doomed doomed, Sink sink, Publisher results)
+        private record Eager(Wait awaited, Relay[] relays, Doomed doomed, Sink sink, Publisher results)
                 implements Loader {
             @Override
             public void load() {
                 sink.await(awaited == Wait.HALTED ? callInVain() : relayOwnReply());
-                for (int block = 0; block < blocks; block++) {
+                for (int block = 0; block < 10; block++) {
                     sink.put(new long[500]);
                 }
                 results.publish("loaded", "");

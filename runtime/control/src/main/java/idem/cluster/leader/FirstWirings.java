@@ -65,21 +65,18 @@ final class FirstWirings {
         });
     }
 
-    /** Keeps the submission's blobs from being collected meanwhile, and fails as {@link ReplicationCheck#name} does if they go all the same. */
     private CompletableFuture<Reply> wire(Request.Submit submit, NodeRecord node, Request.Cut cut) {
-        var reply = new CompletableFuture<Reply>();
-        CompletableFuture<Reply> checked = replicationCheck
-                .name(RunHandler.blobsOf(submit), () -> {
+        var ended = new CompletableFuture<Void>();
+        CompletableFuture<Reply> reply = replicationCheck
+                .spare(RunHandler.blobsOf(submit), () -> {
                     CompletableFuture<Reply> call = calls.wire(submit, node, cut);
-                    var _ = reply.whenComplete((_, _) -> call.cancel(false));
-                    return call.thenApply(answer -> {
-                        reply.complete(answer);
-                        return term.ledger();
-                    });
+                    var _ = ended.thenRun(() -> call.cancel(false));
+                    return call;
                 })
-                .thenApply(_ -> reply.resultNow());
-        var _ = checked.whenComplete((_, _) -> reply.cancel(false));
-        return checked;
+                // To cancel the original would leave the blobs spared.
+                .copy();
+        var _ = reply.whenComplete((_, _) -> ended.complete(null));
+        return reply;
     }
 
     private static boolean hasLostItsNode(Job job) {

@@ -46,7 +46,7 @@ final class PlanCheck {
     }
 
     /**
-     * Yields a refusal, or nothing once the plan {@link #hasPassed}. It fails as {@link ReplicationCheck#name} does, which keeps
+     * Yields a refusal, or nothing once the plan {@link #hasPassed}. It fails as {@link ReplicationCheck#spare} does, which keeps
      * {@code blobs} from being collected meanwhile.
      */
     CompletableFuture<Optional<Reply>> vet(String build, RunState state, List<BlobRef> blobs) {
@@ -56,17 +56,11 @@ final class PlanCheck {
             return CompletableFuture.completedFuture(unknown.map(Reply.Refused::new));
         }
         underWay.values().removeIf(CompletableFuture::isDone);
-        return underWay.computeIfAbsent(new Key(build, state.plan().sha256()), plan -> {
-            var objection = new CompletableFuture<Optional<String>>();
-            return replicationCheck
-                    .name(
-                            blobs,
-                            () -> check(build, state).thenApply(verdict -> {
-                                objection.complete(verdict);
-                                return term.ledger();
-                            }))
-                    .thenApply(_ -> judge(plan, objection.resultNow()));
-        });
+        return underWay.computeIfAbsent(
+                new Key(build, state.plan().sha256()),
+                plan -> replicationCheck
+                        .spare(blobs, () -> check(build, state))
+                        .thenApply(objection -> judge(plan, objection)));
     }
 
     private CompletableFuture<Optional<String>> check(String build, RunState state) {

@@ -69,19 +69,29 @@ final class ReplicationCheck {
      */
     CompletableFuture<Ledger> name(
             List<BlobRef> blobs, Set<BlobRef> named, Supplier<CompletableFuture<Ledger>> commit) {
+        return hold(blobs, named, naming -> {
+            naming.proposedAt = term.ledger().version();
+            return commit.get();
+        });
+    }
+
+    /** Spares some blobs during work that names none, and so holds up no drain. It fails as {@link #name} does if they go all the same. */
+    <T> CompletableFuture<T> spare(List<BlobRef> blobs, Supplier<CompletableFuture<T>> work) {
+        return hold(blobs, Set.of(), _ -> work.get());
+    }
+
+    private <T> CompletableFuture<T> hold(
+            List<BlobRef> blobs, Set<BlobRef> named, Function<Naming, CompletableFuture<T>> work) {
         Naming naming = new Naming(blobs);
         namings.add(naming);
         blobs.forEach(blob -> givenUpNs.remove(blob.sha256()));
         long begunNs = term.loop().nanoTime();
         return new Inquiry(blobs, named, this::isQuorum)
                 .ask()
-                .thenCompose(_ -> {
-                    naming.proposedAt = term.ledger().version();
-                    return commit.get();
-                })
-                .thenCompose(ledger -> term.loop().nanoTime() - begunNs < STALE_NS
-                        ? CompletableFuture.completedFuture(ledger)
-                        : new Inquiry(blobs, named, this::isQuorum).ask().thenApply(_ -> ledger))
+                .thenCompose(_ -> work.apply(naming))
+                .thenCompose(result -> term.loop().nanoTime() - begunNs < STALE_NS
+                        ? CompletableFuture.completedFuture(result)
+                        : new Inquiry(blobs, named, this::isQuorum).ask().thenApply(_ -> result))
                 .whenCompleteAsync((_, _) -> namings.remove(naming), term.loop());
     }
 

@@ -38,10 +38,6 @@ public final class ReplayPacer {
         review();
     }
 
-    public long spareBytes() {
-        return spareBytes;
-    }
-
     /** Tells each log's sender whether it may go on. */
     public void review() {
         if (hasTimers()) {

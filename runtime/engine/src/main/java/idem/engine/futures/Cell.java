@@ -140,11 +140,6 @@ public final class Cell extends NamedFuture<Object> {
         return Objects.requireNonNull(words);
     }
 
-    /** Says whether it is known that it will never have a value. */
-    public boolean isInVain() {
-        return end().inVain;
-    }
-
     public boolean hasValue() {
         return end().words != null;
     }

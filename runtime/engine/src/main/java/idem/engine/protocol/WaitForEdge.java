@@ -17,6 +17,6 @@ public sealed interface WaitForEdge {
     /** An object that replays must get further. */
     record Replay(long object) implements WaitForEdge {}
 
-    /** The waits lead back to the {@code object} that asked, or nowhere. */
+    /** The waits lead back to the {@code object} that asked. */
     record Standstill(long object) implements WaitForEdge {}
 }

@@ -164,7 +164,7 @@ public final class Services extends Activity {
         if (!words.futures().isEmpty()) {
             throw Misuse.futureForTask();
         }
-        population.sends().surge().add(TaskQueue.TASK_BYTES + (long) Integer.BYTES * words.size());
+        population.sends().surge().add(OwnTask.LEAST_BYTES + (long) Integer.BYTES * words.size());
         OwnTask future = tasks.start(caller.id, caller.futures++, function.getClass(), words.take());
         spareWords = words;
         pauseSoonIf(tasks.isCrowded());

@@ -10,7 +10,6 @@ import idem.verifier.program.ObjectIds;
 import java.util.HashSet;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An object that can't move waits for just one other. So a {@link DeadlockProbe} follows those waits from a sender that has long
  * been held back. It is dropped at an object that can move, or that has already sent what is awaited. If it comes back to that
- * sender, the sender is given more, as it would be once the whole run stood still.
- *
- * <p>A probe may also meet a dead end, a cycle of other objects, or a very long chain. The sender may have results to get to, but it may
- * also send for ever. So it is then given more only while its receiver's node has room to spare. The same goes for a cycle through
- * another sender, if that has several receivers which could free it.
+ * sender, the sender is given more, as it would be once the whole run stood still. One that only waits behind a stall is not, since
+ * nothing that it sent would undo it, and its queue would grow for as long as the stall lasts.
  *
  * <p>A probe is in no log, and counts as no activity. One that is lost is made again after the next commit.
  */
@@ -31,18 +27,14 @@ public final class StallFinder {
     /** A quiet run has undone its stall by then. */
     private static final int COMMITS_BEFORE_INQUIRY = 4;
 
-    private static final int STEPS_OF_LONG_CHAIN = 1 << 8;
     private static final int MOST_STEPS = 1 << 12;
 
     private final int shard;
     private final Population population;
     private final BlockedChannels blockedChannels;
-    private final LongSupplier spareQueueBytes;
     private final ObjIntConsumer<DeadlockProbe> toShard;
 
-    public StallFinder(
-            int shard, Population population, LongSupplier spareQueueBytes, ObjIntConsumer<DeadlockProbe> toShard) {
-        this.spareQueueBytes = spareQueueBytes;
+    public StallFinder(int shard, Population population, ObjIntConsumer<DeadlockProbe> toShard) {
         this.shard = shard;
         this.population = population;
         this.toShard = toShard;
@@ -71,31 +63,12 @@ public final class StallFinder {
                 conclude(probe.lacked());
                 return;
             }
-            if (probe.steps() == 0
-                    && spareQueueBytes.getAsLong()
-                            > 2 * population.channelTable().queuedBytes()) {
-                probe = probe.withRoom();
-            }
-            WaitForEdge next = behind(probe);
-            next = probe.earlier().equals(next) ? deadEnd(probe) : next;
-            if (next == null) {
+            WaitForEdge next = behind(probe.latest(), probe.lacked().sender());
+            if (next == null || next.equals(probe.earlier())) {
                 return;
             }
-            WaitForEdge back = probe.steps() == STEPS_OF_LONG_CHAIN ? deadEnd(probe) : null;
-            if (back != null) {
-                pursue(probe.then(back));
-            }
             probe = probe.then(next);
-            if (next instanceof WaitForEdge.Credit credit && blockedChannels.mayBeFreedByOthers(credit.sender())) {
-                probe = probe.inDoubt();
-            }
         }
-    }
-
-    private static @Nullable WaitForEdge deadEnd(DeadlockProbe probe) {
-        return probe.hasRoom() && !probe.mayBeWrong()
-                ? new WaitForEdge.Standstill(probe.lacked().sender())
-                : null;
     }
 
     private void conclude(WaitForEdge.Credit lacked) {
@@ -106,13 +79,13 @@ public final class StallFinder {
     }
 
     /** Returns what keeps an obstacle from being removed, or null if perhaps nothing does. */
-    private @Nullable WaitForEdge behind(DeadlockProbe probe) {
-        return switch (probe.latest()) {
+    private @Nullable WaitForEdge behind(WaitForEdge obstacle, long asker) {
+        return switch (obstacle) {
             case WaitForEdge.Credit credit
             when blockedChannels.isOnItsWay(credit) || hasHalted(credit.object()) -> null;
             case WaitForEdge.Words words when blockedChannels.areOnTheirWay(words) -> null;
-            case WaitForEdge.Value(long caller, long number) -> obstacleOf(new FutureName(caller, number), probe);
-            default -> obstacleOf(population.find(probe.latest().object()), probe);
+            case WaitForEdge.Value(long caller, long number) -> obstacleOf(new FutureName(caller, number));
+            default -> obstacleOf(population.find(obstacle.object()), asker);
         };
     }
 
@@ -122,25 +95,24 @@ public final class StallFinder {
         return object != null && object.failure != null;
     }
 
-    private @Nullable WaitForEdge obstacleOf(@Nullable ActiveObject object, DeadlockProbe probe) {
+    private @Nullable WaitForEdge obstacleOf(@Nullable ActiveObject object, long asker) {
         if (object == null
                 || population.isReady(object)
                 || population.futures().borrowed().holdsBlanks(object.id)) {
             return null;
         }
         if (object.heldBy != null) {
-            if (object.id == probe.lacked().sender()) {
-                return probe.mayBeWrong() && !probe.hasRoom() ? null : new WaitForEdge.Standstill(object.id);
+            if (object.id == asker) {
+                return new WaitForEdge.Standstill(asker);
             }
-            return BlockedChannels.creditFor(object.heldBy);
+            return blockedChannels.mayBeFreedByOthers(object.id) ? null : BlockedChannels.creditFor(object.heldBy);
         }
         Suspended request = object.suspended;
         if (request != null && request.reason() != Suspended.Reason.SERVE) {
-            Cell future = object.awaitedFuture;
-            return future == null ? null : future.isInVain() ? deadEnd(probe) : valueOf(future.awaited());
+            return object.awaitedFuture == null ? null : valueOf(object.awaitedFuture.awaited());
         }
         long sender = request != null ? request.awaitedSender() : senderAwaitedBy(object);
-        return sender < 0 ? deadEnd(probe) : blockedChannels.wordsFor(Channel.requests(sender, object.id));
+        return sender < 0 ? null : blockedChannels.wordsFor(Channel.requests(sender, object.id));
     }
 
     private static long senderAwaitedBy(ActiveObject object) {
@@ -156,7 +128,7 @@ public final class StallFinder {
         return object.inboxes.length == 0 ? ActiveObject.NOBODY : object.inboxes[0].sender();
     }
 
-    private @Nullable WaitForEdge obstacleOf(FutureName future, DeadlockProbe probe) {
+    private @Nullable WaitForEdge obstacleOf(FutureName future) {
         Cell cell = population.futures().withoutValue(future);
         if (cell == null) {
             return null;
@@ -167,12 +139,9 @@ public final class StallFinder {
         if (population.isYetToMake(future)) {
             return new WaitForEdge.Replay(future.caller());
         }
-        if (cell.isOfTask()) {
-            return null;
-        }
-        OptionalLong callee = calleeOf(future.caller(), cell.callee());
+        OptionalLong callee = cell.isOfTask() ? OptionalLong.empty() : calleeOf(future.caller(), cell.callee());
         return callee.isEmpty()
-                ? deadEnd(probe)
+                ? null
                 : blockedChannels.wordsFor(new Channel(callee.getAsLong(), future.caller(), true));
     }
 

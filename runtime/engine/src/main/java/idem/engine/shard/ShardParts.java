@@ -123,7 +123,7 @@ final class ShardParts {
                 world.tuning().sliceNs());
         futures.sightings().beforeHearing(tasks::nameAll);
         services = new Services(population, tasks, results);
-        stalls = new StallFinder(index, population, replayPacer::spareBytes, this::passOn);
+        stalls = new StallFinder(index, population, this::passOn);
     }
 
     long nowNs() {

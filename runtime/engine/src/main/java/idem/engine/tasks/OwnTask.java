@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * the {@link Cell} by which a future is found by name, waited for and sent.
  */
 public final class OwnTask extends Task implements Cell.Producer, Cell.Lazy {
+    /** What one takes of the heap at the least, beside its argument. */
+    public static final int LEAST_BYTES = 80;
+
     private static final int[] NO_WORDS = {};
 
     private final TaskQueue queue;

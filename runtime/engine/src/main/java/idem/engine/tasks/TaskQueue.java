@@ -41,7 +41,7 @@ public final class TaskQueue extends TaskSource {
     private static final long LEAST_WORDS_SPARED_PER_WORD = 2;
 
     /** A task, its future, and their places in the tables. */
-    public static final int TASK_BYTES = 300;
+    private static final int TASK_BYTES = 300;
 
     /** Waiting tasks may take so many times what queues do, and this much in any case. */
     private static final int BYTES_PER_QUEUE_BYTE = 4;
