@@ -53,6 +53,9 @@ final class Cluster {
     /** When each change of owners was proposed. One may wait in the log for long. */
     final IdentityHashMap<RunCommand, Long> proposedNs = new IdentityHashMap<>();
 
+    /** Whether no blob is written to a {@link #slandered} node, as when the suspicion has reached every real store. */
+    boolean shunsSlandered;
+
     /** Whether a worker that is woken gets the core at once, before whoever woke it goes on. */
     boolean eager;
 

@@ -108,6 +108,7 @@ final class NodeBlobs implements Blobs {
             }
             List<Machine> chosen = cluster.dice.shuffled(cluster.machines).stream()
                     .filter(machine -> cluster.wires.canAsk(node.machine, machine))
+                    .filter(machine -> !(cluster.shunsSlandered && cluster.slandered.contains(machine.node)))
                     .limit(Storage.COPIES)
                     .toList();
             var blob = new BlobRef(

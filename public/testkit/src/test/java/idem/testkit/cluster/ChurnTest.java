@@ -110,11 +110,11 @@ class ChurnTest {
                     .as("settled after %s: %s %s %s", story, now.groupIsWhole(), now.copies(), now.voters())
                     .isLessThan(deadlineNs);
             scene.pass(0.02);
-            if (world.timeline.nowNs() > deadlineNs - Scene.seconds(280)) {
-                // A group with no spare keeps a dead replica until it is told that the machine is gone.
+            if (world.timeline.nowNs() > deadlineNs - Scene.seconds(280) && keepsDeadReplicas()) {
                 scene.voters().stream()
                         .filter(voter -> !world.servers.contains(voter))
-                        .forEach(voter -> remove(voter.address));
+                        .findFirst()
+                        .ifPresent(voter -> remove(voter.address));
             }
         }
         List<Server> voters = scene.voters();
@@ -126,6 +126,11 @@ class ChurnTest {
                     .as("of %d voters, after %s", voters.size(), story)
                     .isGreaterThan(voters.size() / 2);
         }
+    }
+
+    /** As docs/internals/failure-detection.md says, only such a group must be told that a machine is gone. */
+    private boolean keepsDeadReplicas() {
+        return scene.voters().size() % 2 == 0 && scene.voters().containsAll(world.servers);
     }
 
     private boolean isSettled(ClusterStatus status) {

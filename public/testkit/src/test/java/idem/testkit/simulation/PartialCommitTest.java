@@ -7,7 +7,6 @@ import idem.engine.run.Phase;
 import idem.examples.scenarios.Scenarios;
 import idem.examples.stencil.Stencil;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.objectweb.asm.Opcodes;
@@ -24,6 +23,13 @@ public class PartialCommitTest {
         assertThat(ofRequests()).isEmpty();
         assertThat(ofValues()).isEmpty();
         assertThat(ofRandomSchedules()).isEmpty();
+    }
+
+    /** These save their last results among the first losses, so they owe no number of partial commits. */
+    @Test
+    void orEndsAmidTheLosses() {
+        assertThat(violationsOf(stencil(3000), 0)).isEmpty();
+        assertThat(violationsOf(scenarios(12, 60), 0)).isEmpty();
     }
 
     @Test
@@ -55,78 +61,12 @@ public class PartialCommitTest {
                 .isNotEmpty();
     }
 
-    @Test
-    void aRoundWhoseLayersHaveLostTheirHoldersIsAbandoned() {
-        ExecutionState committed = afterManyLosses(false).state().execution();
-
-        assertThat(committed.layersInUse()).allMatch(layer -> layer.epoch() > ExecutionState.FIRST_INCARNATION);
-        assertThat(committed.shards()).allMatch(shard -> shard.checkpoint().size() <= 3);
-    }
-
-    /** The model of the store goes on writing to a node that is only suspected, so these are down. */
-    @Test
-    void afterManyLossesACommitHasFewLayersAndEachHasItsCopies() {
-        Script script = afterManyLosses(true);
-
-        ExecutionState committed = script.state().execution();
-        List<Integer> lost = script.cluster.slandered.stream()
-                .map(node -> node.machine.disk.id)
-                .toList();
-        assertThat(committed.layersInUse())
-                .allMatch(layer -> layer.epoch() > ExecutionState.FIRST_INCARNATION)
-                .allMatch(layer ->
-                        layer.blob().holders().stream().filter(lost::contains).count() <= 1);
-        assertThat(committed.shards())
-                .as("an image, values and batches")
-                .allMatch(shard -> shard.checkpoint().size() <= 3);
-    }
-
-    /** On a large cluster many losses may well miss the holders, and the patch stands for that. */
-    @Test
-    void manyLossesBeforeOneCommitAddOnlyOneLayer() throws Exception {
-        Patch never =
-                Patch.result("idem/engine/coordinator/OpenEpoch", "hasFrailLayer", new InsnNode(Opcodes.ICONST_0));
-
-        assertThat(PatchedIdem.<Integer>run(List.of(never), PartialCommitTest.class, "mostLayersAfterManyLosses"))
-                .as("an image, values and batches")
-                .isBetween(2, 3);
-    }
-
-    public static int mostLayersAfterManyLosses() {
-        return afterManyLosses(false).state().execution().shards().stream()
-                .mapToInt(shard -> shard.checkpoint().size())
-                .max()
-                .orElseThrow();
-    }
-
-    private static Script afterManyLosses(boolean crashed) {
-        var script = new Script(scenarios(40, 60), 20, 40);
-        Cluster cluster = script.cluster;
-        assertThat(script.reachesCallForCheckpoints()).isTrue();
-
-        for (Machine machine : cluster.machines.subList(cluster.log.voters.size(), 17)) {
-            // The reports for each epoch are still on their way when the next loss ends it.
-            Machine leader = Objects.requireNonNull(cluster.log.leader()).node.machine;
-            cluster.wires.slowDown(cluster.machines.getLast(), leader, 300 * Timeline.MS);
-            cluster.slandered.add(machine.node);
-            if (crashed) {
-                cluster.crash(machine);
-            }
-            pass(script, 200);
-        }
-        assertThat(script.state().committedEpoch()).isZero();
-        script.runUntil(() -> script.state().committedEpoch() > 0);
-
-        assertThat(script.state().recoveries()).isEqualTo(12);
-        return script;
-    }
-
     public static List<String> ofRequests() {
-        return violationsOf(Workload.sized(Stencil.class, "width=4", "height=4", "steps=6000", "report_every=150"));
+        return violationsOf(stencil(6000), LOSSES / 3);
     }
 
     public static List<String> ofValues() {
-        return violationsOf(scenarios(12, 1500));
+        return violationsOf(scenarios(12, 1500), LOSSES / 3);
     }
 
     public static List<String> ofRandomSchedules() {
@@ -139,11 +79,15 @@ public class PartialCommitTest {
                 .toList();
     }
 
-    private static Workload scenarios(int portfolios, int days) {
+    static Workload scenarios(int portfolios, int days) {
         return Workload.sized(Scenarios.class, "portfolios=" + portfolios, "instruments=400", "days=" + days);
     }
 
-    private static List<String> violationsOf(Workload workload) {
+    private static Workload stencil(int steps) {
+        return Workload.sized(Stencil.class, "width=4", "height=4", "steps=" + steps, "report_every=150");
+    }
+
+    private static List<String> violationsOf(Workload workload, int leastPartialCommits) {
         var script = new Script(workload, MACHINES, 2 * MACHINES);
         for (int loss = 0; loss < LOSSES && script.reachesCallForCheckpoints(); loss++) {
             ExecutionState called = script.state().execution();
@@ -166,12 +110,12 @@ public class PartialCommitTest {
         Verdict verdict = script.finish();
         if (verdict.violations().isEmpty()) {
             assertThat(verdict.coverage().of("epochs committed without a lost node"))
-                    .isGreaterThanOrEqualTo(LOSSES / 3);
+                    .isGreaterThanOrEqualTo(leastPartialCommits);
         }
         return verdict.violations().stream().map(Violation::toString).toList();
     }
 
-    private static void pass(Script script, int ms) {
+    static void pass(Script script, int ms) {
         long untilNs = script.cluster.timeline.nowNs() + ms * Timeline.MS;
         var _ = script.reaches(() -> script.cluster.timeline.nowNs() >= untilNs);
     }

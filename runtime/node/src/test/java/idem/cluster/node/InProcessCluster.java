@@ -67,12 +67,17 @@ final class InProcessCluster implements AutoCloseable {
 
     /** @param memory stands for the machines' memory. Without it, each kill is a loss of power. */
     InProcessCluster(Path root, int founders, int directUpTo, @Nullable Path memory) throws IOException {
+        this(
+                root,
+                new ClusterConfig(UUID.randomUUID().toString(), FreePorts.onLoopback(founders), null, directUpTo),
+                memory);
+    }
+
+    InProcessCluster(Path root, ClusterConfig config, @Nullable Path memory) throws IOException {
         this.memory = memory;
         this.root = root;
-        for (int i = 0; i < founders; i++) {
-            newAddress();
-        }
-        config = new ClusterConfig(UUID.randomUUID().toString(), addresses, null, directUpTo);
+        this.config = config;
+        addresses.addAll(config.founders());
         transport = Transport.client(config);
         calls = new Calls(transport);
         client = ClusterClient.connect(config, PATIENCE);
@@ -80,7 +85,7 @@ final class InProcessCluster implements AutoCloseable {
             Node.format(config, address, data(address));
         }
         start(addresses);
-        awaitSettled(founders);
+        awaitSettled(addresses.size());
     }
 
     Address newAddress() {

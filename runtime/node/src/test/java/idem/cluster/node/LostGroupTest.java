@@ -16,6 +16,7 @@ import idem.cluster.protocol.RunStatus;
 import idem.cluster.recovery.Recovery;
 import idem.cluster.store.Folders;
 import idem.cluster.store.ResultLabel;
+import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.RunSerial;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -110,9 +112,7 @@ class LostGroupTest {
         try (var cluster = new InProcessCluster(root, 3)) {
             long run = RunsTest.submit(cluster, SquaresAndThenNoEnd.class);
             InProcessCluster.await(() -> cluster.client.results(run).size() == SQUARES.size());
-            cluster.kill(cluster.addresses().subList(0, 2));
-            cluster.start(cluster.addresses().subList(1, 2));
-            InProcessCluster.await(() -> !cluster.answersWithin(Duration.ZERO));
+            loseTheGroup(cluster);
 
             assertThat(recover(cluster).status().runs()).singleElement().satisfies(found -> {
                 assertThat(found.phase()).isEqualTo(Phase.FAILED);
@@ -131,9 +131,7 @@ class LostGroupTest {
                 var _ = RunsTest.submit(cluster, SquaresAndThenNoEnd.class);
             }
             long queued = RunsTest.submit(cluster, Squares.class);
-            cluster.kill(cluster.addresses().subList(0, 2));
-            cluster.start(cluster.addresses().subList(1, 2));
-            InProcessCluster.await(() -> !cluster.answersWithin(Duration.ZERO));
+            loseTheGroup(cluster);
 
             if (afterAnInterruptedRecovery) {
                 var step = new Request.EnterGeneration(ClusterGeneration.FIRST.next());
@@ -150,10 +148,24 @@ class LostGroupTest {
                     .forEach(run -> cluster.client.cancel(run.id()));
 
             assertThat(runs.getFirst().phase()).isEqualTo(Phase.FAILED);
-            assertThat(cluster.client.await(queued, _ -> {}, _ -> {}))
-                    .extracting(RunStatus::phase, RunStatus::error)
-                    .containsExactly(Phase.FINISHED, "");
-            assertThat(fetchAll(cluster, queued)).isEqualTo(SQUARES);
+            assertFinishes(cluster, queued);
+        }
+    }
+
+    @Test
+    void soDoesOneThatHadBeenAdmittedAndNotYetPlaced() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            cluster.addresses()
+                    .forEach(node -> coordinatorLoopOf(cluster.node(node)).close());
+            long admitted = RunsTest.submit(cluster, Squares.class);
+            cluster.awaitStatus(status -> !status.runs().getFirst().isQueued());
+            cluster.awaitWatermarks();
+            assertThat(cluster.client.numbered(admitted).owners()).allMatch(owner -> owner < 0);
+            loseTheGroup(cluster);
+
+            recover(cluster);
+
+            assertFinishes(cluster, admitted);
         }
     }
 
@@ -265,6 +277,25 @@ class LostGroupTest {
         for (int n = 1; n <= 3; n++) {
             results.publish("square-" + n, Integer.toString(n * n));
         }
+    }
+
+    /** Of three nodes, the first dies and the second reboots. */
+    private static void loseTheGroup(InProcessCluster cluster) throws IOException {
+        cluster.kill(cluster.addresses().subList(0, 2));
+        cluster.start(cluster.addresses().subList(1, 2));
+        InProcessCluster.await(() -> !cluster.answersWithin(Duration.ZERO));
+    }
+
+    /** A run is placed within milliseconds of its admission, unless this loop has stopped. */
+    private static Loop coordinatorLoopOf(NodeRunner node) {
+        return FieldSupport.extraction().fieldValue("node.member.control.coordinating", Loop.class, node);
+    }
+
+    private static void assertFinishes(InProcessCluster cluster, long run) {
+        assertThat(cluster.client.await(run, _ -> {}, _ -> {}))
+                .extracting(RunStatus::phase, RunStatus::error)
+                .containsExactly(Phase.FINISHED, "");
+        assertThat(fetchAll(cluster, run)).isEqualTo(SQUARES);
     }
 
     /** Has a node take one step of a recovery. */

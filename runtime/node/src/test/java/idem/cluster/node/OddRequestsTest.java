@@ -115,7 +115,8 @@ class OddRequestsTest {
 
     @Test
     void theNodeItselfRefusesWhatARoleForbids() {
-        assertThat(List.of(new Request.Cancel(1), new Request.GiveUp(List.of()), submissionOf(soundState())))
+        assertRefused(Role.READER, submissionOf(soundState()), "needs the role submitter");
+        assertThat(List.of(new Request.Cancel(1), new Request.GiveUp(List.of())))
                 .allMatch(request -> ask(Role.READER, request) instanceof Reply.Refused);
         assertThat(List.of(
                         new Request.Delete(ownersRun.identity()),
@@ -161,8 +162,7 @@ class OddRequestsTest {
     void norNameOneThatNoDiskIsAskedFor() {
         var unknown = new BlobRef(Origin.UNKNOWN.jar().sha256(), Integer.MAX_VALUE, ownersResult.holders());
 
-        assertThat(ask(Role.SUBMITTER, submissionOf(soundState().withInput(List.of(unknown)))))
-                .isInstanceOf(Reply.Refused.class);
+        assertRefused(Role.SUBMITTER, submissionOf(soundState().withInput(List.of(unknown))), "needs the role node");
     }
 
     @Test
@@ -184,8 +184,19 @@ class OddRequestsTest {
         var chosen = new Request.Submit(
                 UUID.randomUUID().toString(), sound.origin(), sound.state(), null, sound.seed(), null);
 
-        assertThat(ask(Role.SUBMITTER, chosen)).isInstanceOf(Reply.Refused.class);
-        assertThat(ask(Role.OPERATOR, chosen)).isInstanceOf(Reply.Refused.class);
+        assertRefused(Role.SUBMITTER, chosen, "can't choose its run's identity");
+        assertRefused(Role.OPERATOR, chosen, "can't choose its run's identity");
+    }
+
+    @Test
+    void norSubmitsADeletedRunAgain() {
+        Request.Submit first = submissionOf(soundState());
+        long run = ((Reply.Submitted) ask(Role.NODE, first)).run();
+        var _ = owner.await(run, _ -> {}, _ -> {});
+        owner.delete(first.identity());
+
+        assertRefused(Role.SUBMITTER, first, "deleted or lost since");
+        assertRefused(Role.OPERATOR, first, "deleted or lost since");
     }
 
     /** A packet has 32 bits for its run's number. */
@@ -225,6 +236,14 @@ class OddRequestsTest {
         RunState state = soundState().withInput(Collections.nCopies(100_000, store(new byte[1])));
 
         assertThat(ask(Role.NODE, submissionOf(state))).isInstanceOf(Reply.Submitted.class);
+    }
+
+    /** No node could wire these submissions, so a refusal for another reason shows nothing. */
+    private void assertRefused(Role role, Request.Submit submit, String why) {
+        assertThat(ask(role, submit))
+                .isInstanceOfSatisfying(
+                        Reply.Refused.class,
+                        refused -> assertThat(refused.why()).contains(why));
     }
 
     private RunStatus runAsOwner() {
