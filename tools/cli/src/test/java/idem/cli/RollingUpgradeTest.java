@@ -14,6 +14,7 @@ import idem.engine.run.SavedResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,7 +91,8 @@ class RollingUpgradeTest {
             upgrade(1, next, client);
             upgrade(2, next, client);
 
-            assertThat(submit.get().exitCode()).as(submit.get().err()).isZero();
+            Invocation ended = awaitEnd(submit, client);
+            assertThat(ended.exitCode()).as(ended.err()).isZero();
             Origin origin = client.numbered(1).origin();
             assertThat(origin.build()).isNotEqualTo(Build.describe());
             assertThat(origin.earlierBuilds())
@@ -113,6 +115,21 @@ class RollingUpgradeTest {
         assertThat(client.fetch(saved)).as("a result, while a node is down").isNotEmpty();
         startNode(build, addresses.get(index));
         awaitSettled(client, index + 1);
+    }
+
+    /** When the test's time is up, this tells a slow job from one that hangs, and that from a client that does. */
+    private Invocation awaitEnd(CompletableFuture<Invocation> submit, ClusterClient client) throws Exception {
+        long startNs = System.nanoTime();
+        try {
+            return submit.get();
+        } catch (InterruptedException timeIsUp) {
+            for (Address address : addresses) {
+                System.out.print(Files.readString(folder.resolve("node-" + address.port() + ".log")));
+            }
+            System.out.println(
+                    Duration.ofNanos(System.nanoTime() - startNs) + " after the last upgrade: " + client.numbered(1));
+            throw timeIsUp;
+        }
     }
 
     private static void awaitSettled(ClusterClient client, int upgraded) throws InterruptedException {

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Workers, zones and notice, each in a scene of its own. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -49,18 +50,54 @@ class RentedMachinesTest {
         });
         assertThat(world.history.ledger().durableBlobs())
                 .noneMatch(blob -> world.workers().stream().anyMatch(worker -> worker.disk.hasDurable(blob.sha256())));
-        String zone = world.leader().zone;
 
-        world.servers.stream()
-                .filter(server -> server.worker || server.zone.equals(zone))
-                .toList()
-                .forEach(world::destroy);
+        String zone = destroyEveryWorkerAndTheLeadersZone(world);
 
         scene.await("the rollback", 60, () -> !rolledBackToMs.isEmpty());
         world.rent(false, zone);
         world.rent(false, zone);
         scene.finish();
         assertThat(rolledBackToMs).containsExactly(fallbackMs);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void aWorkerThatVanishesEveryTwoSecondsCostsNoCheckpoint(long seed) {
+        var scene = new Scene(Periods.on(14, 400), Conditions.standard(14), new Fleet(3, 0), seed);
+        World world = scene.world;
+        List<RunCommand.Cause> causes = new ArrayList<>();
+        world.history.observe(entry -> {
+            if (entry.change instanceof Entry.Advance(long _, RunCommand.Reassign reassign)) {
+                causes.add(reassign.cause());
+            }
+        });
+
+        for (Server worker : world.dice.shuffled(world.workers())) {
+            scene.pass(2);
+            world.replace(worker);
+        }
+
+        assertThat(scene.simulation.client.stopped()).isEmpty();
+        scene.finish();
+        assertThat(execution(world).recoveries()).isGreaterThan(5);
+        assertThat(causes).doesNotContain(RunCommand.Cause.LOST_CHECKPOINT);
+    }
+
+    @Test
+    void aSmallRunThatIsTooShortForAFallbackOutlivesEveryWorkerAndAZone() {
+        var scene = new Scene(Periods.on(4, 2500), Conditions.standard(14), FLEET, 1);
+        World world = scene.world;
+        scene.await("most results", 90, () -> scene.simulation.client.results.size() > 2400);
+        assertThat(execution(world).ranMs())
+                .as("its age, of the minute until a fallback")
+                .isLessThan(60_000);
+        String zone = destroyEveryWorkerAndTheLeadersZone(world);
+
+        world.rent(false, zone);
+        world.rent(false, zone);
+
+        scene.finish();
+        assertThat(scene.simulation.client.results).hasSize(2500);
     }
 
     @Test
@@ -287,6 +324,15 @@ class RentedMachinesTest {
         scene.await("a commit", 60, committed::isDone);
         world.servers.forEach(world::boot);
         scene.await("five voters", 60, () -> scene.voters().containsAll(world.servers));
+    }
+
+    private static String destroyEveryWorkerAndTheLeadersZone(World world) {
+        String zone = world.leader().zone;
+        world.servers.stream()
+                .filter(server -> server.worker || server.zone.equals(zone))
+                .toList()
+                .forEach(world::destroy);
+        return zone;
     }
 
     private static void setDraining(Scene scene, Server server, boolean draining) {
