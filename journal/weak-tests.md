@@ -58,12 +58,12 @@ We slowed syncs, paused JVMs and confined them to one core, to find what fails t
 | --- | --- |
 | `HungBlobSyncsTest`, no leader | Probably [slow votes](bugs/slow-syncs-elect-nobody.md), which give the same message, and are fixed. |
 | `SweepTest`, virtual threads | [That guess](roles.md#syncs-of-the-log) is not borne out. With 50 ms for a sync, the 1,100 cancels took 11 s on virtual threads and 16 s on platform threads. Other offloaded work waited at most 24 and 80 ms, and no leader changed. Raft's calls used no virtual thread. This was one cluster in a JVM, where the test has eight. |
-| `SweepTest`, slow cancels | [A queue at the log of changes](bugs/one-change-leaves-for-each-sync.md) is fixed, but no experiment made the cancels take minutes. They cost 10 s of CPU in each trial that comes to a snapshot. `isRepeat` does not know the log of changes, so its thousands of calls are each a step, and crowd the sample: four of ten trials in the run that failed. |
-| `SweepTest`, all nodes refusing connections when a cancel gave up | Unknown. In over 25 power cuts during the cancels, most on one core and some with slow syncs, the nodes listened again in about 5 s or less. |
+| `SweepTest`, slow cancels | [A queue at the log of changes](bugs/one-change-leaves-for-each-sync.md) is fixed. The rest is a lack of CPU. Eight trials that come to a snapshot used 294 s of it between them, with no hot spot. On the 1.1 cores that they got, each took over three of its four minutes. `isRepeat` does not know the log of changes, so its thousands of calls are each a step, and crowd the sample: four of ten trials in the run that failed, and still. That is left, since a smaller share would also hide the next row's failure. |
+| `SweepTest`, all nodes refusing connections when a cancel gave up | Unknown. In over 25 power cuts during the cancels, most on one core and some with slow syncs, the nodes listened again in about 5 s or less. Six more, with eight clusters on about one core, were survived too. |
 | `NeglectedReplicaTest`, slow syncs | With 120 or 200 ms for a sync it found no first leader. It passes with both since slow votes were fixed. |
 | `NeglectedReplicaTest`, pauses | The test was wrong, and failed three times of three when its JVM was stopped for 1.5 s in every 2. It looked for the leader twice, and took it to be still there. It also threw if a replica was starting again with longer timeouts. It now waits through both, and offers another replica if a term ends before the sender has been killed. It then passed four times of four, with the same limits. Both cases still fail if `CheckQuorum` ignores neglected replicas. |
 | `NeglectedReplicaTest`, a large heap | **Left.** Its idle case failed under Maven, which sets no limit on the heap. The former test and runtime failed alike with 30 GiB, twice of two, and the present ones pass with 3 GiB. By reading, a large heap lengthens Ratis's timeouts, so the leader steps down before Ratis has made the replica a voter, which the case takes for granted. `scripts/test` limits the heap. |
-| `RollingUpgradeTest` | Unknown. It was waiting for the job's end after the last upgrade, and the job's code is kept from the compiler. The output does not tell a slow job from a hang. |
+| `RollingUpgradeTest` | Unknown. It was waiting for the job's end after the last upgrade. Only the first build keeps the job's code from the compiler, so that is no explanation. It passed four times of four on three overloaded cores, in 88 to 226 s of its 400. When its time is up, it now prints the run's status and the nodes' logs, which tell a slow job from a hang. |
 | `RunsTest`, `OverwrittenFolderTest`, `FinancialModuleTest` | Not reproduced, nor tried. The first two found clusters, so slow votes could have held them up. |
 | The real clock | `RebalancerTest` does not use it. The sleeps and limits of the others are left. |
 
