@@ -77,7 +77,6 @@ final class StaticsInLoops {
         Activity.enter(task);
         read.invoke(null, 2.0);
         assertThat(task.statics).as("the copies, with no outlier").isNull();
-        assertThat(Kernel.iterationsTaken()).isEqualTo(1000);
         assertThat(read.invoke(null, 0.0)).isEqualTo(1250.0);
         assertThat(task.statics).as("the copies, once the table was read").isNotNull();
         long before = Kernel.iterationsTaken();

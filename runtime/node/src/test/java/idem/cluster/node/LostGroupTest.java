@@ -152,20 +152,25 @@ class LostGroupTest {
         }
     }
 
+    /** As docs/recovery.md says, it may get a new number. */
     @Test
-    void soDoesOneThatHadBeenAdmittedAndNotYetPlaced() throws Exception {
+    void aRunThatHadBeenAdmittedAndNotYetPlacedGetsItsTurn() throws Exception {
         try (var cluster = new InProcessCluster(root, 3)) {
             cluster.addresses()
                     .forEach(node -> coordinatorLoopOf(cluster.node(node)).close());
-            long admitted = RunsTest.submit(cluster, Squares.class);
-            cluster.awaitStatus(status -> !status.runs().getFirst().isQueued());
+            var _ = RunsTest.submit(cluster, Squares.class);
+            RunStatus admitted = cluster.awaitStatus(
+                            status -> !status.runs().getFirst().isQueued())
+                    .runs()
+                    .getFirst();
             cluster.awaitWatermarks();
-            assertThat(cluster.client.numbered(admitted).owners()).allMatch(owner -> owner < 0);
+            assertThat(admitted.owners()).allMatch(owner -> owner < 0);
             loseTheGroup(cluster);
 
-            recover(cluster);
+            List<RunStatus> runs = recover(cluster).status().runs();
 
-            assertFinishes(cluster, admitted);
+            assertThat(runs).extracting(RunStatus::identity).containsExactly(admitted.identity());
+            assertFinishes(cluster, runs.getFirst().id());
         }
     }
 
