@@ -115,10 +115,12 @@ final class RunHandler {
                     .exceptionallyCompose(RunHandler::explain);
         }
         Request.Cut cut = submit.cut();
-        return cut == null ? accept(submit) : firstWirings.answer(submit, cut, this::accept);
+        return cut == null
+                ? accept(submit)
+                : firstWirings.answer(submit, cut, this::accept).exceptionallyCompose(RunHandler::explain);
     }
 
-    private static List<BlobRef> blobsOf(Request.Submit submit) {
+    static List<BlobRef> blobsOf(Request.Submit submit) {
         return Stream.concat(submit.origin().blobs(), submit.state().durableBlobs().stream())
                 .filter(Origin::isKnown)
                 .toList();
@@ -140,7 +142,8 @@ final class RunHandler {
 
     private CompletableFuture<Reply> confirm(Request.Submit submit, CompletableFuture<Ledger> recorded) {
         return recorded.thenCompose(ledger -> ledger.runWithIdentity(submit.identity())
-                        .filter(RunRecord::isQueued)
+                        .filter(run -> run.isQueued()
+                                || (run.isRunning() && run.state().results().isEmpty()))
                         .map(run -> indexes.sync(run.listing()).thenApply(_ -> ledger))
                         .orElseGet(() -> CompletableFuture.completedFuture(ledger)))
                 .thenApply(

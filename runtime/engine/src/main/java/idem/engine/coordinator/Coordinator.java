@@ -6,6 +6,7 @@ import idem.engine.placement.Rebalancer;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Member;
 import idem.engine.ports.Network;
+import idem.engine.ports.TooFewCopiesException;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.run.BlockedReason;
@@ -343,7 +344,8 @@ public final class Coordinator {
                     .handle((blob, failure) -> blob != null
                             ? RunCommand.finish(outcome, blob)
                             : new RunCommand.Fail("the outcome could not be stored: " + failure.getMessage()))
-                    .thenCompose(command -> proposer.propose(command)));
+                    .thenCompose(command -> proposer.propose(command))
+                    .whenComplete((_, failure) -> blobs.doubtHoldersOf(TooFewCopiesException.blobsOf(failure))));
         }
     }
 
@@ -402,7 +404,9 @@ public final class Coordinator {
             scheduleAfter(now.epoch());
         }
         // The next loss may come before further epochs could confirm it.
-        boolean endsAtOnce = now.execution().recoveries() > 0 && termination.showsEndAlone(results.saved());
+        boolean endsAtOnce = now.execution().recoveries() > 0
+                && termination.showsEndAlone(results.saved())
+                && !now.epoch().mayHaveValuesInFlight();
         RunCommand.Verdict verdict = endsAtOnce ? RunCommand.Verdict.ENDED : termination.verdict();
         if (verdict == RunCommand.Verdict.ENDED && results.maySaveWithheld(termination.census())) {
             verdict = RunCommand.Verdict.MOVING;

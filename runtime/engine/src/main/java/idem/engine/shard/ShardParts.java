@@ -7,6 +7,7 @@ import idem.engine.channels.ChannelCollector;
 import idem.engine.channels.ChannelTable;
 import idem.engine.channels.ReplayPacer;
 import idem.engine.channels.SendTable;
+import idem.engine.channels.Surges;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The pieces of one incarnation of a shard, wired to each other. */
 final class ShardParts {
+    /** It is made beforehand, since the heap may be full when it is needed. */
+    private final ShardCancellation cancellation = new ShardCancellation();
+
     final int index;
     final int incarnation;
     final ShardEnvironment world;
@@ -52,7 +56,7 @@ final class ShardParts {
     final StallFinder stalls;
     final Meter meter = new Meter();
 
-    ShardParts(int index, RunView runView, ShardEnvironment world, Driver driver) {
+    ShardParts(int index, RunView runView, ShardEnvironment world, Surges surges, Driver driver) {
         this.index = index;
         this.world = world;
         this.driver = driver;
@@ -96,6 +100,7 @@ final class ShardParts {
                 blocks,
                 channelTable,
                 assembler,
+                surges.new Surge(),
                 world.tuning().queueBytes());
         replayPacer = new ReplayPacer(links);
         batchReceiver = new BatchReceiver(channelTable, assembler, subscriptions, links, replayPacer, tracer);
@@ -118,7 +123,7 @@ final class ShardParts {
                 world.tuning().sliceNs());
         futures.sightings().beforeHearing(tasks::nameAll);
         services = new Services(population, tasks, results);
-        stalls = new StallFinder(index, population, this::passOn);
+        stalls = new StallFinder(index, population, replayPacer::spareBytes, this::passOn);
     }
 
     long nowNs() {
@@ -156,7 +161,7 @@ final class ShardParts {
 
     void leaveIfDismissed() {
         if (driver.isDismissed()) {
-            throw new ShardCancellation();
+            throw cancellation;
         }
     }
 
