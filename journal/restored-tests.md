@@ -7,7 +7,7 @@ At `0922da71` an independent review listed the tests that had been loosened sinc
 | The simulator's draw of spills | `Conditions.draw` never spills, so the default has all its schedules again. `SpillSchedulesTest` runs the former schedules of `SchedulesTest` and `PreemptionsTest`, and three programs with large values. The fuzzer's harsh schedules still spill. None failed either way. |
 | `TasksTest`, a borrower that stalls | With every node borrowing, the median result and the last are bounded at both sizes of task. The first bound that we wrote for the median was missed by 3 ms of 557, since results come back a loan at a time, so it allows one more task. A new case loses every loan, and a lender that is patched never to take one back hangs in it. |
 | `TasksTest`, three seeds that starved a task | They are back, with the conditions that they were found in. A shard that has had nothing to lend now offers nothing until its tasks change (`TaskQueue.offeredNs`), so the back-off is not the only guard. `StarvedTaskTest` scripts the hang: its run ends with either guard, and not with both patched out. |
-| `SpillTest` | Left. With slices of 1 ms, one slice logs more than the test's whole limit: the peak was 1,574,400 bytes, and there were 117 commits with spills or without. Logs are spilled between slices, so that tuning tests nothing. The first limit is still that of [an open bug](bugs/spilling-node-waits-for-a-commit.md). |
+| `SpillTest` | Its tuning is left. With slices of 1 ms, one slice logs more than the test's whole limit: the peak was 1,574,400 bytes, and there were 117 commits with spills or without. Logs are spilled between slices, so that tuning tests nothing. The first limit [holds again](bugs/spilling-node-waits-for-a-commit.md). |
 | `ChurnTest` | It shrinks a cluster to one node again, after removing the dead ones, as the last drain asks. The check of a save takes one disk only if one voter and one disk are left. While it waits, it removes a dead voter only from an even group with no spare, which [is meant to keep it](../docs/internals/failure-detection.md). Every other group must mend itself. |
 | `LostGroupTest`, the queued run | [Restored](bugs/recovery-fails-queued-runs.md). The run that was only just admitted is staged on real nodes, by stopping their coordinators' loops. That case fails if `RunStart` takes such a run to have begun. Its first version also expected the run to keep its number, and failed once in two tries. The manual says that it may get a new one, since only a queued run is synced to the indexes before its client is answered. |
 | Random requests | `MalformedRequestsTest` also sends them over TLS, while links are slow and reset, and while a leader is cut off, killed and started again. That is three nodes with sound disks, where the audit had more faults. |
@@ -63,3 +63,14 @@ An independent review read each change to these tests since `0922da71`. A verdic
 | `WorkerNodeTest` | As strict. It finds its worker by role. The part of an open bug that was fixed has a case, and so has the rest. |
 | `ReturningDiskTest` | As strict. The first staging is the same, and the new cases add to it. |
 | `BlobFolderTest` | The deleted case asserted one remedy for an open bug, and another was chosen. `RepairerTest` asserts the effect, that the upload leaves a full disk. |
+| `StandardFaultsTest`, the pipelined job | The old demand for six timed faults was wrong, since a quicker job ends before the sixth. But the longer job no longer has a fault near its end among the timed ones. **The old workload is back,** as `ShortPipelineTest`, with the same seed and limit, and at least five timed faults. It had six, at 1.93 s each, so the former test would have passed too. |
+| `TasksTest`, the mean of twenty seeds | One schedule was shown to be noise, so a mean is fair. **But it was weaker,** since the lender moved in one seed of a hundred. A new case drains the lender, and the bug stays open. |
+| `TroughsTest` | As strict on average, and weaker for its first seed, whose 0.51 now passes a limit of a half. It has no faults. By its author's figures the mean was 0.41 before and after, so the engine is no worse. Without the mechanism the ratio is 1. |
+| `SpillTest` | Stricter. The first limit holds for the whole run again, without the mark of an open bug. |
+| `OldBugsTest` | As strict. A planted bug also takes out the later fixes that would hide it, and its control has the same patches. Another patch followed its method. |
+| `TrueRecordsTest` | As strict. The 8 s only cut an expected hang short. The case now has the class's usual 60 s, and must end. |
+| `RestartedNodesTest` | Stricter than the open bug's case, with one restart for two. The old staging contradicted `afterFewerItGoesOn`. |
+| `UnfollowedWaitsTest`, `DivergenceTest`, `OpenGroupBugsTest`, `KilledRunTest` | Stricter. Their old cases lost their marks, and kept their workloads. |
+| `WithheldResultsTest`, `SlowVotesTest`, `WiringInputTest`, `AbsentDiskTest`, `QuarantineTest`, `ReplayedStretchesTest`, `FolderFormatTest`, `OtherFormatTest`, `PermissionsTest` | As strict. Their old cases are unchanged, or follow a new format or request. |
+| `MembershipTest` | As strict. It waits for the moment that a sleep only guessed. |
+| `ModuleRulesTest` | Two more classes may touch the real machine. Both watch the real heap, as `MemoryGuard` does. |

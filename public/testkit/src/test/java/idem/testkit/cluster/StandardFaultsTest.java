@@ -9,9 +9,9 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /** The properties {@code idem.nodes}, {@code idem.periods} and {@code idem.seed} choose another run, such as one of 600 nodes. */
 @Execution(ExecutionMode.CONCURRENT)
 class StandardFaultsTest {
-    private static final int NODES = Integer.getInteger("idem.nodes", 64);
-    private static final int PERIODS = Integer.getInteger("idem.periods", 800);
-    private static final long SEED = Long.getLong("idem.seed", 1);
+    static final int NODES = Integer.getInteger("idem.nodes", 64);
+    static final int PERIODS = Integer.getInteger("idem.periods", 800);
+    static final long SEED = Long.getLong("idem.seed", 1);
 
     /**
      * It takes a quarter of the nodes, since each has far more to simulate. Its periods are quicker too, so it has
