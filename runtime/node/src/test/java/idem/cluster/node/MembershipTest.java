@@ -139,7 +139,7 @@ class MembershipTest {
     }
 
     @Test
-    void aBusyLeaderGivesUpOnASpareThatDiesWhileItsReplicaIsFilled() throws IOException, InterruptedException {
+    void aBusyLeaderGivesUpOnASpareThatDiesWhileItsReplicaIsFilled() throws IOException {
         try (var cluster = new InProcessCluster(root, 7);
                 Transport transport = Transport.client(cluster.config);
                 ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
@@ -156,7 +156,7 @@ class MembershipTest {
     }
 
     @Test
-    void theOnlySpareWaitsForAnotherReplicaOnceItHasCostALeaderItsTerm() throws IOException, InterruptedException {
+    void theOnlySpareWaitsForAnotherReplicaOnceItHasCostALeaderItsTerm() throws IOException {
         try (var cluster = new InProcessCluster(root, 6);
                 Transport transport = Transport.client(cluster.config);
                 ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
@@ -254,8 +254,7 @@ class MembershipTest {
     }
 
     /** Kills a follower, and then whichever spare is offered its replica, which it returns. */
-    private static Address killASpareAsItTakesAReplica(InProcessCluster cluster, ClusterStatus status)
-            throws InterruptedException {
+    private static Address killASpareAsItTakesAReplica(InProcessCluster cluster, ClusterStatus status) {
         List<Address> spares = sparesOf(cluster, status);
         // The delay leaves time to kill a spare between its taking the replica and catching up.
         spares.forEach(spare -> cluster.setFaults(spare, Faults.NONE.withDelay(Duration.ofMillis(700), Duration.ZERO)));
@@ -263,13 +262,20 @@ class MembershipTest {
         followers.remove(status.leader().address());
         cluster.kill(followers.subList(0, 1));
 
-        Predicate<Address> hasReplica = spare -> !replicasAt(cluster, spare).isEmpty();
-        InProcessCluster.await(() -> spares.stream().anyMatch(hasReplica));
-        Address chosen = spares.stream().filter(hasReplica).findAny().orElseThrow();
-        // Its answer to the offer must get out first.
-        Thread.sleep(900);
-        cluster.kill(List.of(chosen));
-        return chosen;
+        // A new replica hears of the term once the leader has the answer to its offer, and has begun the change.
+        Predicate<Address> isBeingFilled =
+                spare -> replicasAt(cluster, spare).stream().anyMatch(replica -> knowsATerm(cluster, spare, replica));
+        List<Address> chosen = new ArrayList<>();
+        InProcessCluster.await(() -> chosen.addAll(spares.stream().filter(isBeingFilled).limit(1).toList()));
+        cluster.kill(chosen);
+        return chosen.getFirst();
+    }
+
+    private static boolean knowsATerm(InProcessCluster cluster, Address node, String replica) {
+        return cluster.send(node, new Request.Survey(replica, null))
+                .handle((reply, _) ->
+                        reply instanceof Reply.Surveyed(var report, var _) && report != null && report.term() > 0)
+                .join();
     }
 
     private static List<Address> sparesOf(InProcessCluster cluster, ClusterStatus status) {
