@@ -10,6 +10,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [archived-run-with-a-spaced-set-fails-verify](archived-run-with-a-spaced-set-fails-verify.md): An archived run failed `verify` if a key of `--set` had a space around it.
 - [asking-for-loans-starves-a-task](asking-for-loans-starves-a-task.md): A shard that had nothing to lend was asked so often that its task never ran.
 - [backup-copied-over-a-folder](backup-copied-over-a-folder.md): A backup that was copied over a newer data folder left a node that could not join, or a seat that could not log.
+- [borrowed-tasks-fill-a-heap-and-fail-the-run](borrowed-tasks-fill-a-heap-and-fail-the-run.md): Borrowed tasks filled a heap, and failed their run.
 - [broken-link-and-restart-of-three](broken-link-and-restart-of-three.md): One cut link, and a restart of its ends, stopped three nodes.
 - [broken-link-stops-the-founding](broken-link-stops-the-founding.md): One broken link kept a new cluster from beginning.
 - [callback-ignores-credit](callback-ignores-credit.md): Requests piled up where their sender could not be held back.
@@ -60,12 +61,14 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [dead-children-fill-the-references-heap](dead-children-fill-the-references-heap.md): Children that nobody held filled the reference's heap.
 - [dead-childrens-state-fills-the-heap](dead-childrens-state-fills-the-heap.md): Children that had been let go filled the heap.
 - [dead-spare-blocks-new-seats](dead-spare-blocks-new-seats.md): A spare that died while it opened its seat blocked all other replacements.
+- [deadlocked-run-outlasts-steady-faults](deadlocked-run-outlasts-steady-faults.md): A deadlocked run did not end while it kept losing nodes.
 - [deep-operand-stack-fails-on-a-cluster](deep-operand-stack-fails-on-a-cluster.md): The check accepted code that no node could load.
 - [deep-overload-evicts-a-healthy-node](deep-overload-evicts-a-healthy-node.md): An overload that delayed answers by over 12 s evicted healthy nodes.
 - [deep-value-report-differs](deep-value-report-differs.md): A cyclic value was reported with a line on a cluster, and without one on the reference.
 - [default-method-opens-the-jdk](default-method-opens-the-jdk.md): A default method gave a program the JDK's forbidden methods.
 - [delete-frees-nothing-on-a-full-disk](delete-frees-nothing-on-a-full-disk.md): On a full disk with a large index, `delete` freed nothing.
 - [deleted-data-stays-on-disk](deleted-data-stays-on-disk.md): Parts of a deleted run stay on a disk.
+- [denying-disks-stop-saves](denying-disks-stop-saves.md): Two disks that denied their blobs stopped all saves, though three voters were sound.
 - [detached-run-hides-what-threw](detached-run-hides-what-threw.md): No command said what had thrown in a run that was not waited for.
 - [dismissal-becomes-the-programs-exception](dismissal-becomes-the-programs-exception.md): A dismissal or a lack of memory became the program's own exception.
 - [disputed-result-holds-up-every-drain](disputed-result-holds-up-every-drain.md): A result that no recovery could add held up every drain, and all collection, for good.
@@ -203,6 +206,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [lost-leaders-log-renumbers-runs](lost-leaders-log-renumbers-runs.md): A dead leader's uncommitted entries renumbered saved runs.
 - [lost-seat-counts-until-replaced](lost-seat-counts-until-replaced.md): A lost seat counts as missing until it has been replaced.
 - [lost-shard-goes-to-a-node-in-a-long-call](lost-shard-goes-to-a-node-in-a-long-call.md): A shard that could get no worker stopped all of a run's saves.
+- [lost-workers-take-the-log](lost-workers-take-the-log.md): Lost workers took whole objects' logs along.
 - [lull-in-an-overload-evicts-a-healthy-node](lull-in-an-overload-evicts-a-healthy-node.md): A lull in an overload evicted a healthy node.
 - [manifest-forges-the-verdict](manifest-forges-the-verdict.md): A manifest could make `verify` display "identical".
 - [manifest-hashes-other-input](manifest-hashes-other-input.md): A manifest could name an input that the results did not come from.
@@ -266,6 +270,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [outage-is-called-bad-input](outage-is-called-bad-input.md): An outage during the wiring was called an endless loop.
 - [outage-of-other-nodes-fails-the-run](outage-of-other-nodes-fails-the-run.md): A run that fitted its cluster failed while other nodes were away.
 - [overload-keeps-restarting-seats](overload-keeps-restarting-seats.md): A starved control group could be without a leader for over a minute.
+- [overloaded-replays-never-catch-up](overloaded-replays-never-catch-up.md): Faults that outpace the checkpoints stop all results.
 - [oversized-entry-hangs-the-run](oversized-entry-hangs-the-run.md): A long name kept a run from ever saving.
 - [own-code-taken-for-a-library](own-code-taken-for-a-library.md): A program's own call of Math.random was accepted in another root package.
 - [pair-with-a-broken-link-waits](pair-with-a-broken-link-waits.md): One broken link stopped three nodes, if it broke while the third restarted.
@@ -276,10 +281,12 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [parts-pass-a-merge-that-never-ran](parts-pass-a-merge-that-never-ran.md): Every part passed a merge that would have waited for a silent sender.
 - [parts-pass-an-invented-failure](parts-pass-an-invented-failure.md): Every part passed an invented failure of an object with a slash in its name.
 - [parts-pass-forged-children](parts-pass-forged-children.md): Every part passed a forged line of children.
+- [passed-on-tasks-all-run-at-once](passed-on-tasks-all-run-at-once.md): Awaited tasks were all begun at once, and filled the heap.
 - [pause-ends-a-healthy-run](pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
 - [pauses-leave-long-timeouts](pauses-leave-long-timeouts.md): Voters that were paused again and again had no leader for a minute afterwards.
 - [plot-omits-a-lost-node](plot-omits-a-lost-node.md): The plot of results omitted a lost node.
 - [power-cut-while-founding](power-cut-while-founding.md): A power cut just after the first election left no leader for good.
+- [program-and-input-keep-a-sixth-copy](program-and-input-keep-a-sixth-copy.md): A run's plan and small input kept a sixth copy, which is no bug.
 - [program-logs-can-be-lost](program-logs-can-be-lost.md): A program's log goes with the three nodes that have it.
 - [python-float-setting-read-a-thousandfold](python-float-setting-read-a-thousandfold.md): A Python setting of 1.125 was read as 1125.
 - [queue-over-admits-after-a-restart](queue-over-admits-after-a-restart.md): The queue let runs in while others were being recovered.
@@ -348,6 +355,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [request-over-frame-limit-hangs](request-over-frame-limit-hangs.md): A request of over half its receiver's heap was sent for ever.
 - [resent-change-undoes-a-later-one](resent-change-undoes-a-later-one.md): A change that was sent again undid a later one.
 - [resent-release-lifts-a-later-hold](resent-release-lifts-a-later-hold.md): A release that is sent again lifts a later hold.
+- [restless-placement-and-slow-detours](restless-placement-and-slow-detours.md): Placement is restless, and detours are slow.
 - [restore-changes-decoded-text](restore-changes-decoded-text.md): A restored reader of Shift_JIS decoded the same bytes to other text.
 - [restore-copies-shared-value](restore-copies-shared-value.md): A restore copied a shared value for each holder.
 - [restored-objects-look-at-every-borrowed-value](restored-objects-look-at-every-borrowed-value.md): After a restore, each object looked at every borrowed value.
@@ -412,6 +420,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [spilling-node-waits-for-a-commit](spilling-node-waits-for-a-commit.md): A node that spills can still stop its objects for a commit.
 - [spot-check-disputes-a-kernel-that-reads-a-constant](spot-check-disputes-a-kernel-that-reads-a-constant.md): A spot check failed a sound run whose kernel read a constant table.
 - [spot-check-disputes-a-serve-of-null](spot-check-disputes-a-serve-of-null.md): A spot check disputed a request that served nobody.
+- [spot-checks-miss-an-erring-node](spot-checks-miss-an-erring-node.md): Spot checks missed a node that erred in most of its requests.
 - [stack-overflow-pins-the-worker](stack-overflow-pins-the-worker.md): A stack overflow left the worker pinned.
 - [stale-answers-beside-a-disk-that-knows-better](stale-answers-beside-a-disk-that-knows-better.md): Commands gave stale answers, with a warning, though a live disk knew better.
 - [stall-unbounds-every-queue](stall-unbounds-every-queue.md): One deep queue loosened every other for good.
@@ -489,6 +498,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [verify-passes-withheld-results](verify-passes-withheld-results.md): `verify` exited with 0 for a record from which results were withheld.
 - [verify-rejects-an-earlier-build](verify-rejects-an-earlier-build.md): `verify` called an exact repeat of an earlier build's run different.
 - [verify-starves-behind-endless-objects](verify-starves-behind-endless-objects.md): `verify` never ended on a cancelled run with as many endless objects as cores.
+- [verify-waits-for-a-failed-object](verify-waits-for-a-failed-object.md): `verify` of a stopped run waited for ever for an object that had run out of stack or heap.
 - [voters-on-one-machine-keep-one-copy](voters-on-one-machine-keep-one-copy.md): Three voters on one machine kept one copy of each result.
 - [wait-gives-up-in-an-outage](wait-gives-up-in-an-outage.md): `wait` gave up if an outage had already begun.
 - [waiting-client-skips-results-after-a-restore](waiting-client-skips-results-after-a-restore.md): After a restore, a waiting `submit --out` left results out.

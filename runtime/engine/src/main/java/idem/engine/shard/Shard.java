@@ -4,6 +4,7 @@ import idem.engine.channels.BatchReceiver;
 import idem.engine.channels.Channel;
 import idem.engine.channels.DivergenceException;
 import idem.engine.channels.FusedShards;
+import idem.engine.channels.Surges;
 import idem.engine.checkpoint.Layer;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.ValueBatch;
@@ -55,9 +56,9 @@ public final class Shard {
     private long calledNs;
 
     /** Makes an empty shard, which must then be given a state by {@link #start} or {@link #restore}. */
-    public Shard(int index, RunView runView, ShardEnvironment world, Driver driver) {
+    public Shard(int index, RunView runView, ShardEnvironment world, Surges surges, Driver driver) {
         standing = runView.standing();
-        parts = new ShardParts(index, runView, world, driver);
+        parts = new ShardParts(index, runView, world, surges, driver);
         slices = new Slices(parts);
         pinner = new Pinner(parts);
         replays = new ReplayCheck(parts, runView.owners());
@@ -103,8 +104,7 @@ public final class Shard {
             try {
                 parts.batchReceiver.apply(fromNode, packet, body, arrivedNs, slices.enteredNs());
             } catch (DivergenceException e) {
-                parts.driver.fail(describe(e.channel()) + ": " + e.getMessage() + RunState.EITHER_IS_WRONG, e);
-                throw new ShardCancellation();
+                throw fail(e);
             }
         }
         body.release();
@@ -171,6 +171,14 @@ public final class Shard {
         return replays.agreementAsBystander(epoch);
     }
 
+    /**
+     * Returns an epoch such that nothing needs comparing again for the sake of the incarnations that were over by then. Their successors
+     * have sent the same words, and the values that they brought are in committed checkpoints. Any thread may call it.
+     */
+    public int settledEpoch() {
+        return replays.settledEpoch();
+    }
+
     /** Lists the shards whose words or values it would doubt, if they started again. */
     public BitSet sources() {
         return replays.sources();
@@ -232,6 +240,11 @@ public final class Shard {
         if (hasDeferredObjects()) {
             parts.population.tick(parts.nowNs());
         }
+        try {
+            parts.sends.arrears().review(parts.population::nextAgeOf);
+        } catch (DivergenceException e) {
+            throw fail(e);
+        }
     }
 
     /** Says whether there is any point in calling {@link #tick}. */
@@ -239,6 +252,7 @@ public final class Shard {
         return parts.links.hasTimers()
                 || parts.replayPacer.hasTimers()
                 || parts.results.hasTimers()
+                || !parts.sends.arrears().isEmpty()
                 || hasDeferredObjects();
     }
 
@@ -509,6 +523,11 @@ public final class Shard {
         enter();
         parts.meter.start(slices.enteredNs());
         queueCycle.start(slices.enteredNs(), parts.incarnation > ExecutionState.FIRST_INCARNATION);
+    }
+
+    private ShardCancellation fail(DivergenceException e) {
+        parts.driver.fail(describe(e.channel()) + ": " + e.getMessage() + RunState.EITHER_IS_WRONG, e);
+        return new ShardCancellation();
     }
 
     private String describe(Channel channel) {
