@@ -81,3 +81,9 @@ The job's 800 periods take 44 to 52 s at its best pace, and six faults need 60 s
 With 1,100 periods every seed had six faults. That was not kept, since it is not plainly as strict: the first six faults of seed 1 then cost 2.82 s, and later ones lowered the mean.
 
 `HealthTest`'s two verdicts on a tenth, its count of connections and its node without judges pass for the seeds 2 to 7. The slowest verdict took 1.25 s. That is too few seeds to rule out a failure in one of forty.
+
+## A spare that was killed too soon
+Two cases of `MembershipTest` kill a spare while its replica is being filled. They slept 900 ms after its folder had appeared, and its answer to the offer is delayed by 700 ms, which left 200 ms to open the replica.
+In a full run on a busy machine both offers failed with `the connection was closed`, so no change had begun, and no leader had to step down. One case failed, and the other passed without testing anything. A sleep of 600 ms gives the same failure.
+
+They now kill the spare once its replica has heard of the leader's term. Their assertions and limits are the same, and with the wait after a forfeit taken out of `VoterReconfigurer`, the case for that wait fails.

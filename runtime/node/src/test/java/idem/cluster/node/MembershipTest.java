@@ -266,7 +266,8 @@ class MembershipTest {
         Predicate<Address> isBeingFilled =
                 spare -> replicasAt(cluster, spare).stream().anyMatch(replica -> knowsATerm(cluster, spare, replica));
         List<Address> chosen = new ArrayList<>();
-        InProcessCluster.await(() -> chosen.addAll(spares.stream().filter(isBeingFilled).limit(1).toList()));
+        InProcessCluster.await(() ->
+                chosen.addAll(spares.stream().filter(isBeingFilled).limit(1).toList()));
         cluster.kill(chosen);
         return chosen.getFirst();
     }
