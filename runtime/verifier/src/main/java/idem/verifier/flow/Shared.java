@@ -1,6 +1,8 @@
 package idem.verifier.flow;
 
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An object that, in plain Java, all active objects in a process could reach.
@@ -27,6 +29,24 @@ record Shared(String origin, String type, Kind kind, List<Shared> contents, bool
 
     static Shared anything(String origin) {
         return new Shared(origin, "java/lang/Object", Kind.OPAQUE, List.of());
+    }
+
+    /**
+     * Leaves out the origin, which only words a refusal. So a place passes on the first of all objects that are alike, and not
+     * one for each of a library's thousands of constants.
+     */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Shared that
+                && type.equals(that.type)
+                && kind == that.kind
+                && hasPlainKeys == that.hasPlainKeys
+                && contents.equals(that.contents);
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(type, kind, contents, hasPlainKeys);
     }
 
     List<Shared> elements() {

@@ -2,7 +2,9 @@ package idem.verifier.flow;
 
 import idem.verifier.classes.Hierarchy;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.objectweb.asm.Opcodes;
@@ -19,8 +21,14 @@ final class SharedTypes {
 
     private final Hierarchy hierarchy;
     private final Set<String> constantClasses;
+    private final Map<Cast, Boolean> casts = new HashMap<>();
 
-    /** Takes the program's classes that static initializers instantiate. No other class has a shared instance. */
+    private record Cast(String declared, String type) {}
+
+    /**
+     * Takes the program's classes that static initializers instantiate. No other class has a shared instance. The set must be
+     * complete before the first question.
+     */
     SharedTypes(Hierarchy hierarchy, Set<String> constantClasses) {
         this.hierarchy = hierarchy;
         this.constantClasses = constantClasses;
@@ -34,7 +42,9 @@ final class SharedTypes {
     }
 
     boolean mayBe(Shared shared, String type) {
-        return !isImmutable(type) && areRelated(shared.type(), type);
+        return casts.computeIfAbsent(
+                new Cast(shared.type(), type),
+                cast -> !isImmutable(cast.type()) && areRelated(cast.declared(), cast.type()));
     }
 
     /** {@return whether the object may be of a program's class, and so have fields that a JDK superclass's clone copies} */
