@@ -1,10 +1,13 @@
-# Commons Math resamples otherwise than in plain Java
+# Commons Math's distributions over a sample differ from plain Java's
 
-**Found by** a tester of libraries.
+**This bug is open.** No fix was built.
 
-**How it showed.** With one seed, an `EnumeratedRealDistribution` over a sample drew other values than in plain Java, and gave another median. The cluster and the reference agreed.
+**Found by** a tester of the libraries.
 
-**Cause.** The library counts the sample in a `HashMap`, and keeps that map's order, which Java leaves open. Idem's maps keep the order of insertion. Both series of draws have the same distribution, and the library's quantile is right only if that order happens to be sorted.
+**How it shows.** `new EnumeratedRealDistribution(generator, data)` draws other values for one seed than in plain Java, and gives 10 as the median of 10, 10, 40, 250, 900 and 7,000 in a mixed order, where plain Java gives 40. A cluster and the reference agree.
 
-**No change of the code.** Plain Java's order would change the bytes of every released program that walks a hash map. The manual had said that such a library gives plain Java's answers, and now names this case, and how to avoid it.
-The same tester saw six more calls halt their object, and `MinMaxPriorityQueue` differ, each once. The manual lists those too. No test shows them.
+**Cause.** The constructor counts the sample in a `HashMap`, and keeps that map's order, which in Idem is the order of insertion. The draws are as valid as plain Java's. The quantile takes the order for ascending, which is the library's own mistake, and plain Java's 40 is luck.
+
+**Why it stays,** by reasoning. The order of insertion is [a documented rule](../../docs/determinism.md), on which released programs' results rest. Giving this library Java's order would change the draws of runs that are already saved, so that they would no longer verify.
+
+**Test.** `LibrariesTest.aDistributionOverASampleGivesPlainJavasValues` is expected to fail.

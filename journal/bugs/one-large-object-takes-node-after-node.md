@@ -37,6 +37,8 @@ With the whole fix the script exits with 0, after five trials. Six trials on fiv
 **What no fix can prevent.** A full node is silent, and its shards start elsewhere after a second or two. To wait instead would mean waiting for every paused or cut node. So on a larger cluster the object fills further nodes until the first report arrives.
 One that hoards inside a stream of the JDK's can't be unwound. On five nodes it restarted three, and its run failed after 34 s.
 
+**Open** for that, under this page's name. `MemoryGuardTest.aRunThatCannotBeStoppedTakesOnlyOneNode` is expected to fail, on three real nodes.
+
 **Test.** `OpenMemoryBugsTest.aRunThatFillsNodeAfterNodeFailsThoughEachReportIsLate`, the case after it, `OutOfMemoryTest.soDoesWhatHasEachFullNodeSuspectedBeforeItReports`
 and `PagedGraphTest.anImageCanBeAbandoned` show the first fix, and `RestartedNodesTest` and `CrashLoopGuardTest` the second.
 

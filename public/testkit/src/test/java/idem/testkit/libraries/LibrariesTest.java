@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.api.Program;
+import idem.bugs.OpenBug;
 import idem.corpus.Scenario;
 import idem.reference.Reference;
 import idem.testkit.simulation.Simulation;
@@ -14,8 +15,11 @@ import idem.verifier.Verifier;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.refusal.Refusal;
 import idem.verifier.refusal.RefusalCode;
+import java.util.Arrays;
 import java.util.stream.Stream;
+import org.apache.commons.math3.distribution.EnumeratedRealDistribution;
 import org.apache.commons.math3.distribution.NormalDistribution;
+import org.apache.commons.math3.random.Well19937c;
 import org.apache.commons.rng.simple.RandomSource;
 import org.ejml.simple.SimpleMatrix;
 import org.junit.jupiter.api.Test;
@@ -52,6 +56,20 @@ class LibrariesTest {
     @Test
     void aProductThatEjmlWouldGiveToThreadsIsComputedOnOne() {
         assertThat(endOf(check(LargeProduct.class))).isEqualTo("28800.0");
+    }
+
+    public static final class Resampling extends Scenario {
+        @Override
+        public Object compute() {
+            var past = new EnumeratedRealDistribution(new Well19937c(5), new double[] {900, 10, 250, 10, 40, 7000});
+            return "median " + past.inverseCumulativeProbability(0.5) + ", draws " + Arrays.toString(past.sample(6));
+        }
+    }
+
+    @Test
+    @OpenBug(name = "commons-math-resamples-otherwise", symptom = "median 10.0")
+    void aDistributionOverASampleGivesPlainJavasValues() {
+        assertThat(endOf(check(Resampling.class))).isEqualTo(new Resampling().compute());
     }
 
     public static final class UnseededDistribution extends Scenario {

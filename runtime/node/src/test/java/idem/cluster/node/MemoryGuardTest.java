@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
+import idem.bugs.OpenBug;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.local.LocalCluster;
@@ -125,6 +126,24 @@ class MemoryGuardTest {
 
             assertThat(end.error()).contains("out of memory");
             assertThat(client.status().nodes()).singleElement().matches(node -> node.node() <= 2);
+        }
+    }
+
+    @Test
+    @OpenBug(name = "one-large-object-takes-node-after-node", symptom = "nodes that fell silent", sometimes = true)
+    void aRunThatCannotBeStoppedTakesOnlyOneNode() throws Exception {
+        int nodes = 3;
+        try (var cluster = LocalCluster.start(
+                        nodes, NodeOptions.sharing(nodes).withCores(1).withHeapMiB(256));
+                var client = ClusterClient.connect(cluster.config())) {
+            RunStatus end = client.await(submit(client, StreamHoarder.class), _ -> {}, _ -> {});
+
+            assertThat(end.error()).contains("out of memory");
+            // A node that has been suspected, or has restarted, joins with a new number.
+            long spared = client.status().live().stream()
+                    .filter(node -> node.node() < nodes)
+                    .count();
+            assertThat(nodes - spared).as("nodes that fell silent").isLessThanOrEqualTo(1);
         }
     }
 
