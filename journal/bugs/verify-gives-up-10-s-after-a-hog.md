@@ -12,4 +12,4 @@ Otherwise `verify` warns, and the others go on for as long as they can move, as 
 **Test.** `ReliefTest.slowWorkOutlastsAnothersLackOfMemory`, which fails under the old rule.
 
 **Cost.** If a saved result needs the very object that ran out of memory, and another never ends, `verify` now warns that the heap is too small and waits, where it used to fail.
-No time limit can tell that from slow work. It is the open bug `verify-waits-for-a-failed-object`.
+No time limit can tell that from slow work. That was [fixed later](verify-waits-for-a-failed-object.md).
