@@ -8,7 +8,7 @@ import idem.api.Wiring;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Twenty tasks that each hold 20 MiB for many slices. Their futures are passed on, so all count as awaited. */
+/** Twenty tasks that each hold 20 MiB for many slices. Their futures are passed on, so all count as awaited. Given any input, they hold 5 MiB, and at their end 100. */
 public final class AwaitedTasks implements Program {
     public interface Counter {
         Future<Long> count(int passes);
@@ -17,7 +17,13 @@ public final class AwaitedTasks implements Program {
     @Override
     public void wire(Wiring wiring) {
         Publisher results = wiring.publisher("total.txt");
-        Counter counter = wiring.create("counter", Counter.class, passes -> Idem.task(AwaitedTasks::count, passes));
+        boolean grows = !wiring.input().files().isEmpty();
+        Counter counter = wiring.create(
+                "counter",
+                Counter.class,
+                passes -> grows
+                        ? Idem.task((Integer given) -> count(5, 7 * given) + count(100, 10), passes)
+                        : Idem.task((Integer given) -> count(20, given), passes));
         wiring.create("adder", Runnable.class, () -> {
                     List<Future<Long>> counts = new ArrayList<>();
                     for (int i = 0; i < 20; i++) {
@@ -32,8 +38,8 @@ public final class AwaitedTasks implements Program {
                 .run();
     }
 
-    private static long count(int passes) {
-        long[][] table = new long[20_000][128];
+    private static long count(int mib, int passes) {
+        long[][] table = new long[mib * 1000][128];
         long cells = 0;
         for (int pass = 0; pass < passes; pass++) {
             for (long[] row : table) {
