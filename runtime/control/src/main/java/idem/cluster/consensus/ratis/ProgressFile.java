@@ -6,12 +6,10 @@ import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.NotedProgress;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
-import idem.cluster.transport.Secrets;
 import idem.engine.wire.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -26,12 +24,11 @@ public final class ProgressFile {
 
     private static final Logger LOG = LoggerFactory.getLogger(ProgressFile.class);
 
-    private final Path usual;
+    private final NoteFile place;
 
     /** Builds of format 9 noted only a position, and must find nothing else there after an upgrade is called off. */
     private final Path ofFormat9;
 
-    private final Path folder;
     private final Path file;
 
     /** Becomes the first note of a generation, for which the disk may by then be too full. */
@@ -39,14 +36,10 @@ public final class ProgressFile {
 
     ProgressFile(Path usualFolder, @Nullable Path spare, Address node, ClusterGeneration generation) {
         String suffix = PartnerFile.suffix(node, generation);
-        String name = "progress-mark-" + suffix;
-        usual = usualFolder.resolve(name);
+        place = NoteFile.named("progress-mark-" + suffix, usualFolder, spare);
         ofFormat9 = usualFolder.resolve("progress-" + suffix);
-        folder = spare != null && (!Files.isWritable(usualFolder) || MirroredFile.exists(spare.resolve(name)))
-                ? spare
-                : usualFolder;
-        file = folder.resolve(name);
-        room = folder.resolve("room-for-progress-" + PartnerFile.suffix(node, ClusterGeneration.FIRST));
+        file = place.inUse();
+        room = file.resolveSibling("room-for-progress-" + PartnerFile.suffix(node, ClusterGeneration.FIRST));
     }
 
     /** Sets files aside for the next note that has none, if the disk allows. */
@@ -56,7 +49,7 @@ public final class ProgressFile {
                 writeTo(room, NotedProgress.NONE);
             }
         } catch (IOException e) {
-            LOG.warn("{} has no room set aside for a note of progress: {}", folder, e.toString());
+            LOG.warn("could not set {} aside for a note of progress: {}", room, e.toString());
         }
     }
 
@@ -79,10 +72,7 @@ public final class ProgressFile {
     }
 
     NotedProgress read() {
-        NotedProgress note = MirroredFile.readAndMend(file)
-                .or(() -> MirroredFile.read(usual))
-                .map(NOTES::decode)
-                .orElse(null);
+        NotedProgress note = place.read().map(NOTES::decode).orElse(null);
         if (note != null) {
             return note;
         }
@@ -110,18 +100,11 @@ public final class ProgressFile {
         }
     }
 
-    private void writeTo(Path target, NotedProgress note) throws IOException {
-        if (!Files.isDirectory(folder)) {
-            Secrets.createPrivateFolder(folder);
-        }
-        MirroredFile.write(target, NOTES.encode(note));
+    private static void writeTo(Path target, NotedProgress note) throws IOException {
+        NoteFile.write(target, NOTES.encode(note));
     }
 
     void delete() throws IOException {
-        for (Path note : List.of(ofFormat9, usual, file)) {
-            if (MirroredFile.exists(note)) {
-                MirroredFile.delete(note);
-            }
-        }
+        place.delete(NOTES.encode(NotedProgress.NONE), ofFormat9);
     }
 }

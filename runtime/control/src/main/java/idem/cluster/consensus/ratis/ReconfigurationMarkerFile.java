@@ -9,11 +9,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a node's {@link ReconfigurationMarker} as a {@link MirroredFile} in the cluster's folder, beside its {@link PartnerFile} and its {@link ProgressFile}. */
+/** Keeps a node's {@link ReconfigurationMarker} as a {@link NoteFile}, beside its {@link PartnerFile} and its {@link ProgressFile}. */
 public final class ReconfigurationMarkerFile {
     private static final RecordCodec<ReconfigurationMarker> GROWTHS = RecordCodec.of(ReconfigurationMarker.class);
 
-    private final Path file;
+    private final NoteFile file;
     private final ProgressFile progress;
 
     public ReconfigurationMarkerFile(Path folder, Address node, ClusterGeneration generation) {
@@ -22,7 +22,7 @@ public final class ReconfigurationMarkerFile {
 
     /** @param spare see {@link ProgressFile} */
     public ReconfigurationMarkerFile(Path folder, @Nullable Path spare, Address node, ClusterGeneration generation) {
-        file = folder.resolve("growth-" + PartnerFile.suffix(node, generation));
+        file = NoteFile.named("growth-" + PartnerFile.suffix(node, generation), folder, spare);
         progress = new ProgressFile(folder, spare, node, generation);
     }
 
@@ -32,20 +32,15 @@ public final class ReconfigurationMarkerFile {
 
     /** Is for a node that begins or joins another history. */
     public void delete() throws IOException {
-        if (MirroredFile.exists(file)) {
-            MirroredFile.delete(file);
-        }
+        file.delete(GROWTHS.encode(ReconfigurationMarker.NONE));
         progress.delete();
     }
 
     ReconfigurationMarker read() {
-        return MirroredFile.readAndMend(file)
-                .map(OldRecords::growth)
-                .map(GROWTHS::decode)
-                .orElse(ReconfigurationMarker.NONE);
+        return file.read().map(OldRecords::growth).map(GROWTHS::decode).orElse(ReconfigurationMarker.NONE);
     }
 
     void write(ReconfigurationMarker growth) throws IOException {
-        MirroredFile.write(file, GROWTHS.encode(growth));
+        NoteFile.write(file.inUse(), GROWTHS.encode(growth));
     }
 }

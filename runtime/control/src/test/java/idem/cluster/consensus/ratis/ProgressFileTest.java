@@ -2,6 +2,7 @@ package idem.cluster.consensus.ratis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.consensus.ReconfigurationMarker;
 import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.LogPosition;
@@ -90,6 +91,27 @@ class ProgressFileTest {
         file.write(note);
 
         assertThat(fileIn(Files.createDirectory(usual), spare).read()).isEqualTo(note);
+    }
+
+    /** Even root can't delete a folder that is not empty, as the first copy of each note here is. */
+    @Test
+    void notesThatCannotBeDeletedAreHiddenByTheSpareFolder() throws IOException {
+        Path usual = Files.createDirectory(root.resolve("cluster"));
+        Path spare = Files.createDirectory(root.resolve("spare"));
+        fileIn(usual, null).write(new NotedProgress(MARK, Set.of()));
+        fileIn(spare, null).write(new NotedProgress(MARK, Set.of()));
+        new ReconfigurationMarkerFile(spare, NODE, ClusterGeneration.FIRST).write(ReconfigurationMarker.NONE);
+        for (String kind : List.of("progress-mark", "growth")) {
+            Path first = usual.resolve(kind + "-0-0-127.0.0.1_1000");
+            Files.deleteIfExists(first);
+            Files.createDirectories(first.resolve("content"));
+        }
+
+        new ReconfigurationMarkerFile(usual, spare, NODE, ClusterGeneration.FIRST).delete();
+
+        var notes = new ReconfigurationMarkerFile(usual, spare, NODE, ClusterGeneration.FIRST);
+        assertThat(notes.progress().read()).isEqualTo(NotedProgress.NONE);
+        assertThat(notes.read()).isEqualTo(ReconfigurationMarker.NONE);
     }
 
     private static ProgressFile fileIn(Path usual, Path spare) {
