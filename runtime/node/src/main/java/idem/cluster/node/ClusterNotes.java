@@ -2,7 +2,6 @@ package idem.cluster.node;
 
 import idem.cluster.client.FoundingNote;
 import idem.cluster.client.KnownNodes;
-import idem.cluster.consensus.ratis.MirroredFile;
 import idem.cluster.consensus.ratis.ProgressFile;
 import idem.cluster.consensus.ratis.VoterFolders;
 import idem.cluster.protocol.Calls;
@@ -20,7 +19,6 @@ import idem.cluster.transport.DistinctLog;
 import idem.cluster.transport.Secrets;
 import idem.cluster.transport.Transport;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,8 +34,6 @@ import org.jspecify.annotations.Nullable;
  * not write to the cluster's keeps them in its user's home.
  */
 final class ClusterNotes {
-    private static final String GENERATION_FILE = "era";
-
     private interface Note {
         void write(Path folder) throws IOException;
     }
@@ -63,12 +59,12 @@ final class ClusterNotes {
     }
 
     /** Returns the latest generation that is noted outside a node's data folder. */
-    static ClusterGeneration latestGeneration(NodeSettings settings) {
+    static ClusterGeneration latestGeneration(NodeSettings settings, DataFolder data) {
         ClusterGeneration ofCluster = settings.config().generation();
         return Optional.ofNullable(settings.state())
                 .or(() -> Optional.ofNullable(settings.spareFolder()))
-                .flatMap(state -> MirroredFile.readAndMend(state.resolve(GENERATION_FILE)))
-                .map(bytes -> ClusterGeneration.parse(new String(bytes, StandardCharsets.UTF_8)))
+                .map(state -> new GenerationNote(state, settings.config())
+                        .read(data.identity().history() != 0))
                 .filter(generation -> generation.isAfter(ofCluster))
                 .orElse(ofCluster);
     }
@@ -136,8 +132,7 @@ final class ClusterNotes {
             write(into -> new FoundingNote(into, config).create());
         }
         if (generation.isAfter(config.generation()) && inStateFolder) {
-            write(into -> MirroredFile.write(
-                    into.resolve(GENERATION_FILE), generation.toString().getBytes(StandardCharsets.UTF_8)));
+            write(into -> new GenerationNote(into, config).write(generation));
         } else if (generation.isAfter(config.generation())) {
             write(into -> ClusterConfig.enter(into, generation));
         }

@@ -57,6 +57,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** A running node: a {@link ClusterMember} on real sockets, files and threads. Closing it is like killing its process: it tells nobody, and the cluster notices. */
 public final class Node implements AutoCloseable {
@@ -129,9 +130,14 @@ public final class Node implements AutoCloseable {
         DataFolder data = new DataFolder(settings.data(), settings.config());
         Transport transport = null;
         try {
-            ClusterGeneration noted = ClusterNotes.latestGeneration(settings);
+            ClusterGeneration noted = ClusterNotes.latestGeneration(settings, data);
             // The disk missed that recovery, or has been restored from before it.
             if (noted.isAfter(data.generation())) {
+                LoggerFactory.getLogger(Node.class)
+                        .info(
+                                "a recovery is noted outside this node's data folder, so it joins only generation {}; if this is a new cluster,"
+                                        + " give it empty folders for its data and for --state",
+                                noted);
                 new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), data.generation())
                         .delete();
                 data.enter(noted);

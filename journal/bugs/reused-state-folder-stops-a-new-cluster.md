@@ -1,0 +1,15 @@
+# A reused folder for state kept a new cluster from beginning
+
+**Found by** a tester of the control group.
+
+**How it showed.** A new cluster's founders were given the `--state` folders of one that had once been recovered. They never elected a leader, and did not say why.
+
+**Cause.** The file `era` there names no cluster. Each founder entered that generation, and so set its founding replica aside.
+
+**Fix.** The note is now `era-…`, named after its cluster (`GenerationNote`). An earlier version's `era` still counts, unless the data folder has never joined and the folder's notes are all of other clusters. That verdict is written down at the first start, and `era` is left for the earlier version.
+
+Version 0.2.0 left nothing there that names a cluster. So a new cluster that is the first to use its folder looks just like the old one on a new disk, and must obey the note. The node now logs that it does, and what to do.
+
+**Test.** `ReusedStateTest`, which fails without the fix.
+
+**Cost.** One more small file. An earlier version does not see a recovery that this one has noted there.

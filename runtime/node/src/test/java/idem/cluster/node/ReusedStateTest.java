@@ -1,0 +1,65 @@
+package idem.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.client.FoundingNote;
+import idem.cluster.consensus.ratis.MirroredFile;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.ClusterGeneration;
+import idem.cluster.transport.FreePorts;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A folder for a node's state in which an earlier version has noted a recovery. */
+class ReusedStateTest {
+    private Address address;
+    private ClusterConfig recovered;
+    private ClusterConfig next;
+
+    @TempDir
+    Path root;
+
+    @TempDir
+    Path state;
+
+    @BeforeEach
+    void noteARecovery() throws IOException {
+        address = FreePorts.onLoopback(1).getFirst();
+        recovered = ClusterConfig.onLoopback(List.of(address));
+        next = ClusterConfig.onLoopback(List.of(address));
+        MirroredFile.write(state.resolve("era"), "1-abc".getBytes(StandardCharsets.UTF_8));
+    }
+
+    @Test
+    void thatCountsForItsOwnClusterAndNotForTheNext() throws IOException {
+        assertThat(generationOfAnEmptyDisk(recovered)).hasToString("1-abc");
+        assertThat(generationOfAnEmptyDisk(next)).isEqualTo(ClusterGeneration.FIRST);
+        assertThat(generationOfAnEmptyDisk(recovered)).hasToString("1-abc");
+    }
+
+    @Test
+    void aNoteThatAnotherClusterHasBegunShowsWhoseItIs() throws IOException {
+        new FoundingNote(state, recovered).create();
+        assertThat(generationOfAnEmptyDisk(next)).isEqualTo(ClusterGeneration.FIRST);
+
+        new FoundingNote(state, next).create();
+        assertThat(generationOfAnEmptyDisk(next)).isEqualTo(ClusterGeneration.FIRST);
+        assertThat(generationOfAnEmptyDisk(recovered)).hasToString("1-abc");
+    }
+
+    private ClusterGeneration generationOfAnEmptyDisk(ClusterConfig config) throws IOException {
+        Path data = Files.createTempDirectory(root, "data");
+        Node.start(new NodeSettings(config, address, "only", data, 1, false, false).withState(state))
+                .close();
+        try (var folder = new DataFolder(data, config)) {
+            return folder.generation();
+        }
+    }
+}
