@@ -70,6 +70,8 @@ public record Change(
                     Request.UpdateIndex _,
                     Request.Restore _,
                     Request.Unanswered _,
+                    Request.ConfirmGroup _,
+                    Request.AdmitOtherFoundings _,
                     Request.Listing _,
                     Request.GiveUp _,
                     Request.WiringTwin _,

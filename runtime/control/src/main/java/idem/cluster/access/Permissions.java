@@ -76,6 +76,8 @@ public final class Permissions {
                     Request.FoundGroup _,
                     Request.AcceptRestore _,
                     Request.Unanswered _,
+                    Request.ConfirmGroup _,
+                    Request.AdmitOtherFoundings _,
                     Request.AddTombstones _,
                     Request.Restore _,
                     Request.Listing _,

@@ -200,6 +200,11 @@ public final class Leadership implements BlobCatalogue {
         return recovery.isRestored();
     }
 
+    /** See {@link VoterNotes#areLate}. */
+    public boolean awaitsNotes() {
+        return notes.areLate();
+    }
+
     /** The group may have halted since the request came. */
     private CompletableFuture<Reply> dispatch(Request.ForLeader request) {
         if (recovery.holdsBack(request)) {
@@ -250,6 +255,8 @@ public final class Leadership implements BlobCatalogue {
                 recovery.commit(new Entry.Restore(restore.run(), null, restore.start(), restore.moreFollows(), true));
             case Request.Listing listing -> recovery.list(listing);
             case Request.Unanswered silent -> recovery.commit(new Entry.Unanswered(silent.nodes()));
+            case Request.ConfirmGroup asked -> recovery.confirm(asked.generation());
+            case Request.AdmitOtherFoundings _ -> registrar.admitOtherFoundings();
             case Request.EndRecovery _ -> recovery.end();
             case Request.Status _ -> term.read().thenCompose(this::status);
             case Request.Unreachable asked -> term.read().thenCompose(ledger -> unreachable(ledger, asked.run()));

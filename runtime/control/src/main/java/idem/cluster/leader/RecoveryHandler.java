@@ -294,6 +294,13 @@ final class RecoveryHandler {
         return term.commit(new Entry.AdoptHolds()).thenCompose(_ -> commit(new Entry.AddTombstones(found)));
     }
 
+    CompletableFuture<Reply> confirm(ClusterGeneration wanted) {
+        return term.read()
+                .thenApply(_ -> generation.equals(wanted)
+                        ? new Reply.Done()
+                        : new Reply.Refused("it is of generation " + generation));
+    }
+
     CompletableFuture<Reply> end() {
         return commit(new Entry.EndRecovery(generation));
     }

@@ -48,10 +48,6 @@ final class Registrar {
             "keep its data folder, which may have results that the cluster lacks, or delete only"
                     + " `identity`, `identity.mirror` and `control` there, so that it joins as a new disk";
 
-    private static final Reply FOUNDED_AGAIN =
-            new Reply.Refused("its data folder is from before this cluster was founded again;"
-                    + " to keep its runs, stop the new voters and use `idem cluster recover`, or else empty it");
-
     private static final Logger LOG = LoggerFactory.getLogger(Registrar.class);
 
     private final Term term;
@@ -67,6 +63,7 @@ final class Registrar {
     private Map<Long, Long> tags;
     private boolean arrivals;
     private boolean changes;
+    private boolean admitsOtherFoundings;
 
     Registrar(Term term, Calls calls, VoterReconfigurer replicas, RecoveryHandler recovery, Consumer<View> publish) {
         this.recovery = recovery;
@@ -107,18 +104,7 @@ final class Registrar {
     CompletableFuture<Reply> join(Request.Join join) {
         Roster roster = term.ledger().roster();
         if (join.history() != 0 && join.history() != roster.history()) {
-            // A later generation is founded only once, so this is a backup that was copied over a folder which had
-            // entered it.
-            if (!calls.generation().equals(ClusterGeneration.FIRST)
-                    && calls.generation().equals(term.ledger().generation())) {
-                return term.read().thenApply(_ -> new Reply.Superseded());
-            }
-            // Clients may take this cluster for the earlier one, until an operator has accepted the loss of that.
-            if (roster.lineage().recovered().equals(LeaderHistory.Point.START)
-                    && calls.generation().equals(ClusterGeneration.FIRST)) {
-                return recovery.wentBack().thenApply(_ -> FOUNDED_AGAIN);
-            }
-            return term.read().thenApply(_ -> FOUNDED_AGAIN);
+            return meetOtherFounding(join.who().address());
         }
         boolean removed = roster.withFolder(join.who().folder())
                 .filter(node -> node.standing() == NodeState.REMOVED)
@@ -160,6 +146,23 @@ final class Registrar {
                 ? admit(join, entry, ahead)
                 : answers(successor.get())
                         .thenComposeAsync(taken -> taken ? displaced() : admit(join, entry, ahead), term.loop());
+    }
+
+    CompletableFuture<Reply> admitOtherFoundings() {
+        admitsOtherFoundings = true;
+        return term.read().thenApply(_ -> new Reply.Done());
+    }
+
+    /** Only a recovery decides which of two foundings goes on. Until then clients may take this one for the other. */
+    private CompletableFuture<Reply> meetOtherFounding(Address node) {
+        Ledger ledger = term.ledger();
+        boolean recovered = !calls.generation().equals(ClusterGeneration.FIRST)
+                || !ledger.roster().lineage().recovered().equals(LeaderHistory.Point.START);
+        if (recovered || admitsOtherFoundings) {
+            return term.read().thenApply(_ -> new Reply.Superseded());
+        }
+        ofOtherHistories.add(node);
+        return recovery.wentBack().thenApply(_ -> Reply.NotYet.FOUNDED_AGAIN);
     }
 
     /** Two processes under one name would replace each other for ever, so the one that has been replaced stays out. */
@@ -207,7 +210,7 @@ final class Registrar {
         });
     }
 
-    /** Lists the nodes that would each have halted the group, of which the ledger names one. May be called from any thread. */
+    /** Lists the nodes that would each have halted or closed the group, for a recovery to ask. May be called from any thread. */
     List<Address> ofOtherHistories() {
         return List.copyOf(ofOtherHistories);
     }

@@ -18,14 +18,16 @@ import org.jspecify.annotations.Nullable;
  * Unless it says otherwise, a method must be called on the control thread.
  */
 final class VoterNotes {
-    /** A note takes two syncs, and may have to wait for the one before it. */
-    private static final Duration TIME_TO_NOTE = Timeouts.ANSWER.multipliedBy(3);
+    /** A round that takes longer holds up no other, so that a reply waits for two slow notes at most. */
+    private static final Duration LATE = Duration.ofMillis(500);
 
     private final Term term;
     private final Calls calls;
     private final RecoveryHandler recovery;
     private final RoundBatcher rounds;
     private volatile @Nullable CompletableFuture<?> reading;
+    private volatile CompletableFuture<?> latestRound = CompletableFuture.completedFuture(null);
+    private volatile boolean late;
     private long notedVersion = -1;
 
     VoterNotes(Term term, Calls calls, RecoveryHandler recovery) {
@@ -51,6 +53,11 @@ final class VoterNotes {
         return latest != null && latest.state() == Future.State.SUCCESS;
     }
 
+    /** Says whether replies are being held up by notes that are slow, or fail. May be called from any thread. */
+    boolean areLate() {
+        return late && latestRound.state() != Future.State.SUCCESS;
+    }
+
     /** Holds a reply to a client back until a majority has noted all that it may show. */
     CompletableFuture<Reply> cover(Request.ForLeader request, CompletableFuture<Reply> answer) {
         return switch (request) {
@@ -64,6 +71,8 @@ final class VoterNotes {
                     Request.Revoke _,
                     Request.NoteIssued _,
                     Request.Unanswered _,
+                    Request.ConfirmGroup _,
+                    Request.AdmitOtherFoundings _,
                     Request.Restore _,
                     Request.Listing _ -> answer;
             default -> answer.thenComposeAsync(this::onceNoted, term.loop());
@@ -77,6 +86,7 @@ final class VoterNotes {
             return CompletableFuture.completedFuture(reply);
         }
         return rounds.next()
+                .thenCompose(_ -> latestRound)
                 .thenApply(_ -> reply)
                 .exceptionallyCompose(_ -> term.read().thenApply(_ -> Reply.NotYet.UNNOTED));
     }
@@ -96,10 +106,13 @@ final class VoterNotes {
 
     private CompletableFuture<?> raise() {
         var note = new Request.NoteProgress(term.mark());
-        return Quorum.among(
+        CompletableFuture<?> round = Quorum.among(
                         term.voter().configuration(),
-                        voter ->
-                                calls.send(voter.address(), note, TIME_TO_NOTE).thenApply(Reply.Done.class::isInstance))
-                .thenRunAsync(() -> notedVersion = note.mark().version(), term.loop());
+                        voter -> calls.send(voter.address(), note, Timeouts.NOTE)
+                                .thenApply(Reply.Done.class::isInstance))
+                .thenRunAsync(
+                        () -> notedVersion = Math.max(notedVersion, note.mark().version()), term.loop());
+        latestRound = round;
+        return term.loop().limit(round.copy(), LATE).handle((_, failure) -> late = failure != null);
     }
 }

@@ -15,6 +15,7 @@ import idem.cluster.protocol.View;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.DistinctLog;
 import idem.cluster.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
@@ -71,6 +72,7 @@ public final class Membership {
     private final Joiner joiner;
     private final Gossip gossip;
     private final Health health;
+    private final DistinctLog log = new DistinctLog();
 
     private volatile @Nullable View view;
     /** Whether the leader of the view has failed to answer this node's latest report of its replicas. */
@@ -292,6 +294,12 @@ public final class Membership {
             if (reply instanceof Reply.Refused(String why) && !refused) {
                 refused = true;
                 listener.refused(why);
+            } else if (reply.equals(Reply.NotYet.FOUNDED_AGAIN) && view != null && !refused) {
+                // It would otherwise go on serving clients in its own group.
+                refused = true;
+                listener.refused(Reply.NotYet.FOUNDED_AGAIN.why());
+            } else if (reply.equals(Reply.NotYet.FOUNDED_AGAIN)) {
+                log.report(Reply.NotYet.FOUNDED_AGAIN.why());
             } else if (reply instanceof Reply.Copied verdict && !refused) {
                 refused = true;
                 listener.copied(verdict);

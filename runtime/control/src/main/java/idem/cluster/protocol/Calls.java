@@ -54,7 +54,8 @@ public final class Calls {
     public CompletableFuture<Reply> passOn(Request.PassOn call) {
         boolean isVote = call.request() instanceof Request.Raft raft
                 && (raft.kind() == Request.Raft.Kind.VOTE || raft.kind() == Request.Raft.Kind.VOTE_FOR_ESTABLISHED);
-        return sendDirectly(call.node(), call.request(), isVote ? Timeouts.VOTE : Timeouts.ANSWER);
+        Duration usual = call.request() instanceof Request.NoteProgress ? Timeouts.NOTE : Timeouts.ANSWER;
+        return sendDirectly(call.node(), call.request(), isVote ? Timeouts.VOTE : usual);
     }
 
     public RaftRelays raftRelays() {

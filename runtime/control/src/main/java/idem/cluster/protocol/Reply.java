@@ -44,6 +44,11 @@ public sealed interface Reply {
         public static final NotYet UNNOTED = new NotYet(
                 "too few of the voters can note their progress in the cluster's folder,"
                         + " or in that of --state; see their logs, and check that the folder answers, has room and is writable");
+
+        /** A node knows by these that it has met another founding of its cluster. */
+        public static final NotYet FOUNDED_AGAIN = new NotYet(
+                "this cluster was founded again, and this node's data folder"
+                        + " is of the other founding; run `idem cluster recover` while it is up, to keep the runs of both");
     }
 
     /** Names the leader, if the node is in touch with one. */

@@ -393,6 +393,12 @@ public sealed interface Request {
     /** Names the nodes that did not answer a recovery, so that they are told of it if they return. */
     record Unanswered(List<Address> nodes) implements ForLeader {}
 
+    /** Is done if the leader has a majority, and a whole ledger of that generation. It waits for no note of progress. */
+    record ConfirmGroup(ClusterGeneration generation) implements ForLeader {}
+
+    /** Has the leader take in the disks of another founding of its cluster, which ends their part in that. */
+    record AdmitOtherFoundings() implements ForLeader {}
+
     /** Says that all runs have been restored, so that the group may serve clients and collect garbage. */
     record EndRecovery() implements ForLeader {}
 

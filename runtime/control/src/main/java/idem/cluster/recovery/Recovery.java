@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -105,25 +106,27 @@ public final class Recovery implements AutoCloseable {
     }
 
     private @Nullable Leader awaitLeader() throws InterruptedException {
-        return poll(
-                        electionPatience(),
-                        () -> calls.findLeader(survivors.nodes(), TIMEOUT)
-                                .join()
-                                .filter(this::canBeKept))
-                .orElse(null);
+        return poll(electionPatience(), this::soleLeader).orElse(null);
+    }
+
+    /** A cluster that was founded again may have two groups that work, and only a new one unites them. */
+    private Optional<Leader> soleLeader() {
+        Map<Address, Leader> named = new HashMap<>();
+        askAll(new Request.WhoLeads()).forEach(reply -> {
+            if (reply instanceof Reply.Redirect(Leader leader) && leader != null) {
+                named.merge(leader.address(), leader, BinaryOperator.maxBy(Comparator.comparingLong(Leader::term)));
+            }
+        });
+        List<Leader> working = named.values().stream().filter(this::canBeKept).toList();
+        return working.size() == 1 ? Optional.of(working.getFirst()) : Optional.empty();
     }
 
     private boolean canBeKept(Leader leader) {
-        Reply reply = send(leader.address(), new Request.Status()).join();
-        return reply instanceof Reply.Status(ClusterStatus status)
-                ? status.generation().equals(latestGeneration)
-                : isOfSoundGroup(reply)
-                        && latestGeneration.equals(survivors.generations().get(leader.address()));
-    }
-
-    /** Says whether a leader withholds its status for a reason that no new group is needed for. */
-    private static boolean isOfSoundGroup(Reply reply) {
-        return reply.equals(Reply.NotYet.RESTORED) || reply.equals(Reply.NotYet.UNNOTED);
+        Reply reply = send(leader.address(), new Request.ConfirmGroup(latestGeneration))
+                .join();
+        return reply instanceof Reply.Done
+                || (reply.equals(Reply.NotYet.RESTORED)
+                        && latestGeneration.equals(survivors.generations().get(leader.address())));
     }
 
     /** Finds out what survives, starting from the founders and {@code others}. It changes nothing. */
@@ -192,8 +195,9 @@ public final class Recovery implements AutoCloseable {
         return workingLeader != null
                 && calls.findLeader(survivors.nodes(), TIMEOUT)
                         .join()
-                        .map(leader -> calls.send(leader.address(), new Request.Status(), TIMEOUT)
-                                .handle((reply, _) -> reply instanceof Reply.NotYet && !isOfSoundGroup(reply))
+                        .map(leader -> calls.send(leader.address(), new Request.ConfirmGroup(latestGeneration), TIMEOUT)
+                                .handle((reply, _) ->
+                                        reply instanceof Reply.NotYet && !reply.equals(Reply.NotYet.RESTORED))
                                 .join())
                         .orElse(false);
     }
@@ -211,6 +215,9 @@ public final class Recovery implements AutoCloseable {
                 where -> where.generation().equals(generation),
                 "enter the new generation");
         Leader leader = workingLeader != null ? workingLeader : found(servers, generation);
+        if (!needsNewGroup()) {
+            var _ = ask(leader.address(), new Request.AdmitOtherFoundings());
+        }
         // A node looks for its leader among the founders, of which none may be left.
         List<Request> invitation = List.of(new Request.Announce(leader), new Request.EnterGeneration(generation));
         Predicate<Reply.Whereabouts> joined = where -> where.generation().equals(generation) && where.disk() >= 0;
@@ -246,7 +253,7 @@ public final class Recovery implements AutoCloseable {
 
         ClusterStatus status = poll(PATIENCE, () -> status(nodes).filter(ClusterStatus::settled))
                 .or(() -> status(nodes))
-                .orElseThrow(() -> cutShort("the new control group stopped answering"));
+                .orElseThrow(() -> unanswered());
         return new Report(found, found.withRuns(kept), status);
     }
 
@@ -333,7 +340,7 @@ public final class Recovery implements AutoCloseable {
             Reply reply = poll(
                             PATIENCE,
                             () -> askLeader(nodes, request).filter(answer -> !(answer instanceof Reply.Redirect)))
-                    .orElseThrow(() -> cutShort("the control group stopped answering"));
+                    .orElseThrow(() -> unanswered());
             if (!(reply instanceof Reply.Listed(RunListing page))) {
                 return Optional.empty();
             }
@@ -344,7 +351,7 @@ public final class Recovery implements AutoCloseable {
 
     private void commit(List<Address> nodes, Request.ForLeader request) throws IOException, InterruptedException {
         var _ = poll(PATIENCE, () -> askLeader(nodes, request).filter(Reply.Done.class::isInstance))
-                .orElseThrow(() -> cutShort("the control group stopped answering"));
+                .orElseThrow(() -> unanswered());
     }
 
     private Optional<ClusterStatus> status(List<Address> nodes) {
@@ -353,7 +360,11 @@ public final class Recovery implements AutoCloseable {
     }
 
     private Optional<Reply> askLeader(List<Address> nodes, Request.ForLeader request) {
-        return calls.findLeader(nodes, TIMEOUT).join().flatMap(leader -> ask(leader.address(), request));
+        return calls.findLeader(nodes, TIMEOUT)
+                .join()
+                .map(leader -> send(leader.address(), request, TIMEOUT.plus(Timeouts.NOTE))
+                        .join())
+                .filter(reply -> !(reply instanceof Reply.NotYet));
     }
 
     private Optional<Reply> ask(Address node, Request request) {
@@ -366,7 +377,11 @@ public final class Recovery implements AutoCloseable {
     }
 
     private CompletableFuture<Reply> send(Address node, Request request) {
-        return calls.send(node, request, TIMEOUT).exceptionally(_ -> new Reply.NotYet("it is silent"));
+        return send(node, request, TIMEOUT);
+    }
+
+    private CompletableFuture<Reply> send(Address node, Request request, Duration timeout) {
+        return calls.send(node, request, timeout).exceptionally(_ -> new Reply.NotYet("it is silent"));
     }
 
     private static <T> Optional<T> poll(Duration patience, Supplier<Optional<T>> attempt) throws InterruptedException {
@@ -377,6 +392,13 @@ public final class Recovery implements AutoCloseable {
             outcome = attempt.get();
         }
         return outcome;
+    }
+
+    private IOException unanswered() {
+        return cutShort(
+                askAll(new Request.WhyNoLeader()).anyMatch(Reply.NotYet.UNNOTED::equals)
+                        ? Reply.NotYet.UNNOTED.why()
+                        : "the control group stopped answering");
     }
 
     private static IOException cutShort(String why) {

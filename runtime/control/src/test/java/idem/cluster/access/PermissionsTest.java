@@ -65,7 +65,7 @@ class PermissionsTest {
                 READER WhoLeads WhyNoLeader Status ListRevoked Watch Trace Locate Unreachable Counters Inspect ReadLog
                 SUBMITTER Submit BeginCheck GiveUp WiringTwin SkipRuns Cancel Delete Archived AwaitArchive
                 OPERATOR Hold Retain Safeguard Drain Drained Remove Revoke ReadChanges
-                NODE PassOn JoinThrough SurveyNode
+                NODE PassOn JoinThrough SurveyNode ConfirmGroup AdmitOtherFoundings
                 NODE Allowance Inventory ReadBack EnterGeneration AcceptRestore ReadProgress NoteProgress FoundGroup Unanswered AddTombstones Restore Listing Dispute
                 NODE EndRecovery Raft Survey TakeReplica Announce Identify Join HoldsReplica Leave SyncIndex UpdateIndex
                 NODE MergeLog UncopiedLogs

@@ -185,8 +185,12 @@ final class LeaderClient {
                 nextHints.restart();
             }
             if (deadline.hasPassed() && !(reply.equals(SILENCE) && comesLate(request, answer))) {
-                overdue(reply instanceof Reply.NotYet notYet ? stillNot(notYet) : noLeader());
-                deadline.restart();
+                boolean noting = reply.equals(SILENCE) && leaderAwaitsNotes();
+                if (!isDoneWithin(noting ? Timeouts.NOTE.minus(timeout) : Duration.ZERO, answer)) {
+                    Reply cause = noting ? Reply.NotYet.UNNOTED : reply;
+                    overdue(cause instanceof Reply.NotYet notYet ? stillNot(notYet) : noLeader());
+                    deadline.restart();
+                }
             }
             if (!(reply instanceof Reply.NotYet)) {
                 leader = reply instanceof Reply.Redirect redirect ? redirect.leader() : null;
@@ -241,8 +245,8 @@ final class LeaderClient {
         if (target == null) {
             return SILENCE;
         }
-        CompletableFuture<Reply> sent =
-                calls.send(target.address(), request, held.plus(timeout).plus(patience));
+        CompletableFuture<Reply> sent = calls.send(
+                target.address(), request, held.plus(timeout).plus(patience).plus(Timeouts.NOTE));
         var _ = sent.thenApply(reply -> expected.isInstance(reply) && answer.complete(reply));
         Duration limit = held.plus(timeout).plus(calls.allowance(target.address()));
         CompletableFuture<Reply> reply =
@@ -275,6 +279,14 @@ final class LeaderClient {
             }
         }
         return answer.isDone();
+    }
+
+    private boolean leaderAwaitsNotes() {
+        Leader target = leader;
+        return target != null
+                && calls.send(target.address(), new Request.WhyNoLeader(), Timeouts.ANSWER)
+                        .handle((reply, _) -> Reply.NotYet.UNNOTED.equals(reply))
+                        .join();
     }
 
     private static boolean isDoneWithin(Duration time, CompletableFuture<Reply> reply) {

@@ -203,6 +203,7 @@ public final class ClusterMember implements AutoCloseable {
                 now(new Reply.Redirect(leadership != null ? leadership.leader() : membership.currentLeader()));
             case Request.WhyNoLeader _
             when leadership != null && leadership.isRestored() -> now(new Reply.Refused(Reply.NotYet.RESTORED.why()));
+            case Request.WhyNoLeader _ when leadership != null && leadership.awaitsNotes() -> now(Reply.NotYet.UNNOTED);
             case Request.WhyNoLeader _ -> now(replicas().stalemate());
             case Request.AcceptRestore _ -> {
                 replicas().mark().progress().acceptRestore();

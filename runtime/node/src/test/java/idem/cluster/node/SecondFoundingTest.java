@@ -3,8 +3,12 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.client.KnownNodes;
+import idem.cluster.protocol.InventoryPart;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
 import idem.cluster.transport.Address;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,37 +37,59 @@ class SecondFoundingTest {
     }
 
     @Test
-    void aSecondClusterThatMeetsThatNodeServesNobodyUntilARecovery() throws Exception {
+    void aSecondClusterThatMeetsThatNodeServesNobodyUntilARecoveryHasAddedItsRuns() throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
-            Address founder = growAndWipeTheFounder(cluster);
-            List<Address> later = cluster.addresses().subList(1, 2);
-            cluster.kill(later);
-            Node.format(cluster.config, founder, cluster.data(founder));
-            cluster.start(List.of(founder));
-            cluster.awaitSettled(1);
+            List<Address> later = foundAgain(cluster);
 
-            startUntilRefused(later, cluster);
+            cluster.start(later);
+            InProcessCluster.await(() -> Reply.NotYet.RESTORED.equals(cluster.ask(new Request.Status())));
             assertThat(cluster.answersWithin(Duration.ofSeconds(3))).isFalse();
+            assertThat(cluster.node(later.getFirst()).refusal()).isNotDone();
 
             DeletedRunsTest.recover(cluster);
-            startUntilRefused(later, cluster);
-            assertThat(cluster.recorded()).isEmpty();
+            assertThat(cluster.recorded()).containsExactly("first");
         }
     }
 
-    private static void startUntilRefused(List<Address> node, InProcessCluster cluster) throws IOException {
-        cluster.start(node);
-        assertThat(cluster.node(node.getFirst()).refusal())
-                .succeedsWithin(Duration.ofMinutes(1))
-                .asString()
-                .contains("founded again");
-        cluster.kill(node);
+    @Test
+    void thatNodeJoinsWithItsRunsIfItReturnsAfterTheRecovery() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            List<Address> later = foundAgain(cluster);
+            cluster.record("second");
+            DeletedRunsTest.recover(cluster);
+
+            cluster.start(later);
+            cluster.awaitSettled(2);
+
+            DeletedRunsTest.recover(cluster);
+            assertThat(cluster.recorded()).containsExactlyInAnyOrder("first", "second");
+        }
+    }
+
+    /** Returns the other node, which is stopped. */
+    private List<Address> foundAgain(InProcessCluster cluster) throws IOException {
+        Address founder = growAndWipeTheFounder(cluster);
+        List<Address> later = cluster.addresses().subList(1, 2);
+        cluster.kill(later);
+        Node.format(cluster.config, founder, cluster.data(founder));
+        cluster.start(List.of(founder));
+        cluster.awaitSettled(1);
+        return later;
     }
 
     private Address growAndWipeTheFounder(InProcessCluster cluster) throws IOException {
         Address founder = cluster.addresses().getFirst();
         cluster.start(List.of(cluster.newAddress()));
         cluster.awaitSettled(2);
+        cluster.record("first");
+        var disk = new DiskReader(cluster.data(cluster.addresses().getLast()));
+        InProcessCluster.await(() -> {
+            try {
+                return !disk.contents(new InventoryPart(0, 1)).runs().isEmpty();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
         cluster.kill(List.of(founder));
         cluster.wipe(founder);
         try (var notes = Files.newDirectoryStream(root, "partner-*")) {

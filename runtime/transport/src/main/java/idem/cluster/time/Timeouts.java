@@ -16,6 +16,9 @@ public final class Timeouts {
     /** For a vote, which takes three syncs. A disk counts as hung only when one takes 5 s. */
     public static final Duration VOTE = Duration.ofSeconds(16);
 
+    /** For a note of progress, which takes two such syncs, and may have to wait for the note before it. */
+    public static final Duration NOTE = Duration.ofSeconds(21);
+
     /** The pause before something that failed at once is tried again. */
     public static final Duration RETRY = Duration.ofMillis(100);
 
