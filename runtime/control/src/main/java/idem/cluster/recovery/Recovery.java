@@ -59,6 +59,7 @@ public final class Recovery implements AutoCloseable {
 
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final Reply SILENCE = new Reply.NotYet("it is silent");
 
     /** Runs of which no trace survives had numbers too, and those should not be given again. */
     private static final int NUMBERS_SKIPPED = 1000;
@@ -74,6 +75,9 @@ public final class Recovery implements AutoCloseable {
 
     /** Whether the group will work once it has been told to go on from older data folders. */
     private boolean restored;
+
+    /** Whether the nodes were in two groups when they were last asked. */
+    private boolean divided;
 
     /**
      * What came of a recovery.
@@ -101,15 +105,16 @@ public final class Recovery implements AutoCloseable {
         this.missingNodeProbe = new MissingNodeProbe(survivors.silent(), calls, transport.loop());
         this.latestGeneration = noted.isAfter(survivors.latestGeneration()) ? noted : survivors.latestGeneration();
         this.workingLeader = awaitLeader();
-        this.restored =
-                workingLeader == null && calls.findRestore(survivors.nodes()).isPresent();
+        this.restored = workingLeader == null
+                && !divided
+                && calls.findRestore(survivors.nodes()).isPresent();
     }
 
     private @Nullable Leader awaitLeader() throws InterruptedException {
         return poll(electionPatience(), this::soleLeader).orElse(null);
     }
 
-    /** A cluster that was founded again may have two groups that work, and only a new one unites them. */
+    /** A cluster that was founded again may have two groups, and only a new one unites them. One that has halted ends none that serves. */
     private Optional<Leader> soleLeader() {
         Map<Address, Leader> named = new HashMap<>();
         askAll(new Request.WhoLeads()).forEach(reply -> {
@@ -117,16 +122,25 @@ public final class Recovery implements AutoCloseable {
                 named.merge(leader.address(), leader, BinaryOperator.maxBy(Comparator.comparingLong(Leader::term)));
             }
         });
-        List<Leader> working = named.values().stream().filter(this::canBeKept).toList();
-        return working.size() == 1 ? Optional.of(working.getFirst()) : Optional.empty();
+        List<Leader> sound = new ArrayList<>();
+        boolean anyServes = false;
+        boolean anyHalted = false;
+        for (Leader leader : named.values()) {
+            Reply reply = send(leader.address(), new Request.ConfirmGroup(latestGeneration))
+                    .join();
+            boolean current = latestGeneration.equals(survivors.generations().get(leader.address()));
+            anyServes |= reply instanceof Reply.Done;
+            anyHalted |= current && isOfHaltedGroup(reply);
+            if (reply instanceof Reply.Done || (current && reply.equals(Reply.NotYet.RESTORED))) {
+                sound.add(leader);
+            }
+        }
+        divided = sound.size() > 1 || (anyHalted && !anyServes && !sound.isEmpty());
+        return divided ? Optional.empty() : sound.stream().findAny();
     }
 
-    private boolean canBeKept(Leader leader) {
-        Reply reply = send(leader.address(), new Request.ConfirmGroup(latestGeneration))
-                .join();
-        return reply instanceof Reply.Done
-                || (reply.equals(Reply.NotYet.RESTORED)
-                        && latestGeneration.equals(survivors.generations().get(leader.address())));
+    private static boolean isOfHaltedGroup(Reply reply) {
+        return reply instanceof Reply.NotYet && !reply.equals(Reply.NotYet.RESTORED) && !reply.equals(SILENCE);
     }
 
     /** Finds out what survives, starting from the founders and {@code others}. It changes nothing. */
@@ -195,10 +209,9 @@ public final class Recovery implements AutoCloseable {
         return workingLeader != null
                 && calls.findLeader(survivors.nodes(), TIMEOUT)
                         .join()
-                        .map(leader -> calls.send(leader.address(), new Request.ConfirmGroup(latestGeneration), TIMEOUT)
-                                .handle((reply, _) ->
-                                        reply instanceof Reply.NotYet && !reply.equals(Reply.NotYet.RESTORED))
-                                .join())
+                        .map(leader ->
+                                isOfHaltedGroup(send(leader.address(), new Request.ConfirmGroup(latestGeneration))
+                                        .join()))
                         .orElse(false);
     }
 
@@ -381,7 +394,7 @@ public final class Recovery implements AutoCloseable {
     }
 
     private CompletableFuture<Reply> send(Address node, Request request, Duration timeout) {
-        return calls.send(node, request, timeout).exceptionally(_ -> new Reply.NotYet("it is silent"));
+        return calls.send(node, request, timeout).exceptionally(_ -> SILENCE);
     }
 
     private static <T> Optional<T> poll(Duration patience, Supplier<Optional<T>> attempt) throws InterruptedException {

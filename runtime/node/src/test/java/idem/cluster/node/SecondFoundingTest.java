@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.client.KnownNodes;
 import idem.cluster.protocol.InventoryPart;
+import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.transport.Address;
@@ -66,10 +67,29 @@ class SecondFoundingTest {
         }
     }
 
-    /** Returns the other node, which is stopped. */
+    @Test
+    void survivorsThatHaveElectedALeaderOfTheirOwnAreRecoveredWithIt() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            cluster.start(List.of(cluster.newAddress()));
+            List<Address> later = foundAgain(cluster);
+
+            cluster.start(later);
+            InProcessCluster.await(() -> later.stream()
+                    .anyMatch(node ->
+                            cluster.send(node, new Request.WhoLeads()).join() instanceof Reply.Redirect(Leader leader)
+                                    && leader != null
+                                    && leader.address().equals(node)));
+
+            DeletedRunsTest.recover(cluster);
+            cluster.awaitSettled(3);
+            assertThat(cluster.recorded()).containsExactly("first");
+        }
+    }
+
+    /** Returns the other nodes, which are stopped. */
     private List<Address> foundAgain(InProcessCluster cluster) throws IOException {
         Address founder = growAndWipeTheFounder(cluster);
-        List<Address> later = cluster.addresses().subList(1, 2);
+        List<Address> later = cluster.addresses().subList(1, cluster.addresses().size());
         cluster.kill(later);
         Node.format(cluster.config, founder, cluster.data(founder));
         cluster.start(List.of(founder));
@@ -80,7 +100,7 @@ class SecondFoundingTest {
     private Address growAndWipeTheFounder(InProcessCluster cluster) throws IOException {
         Address founder = cluster.addresses().getFirst();
         cluster.start(List.of(cluster.newAddress()));
-        cluster.awaitSettled(2);
+        cluster.awaitSettled(cluster.addresses().size());
         cluster.record("first");
         var disk = new DiskReader(cluster.data(cluster.addresses().getLast()));
         InProcessCluster.await(() -> {
