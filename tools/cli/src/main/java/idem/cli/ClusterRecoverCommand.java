@@ -2,6 +2,7 @@ package idem.cli;
 
 import idem.cli.archive.ArchiveWitness;
 import idem.cli.report.RecoveryReport;
+import idem.cluster.client.KnownNodes;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.local.LocalCluster;
 import idem.cluster.local.LocalRoll;
@@ -48,7 +49,7 @@ final class ClusterRecoverCommand extends Subcommand {
 
     @Parameters(
             paramLabel = "HOST:PORT",
-            description = "Nodes to ask besides the first ones and those that they know of.")
+            description = "Nodes to ask besides those that the cluster's folder and its nodes know of.")
     private List<String> others = new ArrayList<>();
 
     @Option(names = "--dry-run", description = "Only say what the running nodes hold, and what would be done.")
@@ -88,6 +89,8 @@ final class ClusterRecoverCommand extends Subcommand {
                                 options.forEachOf(config.founders().size()))
                         .forEach(stderr()::println);
             }
+        } else {
+            nodes.addAll(KnownNodes.forCommand(cluster.folder(), config).all());
         }
         return nodes;
     }
