@@ -37,6 +37,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [code-compiled-before-the-flags](code-compiled-before-the-flags.md): Code that was compiled before Idem was loaded kept its faults.
 - [collector-parts-compare-as-the-same](collector-parts-compare-as-the-same.md): == on the parts of collectors, and on two of a formatter's queries.
 - [commit-too-large-for-the-log](commit-too-large-for-the-log.md): A commit that was too large for the log.
+- [commons-math-resamples-otherwise](commons-math-resamples-otherwise.md): Commons Math resamples otherwise than in plain Java.
 - [constructors-escape-static-state](constructors-escape-static-state.md): A hand-made constructor could change a constant that all objects share.
 - [copies-destroyed-between-check-and-commit](copies-destroyed-between-check-and-commit.md): Copies can be destroyed between the leader's check and the commit.
 - [copy-keeps-the-seat-of-a-pair](copy-keeps-the-seat-of-a-pair.md): A copy keeps the seat of a pair.
@@ -399,6 +400,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [second-recovery-renumbers-a-restored-run](second-recovery-renumbers-a-restored-run.md): A second recovery gave a restored run a new number, if only a seat's log knew it.
 - [second-restore-lets-a-disk-halt-the-cluster](second-restore-lets-a-disk-halt-the-cluster.md): After a second restore, a returning disk halted the recovered cluster.
 - [sending-foreach-differs-from-java](sending-foreach-differs-from-java.md): A `forEach` that sends could give another answer than Java.
+- [set-archive-passes-a-restored-cluster](set-archive-passes-a-restored-cluster.md): Naming another archive made a restored cluster pass for sound.
 - [set-changes-how-other-rows-are-read](set-changes-how-other-rows-are-read.md): `--set` of one row made another a thousand times smaller.
 - [set-garbles-non-ascii-without-a-locale](set-garbles-non-ascii-without-a-locale.md): Without a locale, `--set region=Zürich` was garbled, and a wrong total was saved.
 - [settled-group-does-not-outlive-a-zone](settled-group-does-not-outlive-a-zone.md): With one server stopped, a settled group in three zones did not outlive a zone.
