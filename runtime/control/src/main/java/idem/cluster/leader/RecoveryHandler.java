@@ -132,6 +132,7 @@ final class RecoveryHandler {
                     Request.Safeguard _,
                     Request.AwaitArchive _,
                     Request.Status _,
+                    Request.ConfirmGroup _,
                     Request.Locate _,
                     Request.Unreachable _,
                     Request.Drained _,
