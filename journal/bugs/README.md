@@ -289,6 +289,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [power-cut-while-founding](power-cut-while-founding.md): A power cut just after the first election left no leader for good.
 - [program-and-input-keep-a-sixth-copy](program-and-input-keep-a-sixth-copy.md): A run's plan and small input kept a sixth copy, which is no bug.
 - [program-logs-can-be-lost](program-logs-can-be-lost.md): A program's log goes with the three nodes that have it.
+- [protobuf-gets-no-verdict](protobuf-gets-no-verdict.md): The check gave no verdict on a program that used protobuf.
 - [python-float-setting-read-a-thousandfold](python-float-setting-read-a-thousandfold.md): A Python setting of 1.125 was read as 1125.
 - [queue-over-admits-after-a-restart](queue-over-admits-after-a-restart.md): The queue let runs in while others were being recovered.
 - [queued-arrays-fill-the-heap](queued-arrays-fill-the-heap.md): Arrays in requests took several times their size.
