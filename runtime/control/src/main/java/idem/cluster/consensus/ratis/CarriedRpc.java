@@ -171,7 +171,8 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     }
 
     @Override
-    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto batch) throws IOException {
+        AppendEntriesRequestProto request = startOf(batch);
         lead(request.getLeaderTerm());
         return promising(
                 request,
@@ -290,6 +291,21 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
             fence.promise(request.getLeaderTerm(), endOf(request));
         }
         return reply;
+    }
+
+    /** Ratis has one limit for an entry and for a batch, so a batch is cut here. It goes on from the index that the follower's reply names. */
+    private static AppendEntriesRequestProto startOf(AppendEntriesRequestProto batch) {
+        long bytes = 0;
+        for (int i = 0; i < batch.getEntriesCount(); i++) {
+            bytes += batch.getEntries(i).getSerializedSize();
+            if (i > 0 && bytes > RatisSettings.CALL_BYTES) {
+                return batch.toBuilder()
+                        .clearEntries()
+                        .addAllEntries(batch.getEntriesList().subList(0, i))
+                        .build();
+            }
+        }
+        return batch;
     }
 
     private static LogPosition endOf(AppendEntriesRequestProto request) {

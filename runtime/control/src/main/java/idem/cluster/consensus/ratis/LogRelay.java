@@ -22,8 +22,6 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 
 /** Sends a replica's log to one that is behind it, in a leader's calls but with no term. {@link CarriedRpc} takes them in. */
 final class LogRelay {
-    private static final int BATCH_BYTES = 1 << 20;
-
     private final RaftServer.Division own;
     private final CarriedRpc rpc;
     private final RaftRpcRequestProto header;
@@ -72,7 +70,7 @@ final class LogRelay {
         long bytes = 0;
         for (long index = first; index <= last; index++) {
             LogEntryProto entry = own.getRaftLog().get(index);
-            if (entry == null || (index > first && bytes + entry.getSerializedSize() > BATCH_BYTES)) {
+            if (entry == null || (index > first && bytes + entry.getSerializedSize() > RatisSettings.CALL_BYTES)) {
                 break;
             }
             bytes += entry.getSerializedSize();
@@ -93,7 +91,7 @@ final class LogRelay {
                 file, Path.of("sm").resolve(file.getPath().getFileName()))) {
             FileChunkProto chunk;
             do {
-                chunk = reader.readFileChunk(BATCH_BYTES);
+                chunk = reader.readFileChunk(RatisSettings.CALL_BYTES);
                 request.setSnapshotChunk(SnapshotChunkProto.newBuilder()
                         .setRequestId(name)
                         .setRequestIndex(chunk.getChunkIndex())

@@ -16,6 +16,12 @@ public final class RatisSettings {
     /** A leader that is given more than it can send in one call, 4 MiB with Ratis's own fields, steps down. */
     public static final int MOST_ENTRY_BYTES = (4 << 20) - 1024;
 
+    /**
+     * How much of a log or a snapshot goes in one call, unless one entry is larger. A call must be answered in about two seconds, or a new
+     * replica is given up. Less would suit a slower link, but each call costs a round trip and a sync.
+     */
+    static final int CALL_BYTES = 512 << 10;
+
     private static final int ENTRIES_PER_SNAPSHOT = 1024;
     private static final int LEAST_TIMEOUT_MS = 800;
     private static final int MOST_TIMEOUT_MS = 1300;
@@ -90,7 +96,7 @@ public final class RatisSettings {
         RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, ENTRIES_PER_SNAPSHOT);
         RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
         RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
-        RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("1MB"));
+        RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(CALL_BYTES));
     }
 
     private static TimeDuration millis(long millis) {
