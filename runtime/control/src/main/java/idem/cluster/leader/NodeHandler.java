@@ -241,7 +241,7 @@ final class NodeHandler {
         if (draining) {
             audit.commanded(node);
         }
-        return commit(Entry.Once.of(id, new Entry.Drain(node.disk(), draining)));
+        return commit(Entry.Once.of(id, new Entry.Drain(node.disk(), draining, /* earlierDisks= */ !draining)));
     }
 
     private CompletableFuture<Reply> commit(Entry entry) {

@@ -23,8 +23,12 @@ public sealed interface Entry {
     @Tag(11)
     record Revive(@Tag(1) List<Integer> nodes) implements Entry {}
 
+    /** With {@code earlierDisks}, it also applies to the disks that were last at this one's address, and may return */
     @Tag(3)
-    record Drain(@Tag(1) int disk, @Tag(2) boolean draining) implements Entry {}
+    record Drain(
+            @Tag(1) int disk,
+            @Tag(2) boolean draining,
+            @Tag(3) boolean earlierDisks) implements Entry {}
 
     /** Drains a node for as long as this process of it lives. */
     @Tag(50)

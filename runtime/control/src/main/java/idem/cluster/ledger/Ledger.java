@@ -71,7 +71,7 @@ public record Ledger(
             case Entry.JoinAhead join -> with(roster.joinAhead(join.who(), next));
             case Entry.Suspect suspect -> with(roster.move(suspect.nodes(), NodeState.LIVE, NodeState.SUSPECTED, next));
             case Entry.Revive revive -> with(roster.move(revive.nodes(), NodeState.SUSPECTED, NodeState.LIVE, next));
-            case Entry.Drain drain -> with(roster.drain(drain.disk(), drain.draining(), next));
+            case Entry.Drain drain -> with(roster.drain(drain, next));
             case Entry.Leave leave -> with(roster.leave(leave.node(), next));
             case Entry.Forget gone -> with(roster.forget(gone.nodes(), next));
             case Entry.Remove remove -> with(roster.remove(remove.disk(), next));

@@ -185,8 +185,14 @@ public record Roster(
         return rest.move(nodes, NodeState.SUSPECTED, NodeState.FORGOTTEN, version);
     }
 
-    Roster drain(int number, boolean draining, long version) {
-        return change(disk -> disk.disk() == number, disk -> disk.withDrain(draining, false, version));
+    Roster drain(Entry.Drain drain, long version) {
+        Address address = disk(drain.disk()).map(NodeRecord::address).orElse(null);
+        return change(
+                disk -> disk.disk() == drain.disk()
+                        || (drain.earlierDisks()
+                                && disk.address().equals(address)
+                                && disk.standing() != NodeState.REMOVED),
+                disk -> disk.withDrain(drain.draining(), false, version));
     }
 
     Roster leave(int node, long version) {
