@@ -15,6 +15,7 @@ import idem.engine.shard.Shard;
 import idem.engine.shard.ShardCancellation;
 import idem.engine.trace.ShardOrigin;
 import idem.verifier.runtime.Exceptions;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -124,9 +125,12 @@ final class ShardRunner implements Driver, Contention.Contender {
 
     /** Has a worker build the shard, and then run it. */
     void launch(Supplier<Shard> builder) {
+        // The builder holds a checkpoint's bytes. They must be garbage by the first slice, which may take another.
+        var once = new ConcurrentLinkedQueue<>(List.of(builder));
         workers.execute(
                 () -> {
-                    guarded(() -> shard = dismissed ? null : noteSources(builder.get()));
+                    guarded(() ->
+                            shard = dismissed ? null : noteSources(once.remove().get()));
                     slice();
                 },
                 Demand.ONLY_MAIL);
