@@ -1,6 +1,7 @@
 package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import idem.verifier.OptimizingCompiler;
 import java.io.IOException;
@@ -104,6 +105,18 @@ class LauncherTest {
         assertThat(launch("", "'" + java + "' -XX:MaxRAM=200g " + options + " -Xms8m -XX:+PrintFlagsFinal -version")
                         .output())
                 .containsPattern("UseCompressedOops += true");
+    }
+
+    /** The JDK tells a refused connection, or a full disk, from other failures only by the C library's words. */
+    @Test
+    void theSystemsErrorsAreNotTranslated() throws Exception {
+        jdk("jdks/good", "25");
+        Files.writeString(root.resolve("jdks/good/bin/java"), "#!/bin/sh\ncat missing\n");
+        var _ = launch("", "localedef -i de_DE -f UTF-8 ./de_DE.UTF-8");
+        String inGerman = "env LOCPATH=\"$PWD\" LC_ALL=de_DE.UTF-8 LANGUAGE=de ";
+        assumeThat(launch("", inGerman + "cat missing").output()).contains("nicht gefunden");
+
+        assertThat(launch("", inGerman + "./idem status").output()).contains("No such file or directory");
     }
 
     private String refusal(String javaHome) throws Exception {
