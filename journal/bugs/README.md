@@ -250,6 +250,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [oasis-without-a-programme-pays-nothing](oasis-without-a-programme-pays-nothing.md): `oasis` gave an insured loss of zero if the programme had no rows.
 - [old-disk-loses-its-lease](old-disk-loses-its-lease.md): A disk from before the last election loses its lease.
 - [old-disk-revives-an-old-group](old-disk-revives-an-old-group.md): One old disk revived a set of voters that had ended.
+- [old-disk-revives-an-undone-drain](old-disk-revives-an-undone-drain.md): An old disk revived a drain that was undone.
 - [old-failed-run-listed-as-finished](old-failed-run-listed-as-finished.md): A run that an early build ended with halted objects was listed as finished.
 - [old-group-serves-after-a-recovery-elsewhere](old-group-serves-after-a-recovery-elsewhere.md): After a recovery at new addresses, the old machines served a second history (open in part).
 - [old-machines-of-a-moved-pair-serve-again](old-machines-of-a-moved-pair-serve-again.md): After a pair had moved, its old machines served a second history.
@@ -361,6 +362,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [request-over-frame-limit-hangs](request-over-frame-limit-hangs.md): A request of over half its receiver's heap was sent for ever.
 - [resent-change-undoes-a-later-one](resent-change-undoes-a-later-one.md): A change that was sent again undid a later one.
 - [resent-release-lifts-a-later-hold](resent-release-lifts-a-later-hold.md): A release that is sent again lifts a later hold.
+- [restart-fails-a-run-that-fitted](restart-fails-a-run-that-fitted.md): A run that fitted its heap failed for memory when its node restarted.
 - [restless-placement-and-slow-detours](restless-placement-and-slow-detours.md): Placement is restless, and detours are slow.
 - [restore-changes-decoded-text](restore-changes-decoded-text.md): A restored reader of Shift_JIS decoded the same bytes to other text.
 - [restore-copies-shared-value](restore-copies-shared-value.md): A restore copied a shared value for each holder.
@@ -417,6 +419,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [shared-tasks-fill-the-heap](shared-tasks-fill-the-heap.md): Large tasks that followed small ones ran on all cores at once, and failed their run.
 - [short-outage-restarts-the-whole-run](short-outage-restarts-the-whole-run.md): An outage of 31 s sent a run back to its beginning.
 - [slow-link-never-gets-results](slow-link-never-gets-results.md): A client on a slow link gave up on results that were arriving.
+- [slow-link-never-seats-a-voter](slow-link-never-seats-a-voter.md): On a slow network a restarted node never became a voter again.
 - [slow-submission-is-collected](slow-submission-is-collected.md): A slow submission was accepted after its first blobs had been collected.
 - [slow-syncs-elect-nobody](slow-syncs-elect-nobody.md): Voters whose syncs were slow elected nobody.
 - [small-results-use-up-the-inodes](small-results-use-up-the-inodes.md): Small results used up the inodes, and after the next election the cluster never answered.
@@ -458,6 +461,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [tasks-pile-up-behind-an-endless-one](tasks-pile-up-behind-an-endless-one.md): Tasks that piled up behind an endless one stopped their shard.
 - [tied-roll-call-delays-a-verdict](tied-roll-call-delays-a-verdict.md): A tied roll call delayed a verdict.
 - [too-many-stale-disks](too-many-stale-disks.md): Voters whose disks all go back serve the older state.
+- [translated-errors-hide-a-refusal](translated-errors-hide-a-refusal.md): In another language, a refused connection was not recognised.
 - [trap-in-an-initializer-is-silent](trap-in-an-initializer-is-silent.md): A forbidden call in a library's initializer silently changed the answer.
 - [twin-names-the-wrong-object](twin-names-the-wrong-object.md): A disagreement with a twin named an object that was only sent the difference.
 - [twin-nodes-empty-the-queue](twin-nodes-empty-the-queue.md): Idle nodes for twins let every run out of the queue.
