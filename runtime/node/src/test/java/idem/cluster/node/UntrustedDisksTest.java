@@ -230,11 +230,13 @@ class UntrustedDisksTest {
         Files.write(segment, torn);
     }
 
-    /** Submits one run again and again, and returns its name. The ledger stays small while the log grows. */
+    /** Holds one run again and again, and returns its name. The ledger stays small while the log grows. */
     private static String padUntilTrimmed(InProcessCluster cluster, Address node) {
         String padding = "x".repeat(8000);
+        cluster.record(padding);
+        String identity = cluster.client.status().runs().getLast().identity();
         try (ExecutorService clients = Executors.newFixedThreadPool(16)) {
-            IntStream.range(0, 1300).forEach(_ -> clients.execute(() -> cluster.record(padding)));
+            IntStream.range(0, 1300).forEach(_ -> clients.execute(() -> cluster.client.hold(identity, padding)));
         }
         InProcessCluster.await(() -> isTrimmed(cluster, node));
         return padding;
