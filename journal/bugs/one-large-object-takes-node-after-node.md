@@ -24,7 +24,7 @@ An object that hoards strings inside a stream of the JDK's ran once on five real
 and the threads that want one queue unfairly. The guard needs hundreds for a verdict, since it links lambdas on the way. Then one restart did not count, and the second was reported only after the third node had been filled.
 
 - `HeapTripwire` is a thread that allocates nothing. After two collections between which next to nothing was allocated, on a heap that may be full, it marks the one run that is on the cores as starved. That run's shards unwind at their next poll,
-  which a checkpoint now makes for each batch. It also frees a reserve. If the heap stays stuck for 5 s, it restarts the node.
+  which a checkpoint now makes for each batch. It also frees a reserve. If the heap stays stuck for 5 s, it restarts the node. That sign [proved too weak](tripwire-fails-a-run-that-fits.md), and has been replaced.
 - The note for the node's next life names the epoch and the shards, if one run alone was on the cores of a full heap. The next host sends the ordinary `Report.OutOfMemory` from that. So a shard that filled a node by itself
   fails its run at the first restart, and shards that had been brought together are parted.
 

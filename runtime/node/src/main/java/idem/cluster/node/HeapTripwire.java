@@ -19,12 +19,9 @@ final class HeapTripwire {
     private static final int CHUNK_BYTES = 64 << 10;
     private static final Duration POLL = Duration.ofMillis(200);
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    private static final int LEAST_COLLECTIONS = 2;
 
     /** By then the node is suspected, and the run is filling the next one. */
     private static final long HOPELESS_MS = 5000;
-
-    private static final int HOPELESS_COLLECTIONS = 6;
 
     private final ThrashingDetector thrashing;
     private @Nullable Thread thread;
@@ -32,16 +29,13 @@ final class HeapTripwire {
     private volatile byte @Nullable [][] reserve;
     private volatile Runnable lastResort = () -> {};
     private long allocatedBytesThen;
-
-    /** How much of all that was ever allocated is known to be freed, or excused. */
-    private volatile long goneBytes;
-
+    private volatile long excusedBytes;
     private volatile boolean guardHasCollected;
 
     HeapTripwire(LongSupplier nanoClock) {
         thrashing = new ThrashingDetector(nanoClock);
         // Linking a call allocates, so this is made once now.
-        var _ = mayBeFull(0);
+        var _ = isFullOfLiveData();
     }
 
     /** Has {@code action}, which must allocate nothing, run if the heap stays stuck all the same. */
@@ -79,10 +73,9 @@ final class HeapTripwire {
         return reserve == null ? 0 : RESERVE_BYTES;
     }
 
-    /** Notes how full the heap is now, apart from the {@code excusedBytes}, which a commit would free. */
-    void measure(long excusedBytes) {
-        long blamedBytes = Heap.usedBytes() - heldBytes() - excusedBytes;
-        goneBytes = THREADS.getTotalThreadAllocatedBytes() - blamedBytes;
+    /** Notes how much a commit would free. */
+    void excuseBytes(long bytes) {
+        excusedBytes = bytes;
     }
 
     /** Hears of a collection that was asked for, and so is no sign of thrashing. */
@@ -102,20 +95,28 @@ final class HeapTripwire {
         guardHasCollected = false;
         if (!thrashing.tick(isStuck)) {
             allocatedBytesThen = allocatedBytes;
-        } else if (thrashing.hasLasted(0, LEAST_COLLECTIONS) && mayBeFull(allocatedBytes) && reserve != null) {
+        } else if (reserve != null && thrashing.hasCollectedInFull(0) && isFullOfLiveData()) {
             RunWorkers culprit = loneRunOnTheCores();
-            if (culprit != null) {
+            // The guard may have stopped a run while this thread waited for the figure.
+            if (culprit != null && reserve != null) {
                 culprit.starve();
             }
             disarm();
-        } else if (thrashing.hasLasted(HOPELESS_MS, HOPELESS_COLLECTIONS) && mayBeFull(allocatedBytes)) {
+            thrashing.beginWindow();
+        } else if (thrashing.hasCollectedInFull(HOPELESS_MS) && isFullOfLiveData()) {
             lastResort.run();
         }
     }
 
-    /** Asking the JVM would mean waiting for a lock, behind every thread that wants a collection. */
-    private boolean mayBeFull(long allocatedBytes) {
-        return Heap.isFull(allocatedBytes - goneBytes);
+    /**
+     * Call it only after full collections. Asking the JVM means waiting for a lock, behind every thread that wants another. The
+     * heap may recover meanwhile, so all that was allocated since they began is taken for garbage.
+     */
+    private boolean isFullOfLiveData() {
+        long blamelessBytes = heldBytes() + excusedBytes;
+        long usedBytes = Heap.usedBytes();
+        long newBytes = THREADS.getTotalThreadAllocatedBytes() - allocatedBytesThen;
+        return Heap.isFull(usedBytes - newBytes - blamelessBytes);
     }
 
     /** Runs take turns on a tight heap, so this is the one whose allocation would have failed. */

@@ -154,7 +154,7 @@ final class MemoryGuard implements AutoCloseable {
         List<RunWorkers> all = List.copyOf(runs.keySet());
         all.stream().filter(RunWorkers::areStarved).forEach(run -> fail(run, heap));
         heap.observePassing(passingBytes());
-        tripwire.measure(excusedBytes(heap));
+        tripwire.excuseBytes(excusedBytes(heap));
         heap.lookAhead();
         heap.tidy();
         if (heap.seemsFull()) {

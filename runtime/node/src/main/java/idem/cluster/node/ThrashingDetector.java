@@ -3,6 +3,7 @@ package idem.cluster.node;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
@@ -20,21 +21,29 @@ final class ThrashingDetector {
     /** One collection of a large heap can last a whole window. */
     private static final int LEAST_COLLECTIONS = 5;
 
+    private static final Set<String> FULL_COLLECTORS = Set.of("MarkSweepCompact", "PS MarkSweep", "G1 Old Generation");
+
     /** A concurrent collector also reports its cycles, during which the program runs. */
     private final GarbageCollectorMXBean[] pauses = ManagementFactory.getGarbageCollectorMXBeans().stream()
             .filter(collector -> !collector.getName().endsWith("Cycles"))
             .toArray(GarbageCollectorMXBean[]::new);
 
+    /** These leave no garbage behind in the old generation. */
+    private final GarbageCollectorMXBean[] fullCollectors = ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .filter(collector -> FULL_COLLECTORS.contains(collector.getName()))
+            .toArray(GarbageCollectorMXBean[]::new);
+
     private final LongSupplier nanoClock;
     private long sinceNs;
     private long collectionsThen;
+    private long fullCollectionsThen;
     private long pausedMsThen;
 
     ThrashingDetector(LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
         beginWindow();
         // Linking a call allocates, so each is made once now.
-        var _ = tick() || hasLasted();
+        var _ = tick() || hasLasted() || hasCollectedInFull(0);
     }
 
     /** Waits for about so long, and says whether the thread may go on. {@link Thread#sleep} would allocate. */
@@ -59,11 +68,12 @@ final class ThrashingDetector {
 
     /** Says whether it has done so for too long. */
     boolean hasLasted() {
-        return hasLasted(WINDOW_MS, LEAST_COLLECTIONS);
+        return elapsedMs() >= WINDOW_MS && collections(pauses) - collectionsThen >= LEAST_COLLECTIONS;
     }
 
-    boolean hasLasted(long leastMs, int leastCollections) {
-        return elapsedMs() >= leastMs && collections() - collectionsThen >= leastCollections;
+    /** Says whether it has done so for {@code leastMs}, with more full collections than any one allocation needs. */
+    boolean hasCollectedInFull(long leastMs) {
+        return elapsedMs() >= leastMs && collections(fullCollectors) - fullCollectionsThen >= LEAST_COLLECTIONS;
     }
 
     private long elapsedMs() {
@@ -77,13 +87,14 @@ final class ThrashingDetector {
 
     void beginWindow() {
         sinceNs = nanoClock.getAsLong();
-        collectionsThen = collections();
+        collectionsThen = collections(pauses);
+        fullCollectionsThen = collections(fullCollectors);
         pausedMsThen = pausedMs();
     }
 
-    private long collections() {
+    private static long collections(GarbageCollectorMXBean[] collectors) {
         long count = 0;
-        for (GarbageCollectorMXBean collector : pauses) {
+        for (GarbageCollectorMXBean collector : collectors) {
             count += collector.getCollectionCount();
         }
         return count;

@@ -18,15 +18,20 @@ class HeapTripwireTest {
 
     @Test
     void aRunThatHasFilledTheHeapIsStoppedWithoutTheGuardAndTheNodeRestartsIfItGoesOn() throws Exception {
-        assertThat(outcome(80, Duration.ofMinutes(1))).isEqualTo("stopped, and then restarted");
+        assertThat(outcome(80, 0, Duration.ofMinutes(1))).isEqualTo("stopped, and then restarted");
     }
 
     @Test
     void collectionsOfAHeapThatHasRoomStopNobody() throws Exception {
-        assertThat(outcome(40, Duration.ofSeconds(3))).isEqualTo("left alone");
+        assertThat(outcome(40, 0, Duration.ofSeconds(3))).isEqualTo("left alone");
     }
 
-    private static String outcome(int heapPercent, Duration patience) throws Exception {
+    @Test
+    void garbageThatTheCollectionsHaveFreedNeitherStopsARunNorRestartsTheNode() throws Exception {
+        assertThat(outcome(40, 45, Duration.ofSeconds(8))).isEqualTo("left alone");
+    }
+
+    private static String outcome(int livePercent, int garbagePercent, Duration patience) throws Exception {
         Process child = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx256m",
@@ -36,7 +41,8 @@ class HeapTripwireTest {
                         "-cp",
                         System.getProperty("java.class.path"),
                         HeapTripwireTest.class.getName(),
-                        Integer.toString(heapPercent),
+                        Integer.toString(livePercent),
+                        Integer.toString(garbagePercent),
                         patience.toString())
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
@@ -46,8 +52,9 @@ class HeapTripwireTest {
     }
 
     public static void main(String[] arguments) throws InterruptedException {
-        long pieces = Runtime.getRuntime().maxMemory() / 100 * Integer.parseInt(arguments[0]) / PIECE_BYTES;
-        Duration patience = Duration.parse(arguments[1]);
+        int livePercent = Integer.parseInt(arguments[0]);
+        int garbagePercent = Integer.parseInt(arguments[1]);
+        Duration patience = Duration.parse(arguments[2]);
         var run = new RunWorkers(new FairPool(Workers.threads(1), System::nanoTime));
         var guard = new MemoryGuard(System::nanoTime);
         var isHopeless = new AtomicBoolean();
@@ -55,7 +62,8 @@ class HeapTripwireTest {
         watchUntilStuck(guard, run);
 
         Runnable thrash = () -> {
-            byte[][] hoard = new byte[(int) pieces][PIECE_BYTES];
+            byte[][] hoard = fill(livePercent);
+            Reference.reachabilityFence(fill(garbagePercent));
             long deadlineNs = System.nanoTime() + patience.toNanos();
             while (!isHopeless.get() && System.nanoTime() - deadlineNs < 0) {
                 System.gc();
@@ -65,6 +73,10 @@ class HeapTripwireTest {
         CompletableFuture.runAsync(thrash, run).join();
         System.out.print(run.areStarved() ? "stopped" : "left alone");
         System.out.print(isHopeless.get() ? ", and then restarted" : "");
+    }
+
+    private static byte[][] fill(int heapPercent) {
+        return new byte[(int) (Runtime.getRuntime().maxMemory() / 100 * heapPercent / PIECE_BYTES)][PIECE_BYTES];
     }
 
     private static void watchUntilStuck(MemoryGuard guard, RunWorkers run) throws InterruptedException {
