@@ -169,6 +169,11 @@ final class Node implements Network, Threads {
         }
     }
 
+    /** Has the worker that is running lose so much time before it next reads its clock. */
+    void standStill(long ns) {
+        clockNs = Math.max(clockNs, timeline.nowNs()) + ns;
+    }
+
     void pause() {
         pauses++;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.host.MemoryHistory;
 import idem.engine.shard.Tuning;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,6 +45,27 @@ class TasksOnFullHeapsTest {
         script.runUntilSaved(1);
 
         assertThat(script.cluster.timeline.nowNs()).isGreaterThan(4 * Timeline.SECOND);
+        assertThat(script.state().results().getFirst().name()).isEqualTo("quick");
+    }
+
+    @Test
+    void aPauseInTheMiddleOfASliceDoesNotEndATasksTurn() {
+        long pauseNs = 5 * Timeline.SECOND;
+        var script = script(Workload.sized(TasksTest.Hogged.class), 1, 1);
+        script.runUntil(() -> script.state().execution().hasBegun());
+        script.cluster.nodes.getFirst().host.useHistory(new MemoryHistory(0, true));
+        script.runUntil(() -> script.cluster.timeline.nowNs() > Timeline.SECOND);
+
+        // A slice reads the clock about twenty times.
+        var readingsLeft = new AtomicInteger(10);
+        script.cluster.midSlice = node -> {
+            if (readingsLeft.decrementAndGet() == 0) {
+                node.standStill(pauseNs);
+            }
+        };
+        script.runUntilSaved(1);
+
+        assertThat(script.cluster.timeline.nowNs()).isGreaterThan(4 * Timeline.SECOND + pauseNs);
         assertThat(script.state().results().getFirst().name()).isEqualTo("quick");
     }
 

@@ -36,6 +36,9 @@ public final class TaskRunner implements Dispatcher {
     /** Tasks that run in turn must still get past one that never ends. Each that outlasts its first stint doubles this. */
     private static final long SLICES_PER_FIRST_STINT_IN_TURN = 4096;
 
+    /** A slice may last longer because the process stood still, which must not use up a long stint. */
+    private static final int MOST_SLICES_COUNTED_AT_ONCE = 64;
+
     /** Tasks are timed together while that many take less than this, since reading the clock costs as much as a brief one. */
     private static final int MOST_TIMED_TOGETHER = 32;
 
@@ -204,7 +207,7 @@ public final class TaskRunner implements Dispatcher {
 
     private void rotateIfDue(Task suspended, long ranNs) {
         Execution execution = requireNonNull(suspended.execution);
-        execution.stintNs += ranNs;
+        execution.stintNs += Math.min(ranNs, MOST_SLICES_COUNTED_AT_ONCE * sliceNs);
         boolean isLong = queue.runsInTurn && !execution.hasGivenWay;
         if (suspended.awaited && execution.stintNs >= (isLong ? firstStintInTurnSlices : SLICES_PER_STINT) * sliceNs) {
             firstStintInTurnSlices *= isLong ? 2 : 1;
