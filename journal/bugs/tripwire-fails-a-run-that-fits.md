@@ -14,3 +14,6 @@ The one figure that is still from before is the allowance for what a commit woul
 **Test.** `HeapTripwireTest.garbageThatTheCollectionsHaveFreedNeitherStopsARunNorRestartsTheNode`. Without the fix, its run is stopped and the node restarts.
 
 **Cost.** A heap that is really stuck is found later, by three collections and the wait for the JVM's lock. The tripwire acts only under the serial, parallel and G1 collectors.
+
+**Measured,** on a busy machine. The tester's program finished in six trials of six. The script for the object that is too large exited with 0 three times of three.
+Its eleven trials filled at most two nodes each, and three of them restarted a node. With the earlier tripwire, one of eight did.
