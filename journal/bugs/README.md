@@ -250,10 +250,12 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [oasis-without-a-programme-pays-nothing](oasis-without-a-programme-pays-nothing.md): `oasis` gave an insured loss of zero if the programme had no rows.
 - [old-disk-loses-its-lease](old-disk-loses-its-lease.md): A disk from before the last election loses its lease.
 - [old-disk-revives-an-old-group](old-disk-revives-an-old-group.md): One old disk revived a set of voters that had ended.
+- [old-disk-revives-an-undone-drain](old-disk-revives-an-undone-drain.md): An old disk revived a drain that was undone.
 - [old-failed-run-listed-as-finished](old-failed-run-listed-as-finished.md): A run that an early build ended with halted objects was listed as finished.
 - [old-group-serves-after-a-recovery-elsewhere](old-group-serves-after-a-recovery-elsewhere.md): After a recovery at new addresses, the old machines served a second history (open in part).
 - [old-machines-of-a-moved-pair-serve-again](old-machines-of-a-moved-pair-serve-again.md): After a pair had moved, its old machines served a second history.
 - [old-majority-overrules-a-sound-disk](old-majority-overrules-a-sound-disk.md): Two old disks of three won over a sound one that was answering them.
+- [old-note-in-a-read-only-folder-bars-a-disk](old-note-in-a-read-only-folder-bars-a-disk.md): A note in a folder that had become read-only kept a disk out.
 - [old-tombstone-beats-a-hold](old-tombstone-beats-a-hold.md): A tombstone that returns deletes a held run.
 - [older-disk-brings-a-released-hold-back](older-disk-brings-a-released-hold-back.md): An older disk brings a released hold back.
 - [one-bad-folder-stops-results-data](one-bad-folder-stops-results-data.md): One damaged folder kept `results --data` from the others.
@@ -289,6 +291,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [power-cut-while-founding](power-cut-while-founding.md): A power cut just after the first election left no leader for good.
 - [program-and-input-keep-a-sixth-copy](program-and-input-keep-a-sixth-copy.md): A run's plan and small input kept a sixth copy, which is no bug.
 - [program-logs-can-be-lost](program-logs-can-be-lost.md): A program's log goes with the three nodes that have it.
+- [protobuf-gets-no-verdict](protobuf-gets-no-verdict.md): The check gave no verdict on a program that used protobuf.
 - [python-float-setting-read-a-thousandfold](python-float-setting-read-a-thousandfold.md): A Python setting of 1.125 was read as 1125.
 - [queue-over-admits-after-a-restart](queue-over-admits-after-a-restart.md): The queue let runs in while others were being recovered.
 - [queued-arrays-fill-the-heap](queued-arrays-fill-the-heap.md): Arrays in requests took several times their size.
@@ -298,9 +301,12 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recover-counts-a-corrupt-copy-as-found](recover-counts-a-corrupt-copy-as-found.md): A recovery counted a corrupt copy as found.
 - [recover-deletes-traces](recover-deletes-traces.md): A recovery of a sound cluster deleted the traces of stopped runs.
 - [recover-ends-a-group-that-is-slow-to-elect](recover-ends-a-group-that-is-slow-to-elect.md): A recovery ended a sound group that was slow to elect.
+- [recover-ends-a-group-with-slow-notes](recover-ends-a-group-with-slow-notes.md): A recovery ended a working group whose notes were slow.
 - [recover-hides-its-report-on-a-read-only-folder](recover-hides-its-report-on-a-read-only-folder.md): `cluster recover` from a read-only folder never showed its report.
+- [recover-ignores-known-nodes](recover-ignores-known-nodes.md): A recovery did not ask the nodes that the cluster's folder knew.
 - [recover-in-a-clients-folder-founds-again](recover-in-a-clients-folder-founds-again.md): `cluster recover` in a client's copy of a local cluster's folder founded an empty cluster.
 - [recover-in-a-copy-with-a-node-folder-founds-again](recover-in-a-copy-with-a-node-folder-founds-again.md): `cluster recover` still founded an empty cluster in a copy that had a node's folder.
+- [recover-keeps-an-empty-second-founding](recover-keeps-an-empty-second-founding.md): A recovery opened an empty second founding, and left the sound disks out.
 - [recover-leaves-out-nodes-that-change-era](recover-leaves-out-nodes-that-change-era.md): A recovery left out nodes that were changing eras.
 - [recover-leaves-out-the-node-that-halted-the-group](recover-leaves-out-the-node-that-halted-the-group.md): A recovery did not ask the running node for which the group had halted.
 - [recover-of-another-build-founds-a-second-group](recover-of-another-build-founds-a-second-group.md): A recovery took the nodes of another build for dead.
@@ -356,6 +362,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [request-over-frame-limit-hangs](request-over-frame-limit-hangs.md): A request of over half its receiver's heap was sent for ever.
 - [resent-change-undoes-a-later-one](resent-change-undoes-a-later-one.md): A change that was sent again undid a later one.
 - [resent-release-lifts-a-later-hold](resent-release-lifts-a-later-hold.md): A release that is sent again lifts a later hold.
+- [restart-fails-a-run-that-fitted](restart-fails-a-run-that-fitted.md): A run that fitted its heap failed for memory when its node restarted.
 - [restless-placement-and-slow-detours](restless-placement-and-slow-detours.md): Placement is restless, and detours are slow.
 - [restore-changes-decoded-text](restore-changes-decoded-text.md): A restored reader of Shift_JIS decoded the same bytes to other text.
 - [restore-copies-shared-value](restore-copies-shared-value.md): A restore copied a shared value for each holder.
@@ -375,6 +382,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [retention-forgets-a-disk-that-knows-more](retention-forgets-a-disk-that-knows-more.md): After an election, the rule deleted a run of which a disk knew more.
 - [retry-passes-off-doubted-results](retry-passes-off-doubted-results.md): A retry, `--input-from` and `archive` took part of a run for all of it.
 - [returning-disk-halts-a-recovered-cluster](returning-disk-halts-a-recovered-cluster.md): After a restore and its recovery, a disk that returned halted the working cluster.
+- [reused-state-folder-stops-a-new-cluster](reused-state-folder-stops-a-new-cluster.md): A reused folder for state kept a new cluster from beginning.
 - [revived-seat-without-a-mark](revived-seat-without-a-mark.md): A replica kept another history's entries, and stayed a voter.
 - [revocation-binds-only-who-heard](revocation-binds-only-who-heard.md): A revocation bound only those who had heard of it.
 - [rewired-run-with-a-spaced-set-fails-verify](rewired-run-with-a-spaced-set-fails-verify.md): `verify` rejected a run of 0.2.0 that had ended after the upgrade.
@@ -411,6 +419,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [shared-tasks-fill-the-heap](shared-tasks-fill-the-heap.md): Large tasks that followed small ones ran on all cores at once, and failed their run.
 - [short-outage-restarts-the-whole-run](short-outage-restarts-the-whole-run.md): An outage of 31 s sent a run back to its beginning.
 - [slow-link-never-gets-results](slow-link-never-gets-results.md): A client on a slow link gave up on results that were arriving.
+- [slow-link-never-seats-a-voter](slow-link-never-seats-a-voter.md): On a slow network a restarted node never became a voter again.
 - [slow-submission-is-collected](slow-submission-is-collected.md): A slow submission was accepted after its first blobs had been collected.
 - [slow-syncs-elect-nobody](slow-syncs-elect-nobody.md): Voters whose syncs were slow elected nobody.
 - [small-results-use-up-the-inodes](small-results-use-up-the-inodes.md): Small results used up the inodes, and after the next election the cluster never answered.
@@ -452,6 +461,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [tasks-pile-up-behind-an-endless-one](tasks-pile-up-behind-an-endless-one.md): Tasks that piled up behind an endless one stopped their shard.
 - [tied-roll-call-delays-a-verdict](tied-roll-call-delays-a-verdict.md): A tied roll call delayed a verdict.
 - [too-many-stale-disks](too-many-stale-disks.md): Voters whose disks all go back serve the older state.
+- [translated-errors-hide-a-refusal](translated-errors-hide-a-refusal.md): In another language, a refused connection was not recognised.
 - [trap-in-an-initializer-is-silent](trap-in-an-initializer-is-silent.md): A forbidden call in a library's initializer silently changed the answer.
 - [twin-names-the-wrong-object](twin-names-the-wrong-object.md): A disagreement with a twin named an object that was only sent the difference.
 - [twin-nodes-empty-the-queue](twin-nodes-empty-the-queue.md): Idle nodes for twins let every run out of the queue.

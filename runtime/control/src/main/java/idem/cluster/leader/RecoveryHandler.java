@@ -132,6 +132,7 @@ final class RecoveryHandler {
                     Request.Safeguard _,
                     Request.AwaitArchive _,
                     Request.Status _,
+                    Request.ConfirmGroup _,
                     Request.Locate _,
                     Request.Unreachable _,
                     Request.Drained _,
@@ -292,6 +293,13 @@ final class RecoveryHandler {
     /** Repeats what a disk knows. Every hold is first put where a deletion yields to it. */
     CompletableFuture<Reply> add(Tombstones found) {
         return term.commit(new Entry.AdoptHolds()).thenCompose(_ -> commit(new Entry.AddTombstones(found)));
+    }
+
+    CompletableFuture<Reply> confirm(ClusterGeneration wanted) {
+        return term.read()
+                .thenApply(_ -> generation.equals(wanted)
+                        ? new Reply.Done()
+                        : new Reply.Refused("it is of generation " + generation));
     }
 
     CompletableFuture<Reply> end() {
