@@ -87,3 +87,7 @@ Two cases of `MembershipTest` kill a spare while its replica is being filled. Th
 In a full run on a busy machine both offers failed with `the connection was closed`, so no change had begun, and no leader had to step down. One case failed, and the other passed without testing anything. A sleep of 600 ms gives the same failure.
 
 They now kill the spare once its replica has heard of the leader's term. Their assertions and limits are the same, and with the wait after a forfeit taken out of `VoterReconfigurer`, the case for that wait fails.
+
+## Padding that logged nothing
+Three cases of `UntrustedDisksTest` grew the log by submitting one run 1,300 times. A repeated submission [is now answered without an entry](bugs/submitter-is-not-sandboxed.md), so their logs were never trimmed.
+They now hold that run as often, with a reason of the same length. Their assertions are the same.

@@ -31,8 +31,9 @@ final class ChurnDetector {
         if (members.equals(live)) {
             return;
         }
-        Set<Integer> nodes = members.stream().map(Member::node).collect(Collectors.toSet());
-        if (live.stream().anyMatch(member -> !member.draining() && !nodes.contains(member.node()))) {
+        // A node that has restarted has a new number. When many do, as after a power cut, a silent one is on its way.
+        Set<Integer> disks = members.stream().map(Member::disk).collect(Collectors.toSet());
+        if (live.stream().anyMatch(member -> !member.draining() && !disks.contains(member.disk()))) {
             mayPresume = isRecent(lostNs, nowNs);
             lostNs = OptionalLong.of(nowNs);
         }
