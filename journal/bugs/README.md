@@ -171,6 +171,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [large-task-holds-its-shard](large-task-holds-its-shard.md): One task with a large argument stopped every object of its shard.
 - [large-value-before-the-first-view](large-value-before-the-first-view.md): A large value that came before a host's first view threw.
 - [large-value-never-arrives](large-value-never-arrives.md): A large value that held a future was sent again in every epoch.
+- [last-node-after-a-power-cut-is-presumed-lost](last-node-after-a-power-cut-is-presumed-lost.md): After a power cut, the last node to start lost its shards without a verdict.
 - [last-removal-waits-for-dead-nodes](last-removal-waits-for-dead-nodes.md): A drain waited for dead nodes without naming them.
 - [last-result-of-a-restored-run-is-left-out](last-result-of-a-restored-run-is-left-out.md): A result of the last second was dropped if its restored run was cancelled or failed.
 - [last-seed-runs-nothing](last-seed-runs-nothing.md): `idem simulate` reported success for schedules that it had not run.
