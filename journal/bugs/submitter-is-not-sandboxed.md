@@ -34,9 +34,11 @@ The protocol has new fields and a new reply. Nothing stored has changed.
 
 **Left.** The run's name and `set` lines are the client's word, and so is which checked code stands for a bundled example or an outside library. None of those reaches a node unchecked, and `verify` judges them.
 
-## Two bugs of this fix
-A tester of the fix found both, in plain use.
+## Three bugs of this fix
+Testers of the fix found these, in plain use.
 
 - **A wiring that read five files in turn never ended.** The node kept four chunks, and fetched a whole one for every read. `FetchedChunks` now puts a chunk into a temporary file at its fifth fetch, which also serves `--input-from` and upgrades. `FetchedChunksTest` fails without that.
 - **Another client's retry got a sound submission refused.** That client gave up the chunks that the two shared, and they were collected during the wiring. They are now spared, and if they are lost all the same, the submitter is asked to store them again.
   `SubmittersWordTest.anotherClientThatGivesUpTakesNothingFromAWiringInProgress` fails without that.
+- **While a node wired a program, no server could hand over, and no dead voter was replaced.** That took 199 s in one try, against 4 s. To spare its chunks, the wiring had been run as an entry on its way into the ledger, and drains wait for those.
+  A wiring names no blob, so it now only spares them (`ReplicationCheck.spare`), as does the check of a plan. The copies are counted again when the run is admitted. `SubmittersWordTest.aWiringInProgressHoldsUpNoDrainOfAnotherNode` fails without that.

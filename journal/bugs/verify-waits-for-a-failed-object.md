@@ -8,10 +8,12 @@
 
 **Fix.** Each result has one publisher, and an object that can't move waits for exactly one sender or one future. So after such an error the reference follows those waits backwards from whatever has failed, once a second (`Stranded`).
 If they reach the publisher of a result that is still wanted, `verify` names the object that failed and exits with 1. No time limit is involved, so a true record of slow work is still confirmed.
-At first, requests to a stranded object were dropped. A tester showed that its sender could then start tasks without limit, and fill the heap. Its queue is now only widened, as any that stays full.
+At first, requests to a stranded object were dropped. A tester showed that its sender could then start tasks without limit, and fill the heap. Dropping none was wrong too, since a publisher that sends it more than a heap then never gets to its result.
+So the waits are also followed forwards from each publisher of a wanted result, through full queues too. Only a stranded object's queue at which they end is dropped. By reasoning, a sender that is freed so can still fill the heap, as can one that sends to the very object that failed.
 
 A child that waits for a request from a parent which its own parent has let go of is not followed. That is reasoning, and was not tried.
 
 **Test.** In `TrueRecordsTest`: `theCheckEndsIfTheResultsNeedTheObjectThatOverflowed`, the seven ways of `orIfTheirPublisherWaitsForIt`, and `aPublisherIsNotHeldBackByAReceiverThatWaitsForIt`. Without the fix, each waited until it was stopped after a minute.
+`aSenderThatNoResultNeedsStaysHeldBack` fails if all requests to stranded objects are dropped, and `norByWayOfOthers` if none are.
 
 **Cost.** The reference notes each future's callee. No format or protocol changed.

@@ -104,11 +104,16 @@ final class Run {
 
     /** Has the run aborted once a setback keeps one of these results from ever being published. It must come before {@link #toEnd}. */
     void want(Set<String> names) {
-        motion.afterSetback(() -> Stranded.among(knownObjects()).forEach((object, setback) -> {
-            if (owesAny(object, names)) {
-                motion.abortFor(setback);
-            }
-        }));
+        motion.afterSetback(() -> {
+            List<ActiveObject> objects = knownObjects();
+            Map<ActiveObject, Stranded.Setback> stranded = Stranded.among(objects);
+            List<ActiveObject> owing =
+                    wired.stream().filter(object -> owesAny(object, names)).toList();
+            owing.stream().map(stranded::get).filter(Objects::nonNull).forEach(motion::abortFor);
+            // Any other sender stays held back, or it might fill the heap.
+            Stranded.lanesThatHoldUp(owing, objects, stranded.keySet(), fullLanes)
+                    .forEach(Lane::discard);
+        });
     }
 
     private List<ActiveObject> knownObjects() {

@@ -4,10 +4,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Finds the objects that will never move again for a lack of stack or heap: their own, or that of whatever they wait for. */
@@ -39,5 +41,31 @@ final class Stranded {
             }
         }
         return stranded;
+    }
+
+    /** Follows the waits of the {@code needed} objects, and returns the full lanes of stranded ones at which they end. */
+    static List<Lane> lanesThatHoldUp(
+            List<ActiveObject> needed, List<ActiveObject> objects, Set<ActiveObject> stranded, Set<Lane> fullLanes) {
+        record Full(Lane lane, ActiveObject receiver) {}
+        Map<Long, Full> bySender = new HashMap<>();
+        for (ActiveObject receiver : objects) {
+            receiver.mailbox.lanes().stream()
+                    .filter(fullLanes::contains)
+                    .forEach(lane -> bySender.put(lane.sender, new Full(lane, receiver)));
+        }
+
+        List<Lane> lanes = new ArrayList<>();
+        Set<ActiveObject> seen = new HashSet<>();
+        for (ActiveObject first : needed) {
+            ActiveObject object = first;
+            while (object != null && !stranded.contains(object) && seen.add(object)) {
+                Full full = bySender.get(object.id());
+                if (full != null && stranded.contains(full.receiver())) {
+                    lanes.add(full.lane());
+                }
+                object = full == null ? object.awaited() : full.receiver();
+            }
+        }
+        return lanes;
     }
 }

@@ -247,6 +247,20 @@ class TrueRecordsTest {
     }
 
     @Test
+    void norByWayOfOthers() throws Exception {
+        pack("Dependents");
+        assertThat(verifyStopped("chain", "-XX:ActiveProcessorCount=4 -Xmx80m")).contains("the reference confirms");
+    }
+
+    @Test
+    void aSenderThatNoResultNeedsStaysHeldBack() throws Exception {
+        pack("Dependents");
+        assertThat(verifyStopped("bystander", "-XX:ActiveProcessorCount=4 -Xmx80m"))
+                .contains("the reference confirms")
+                .doesNotContain("OutOfMemoryError");
+    }
+
+    @Test
     void anExampleIsKnownByItsName() throws IOException {
         assertThat(Invocation.of("reference", "hello", "--out", out).exitCode()).isZero();
         editManifest("(?m)^(program .*)hello$", "$1catloss");

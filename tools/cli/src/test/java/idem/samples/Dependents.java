@@ -17,6 +17,10 @@ public final class Dependents implements Program {
         void put(long key, long[] block);
     }
 
+    public interface Relay {
+        void pass(long[] block);
+    }
+
     @Override
     public void wire(Wiring wiring) {
         String way = wiring.input().files().getFirst();
@@ -52,6 +56,22 @@ public final class Dependents implements Program {
             case "room" -> {
                 Sink sink = behindADiver(wiring, (_, _) -> {});
                 start(wiring, "voice", () -> after(flood(sink, 50_000), voice));
+            }
+            case "chain" -> {
+                Sink sink = behindADiver(wiring, (_, _) -> {});
+                Relay relay = wiring.create("relay", Relay.class, block -> sink.put(0, block));
+                Member feeder = wiring.create("feeder", Member.class, () -> {
+                    for (int block = 0; block < 50_000; block++) {
+                        relay.pass(new long[500]);
+                    }
+                    return Future.of(0);
+                });
+                start(wiring, "voice", () -> after(feeder.act().get(), voice));
+            }
+            case "bystander" -> {
+                Sink sink = behindADiver(wiring, (_, _) -> {});
+                start(wiring, "glutton", () -> Future.of(new long[flood(sink, 1 << 14) << 14].length));
+                start(wiring, "voice", () -> after(ponder(), voice));
             }
             case "task" ->
                 start(
@@ -90,6 +110,15 @@ public final class Dependents implements Program {
             sink.put(block, new long[500]);
         }
         return blocks;
+    }
+
+    /** Takes some seconds. */
+    private static int ponder() {
+        long x = 1;
+        for (long step = 0; step < 4_000_000_000L; step++) {
+            x = x * 31 + (x >>> 7);
+        }
+        return (int) (x & 1);
     }
 
     private static Future<Integer> spin() {

@@ -109,6 +109,18 @@ class SubmittersWordTest {
         }
     }
 
+    /** Never ends if its word is "spin". */
+    public static final class Stuck implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            int odd = new String(wiring.input().bytes("word"), UTF_8).equals("spin") ? 1 : 0;
+            while (odd != 0) {
+                odd *= 3;
+            }
+            new Timing().wire(wiring);
+        }
+    }
+
     @BeforeEach
     void start() throws IOException {
         Address address = FreePorts.onLoopback(1).getFirst();
@@ -184,12 +196,7 @@ class SubmittersWordTest {
     void anotherClientThatGivesUpTakesNothingFromAWiringInProgress() throws Exception {
         byte[] large = new byte[2_000_000];
         files.put("large", large);
-        CheckedProgram late = check(Late.class);
-        var result = new FutureTask<>(() -> resultOf(Role.SUBMITTER, late, NO_JAR, hashes()));
-        Thread.startVirtualThread(result);
-        InProcessCluster.await(() -> result.isDone()
-                || Thread.getAllStackTraces().keySet().stream()
-                        .anyMatch(thread -> thread.getName().equals("rewire")));
+        FutureTask<String> result = beginWiring(check(Late.class));
 
         ClusterConfig owner = ClusterConfig.load(root.resolve("owner"));
         try (Transport other = Transport.client(owner)) {
@@ -200,6 +207,36 @@ class SubmittersWordTest {
         }
 
         assertThat(result.get()).isEqualTo("2000000 ns");
+    }
+
+    @Test
+    void aWiringInProgressHoldsUpNoDrainOfAnotherNode() throws Exception {
+        CheckedProgram program = check(Stuck.class);
+        files.put("word", "spin".getBytes(UTF_8));
+        FutureTask<String> result = beginWiring(program);
+
+        ClusterConfig owner = ClusterConfig.load(root.resolve("owner"));
+        Address idle = FreePorts.onLoopback(1).getFirst();
+        var settings = new NodeSettings(owner, idle, "machine", root.resolve("idle"), 1, false, false);
+        try (var _ = NodeRunner.start(settings);
+                var client = ClusterClient.connect(owner)) {
+            InProcessCluster.await(() -> client.status().live().size() == 2);
+            client.drain(idle, true);
+            client.awaitDrained(idle);
+
+            assertThat(result).isNotDone();
+        } finally {
+            result.cancel(true);
+        }
+    }
+
+    private FutureTask<String> beginWiring(CheckedProgram program) throws Exception {
+        var result = new FutureTask<>(() -> resultOf(Role.SUBMITTER, program, NO_JAR, hashes()));
+        Thread.startVirtualThread(result);
+        InProcessCluster.await(() -> result.isDone()
+                || Thread.getAllStackTraces().keySet().stream()
+                        .anyMatch(thread -> thread.getName().equals("rewire")));
+        return result;
     }
 
     private String resultOf(Role role, CheckedProgram program, byte[] jar, Map<String, String> hashes)

@@ -3,7 +3,9 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import idem.bugs.OpenBug;
 import idem.cluster.index.ResultIndex;
+import idem.cluster.ledger.DiskReconciliation;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunOptions;
@@ -138,6 +140,32 @@ class TrueRecoveryTest {
             assertThat(submitWithKey("weekly", cluster)).isInstanceOf(Reply.Submitted.class);
             recover(cluster);
             assertThat(submitWithKey("nightly", cluster)).isEqualTo(new Reply.Submitted(7, RunSerial.NONE));
+        }
+    }
+
+    @Test
+    @OpenBug(name = "key-starts-a-second-run-beside-a-replaced-disk", symptom = "the key of the unmounted disk's run")
+    void norOnceThatDiskHasFailedToMount() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            List<Address> founders = List.copyOf(cluster.addresses());
+            startDiskThatKnows(cluster, forgottenRunWithKey("nightly"));
+            cluster.awaitStatus(status -> status.settled()
+                    && status.live().stream().anyMatch(node -> node.account() == DiskReconciliation.AHEAD));
+            assertThat(submitWithKey("nightly", cluster)).isInstanceOf(Reply.Refused.class);
+
+            Address last = cluster.addresses().getLast();
+            cluster.kill(List.of(last));
+            Files.move(cluster.data(last), root.resolve("unmounted"));
+            cluster.start(List.of(last));
+            cluster.awaitStatus(status -> status.live().size() == 4
+                    && status.live().stream().noneMatch(node -> node.account() == DiskReconciliation.AHEAD));
+            cluster.kill(founders);
+            cluster.start(founders);
+
+            assertThat(submitWithKey("nightly", cluster))
+                    .as("the key of the unmounted disk's run")
+                    .isInstanceOf(Reply.Refused.class);
+            assertThat(submitWithKey("weekly", cluster)).isInstanceOf(Reply.Submitted.class);
         }
     }
 
