@@ -3,11 +3,14 @@ package idem.cluster.time;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -16,6 +19,13 @@ import org.slf4j.LoggerFactory;
 /** A loop on a real thread and the real clock. */
 public final class ThreadLoop implements Loop {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadLoop.class);
+
+    /**
+     * A virtual thread keeps its carrier while it waits for a disk, so a burst could stop all the others. Whoever starts a platform
+     * thread waits until that has had a core, so these are reused.
+     */
+    private static final Executor OFFLOADED = new ThreadPoolExecutor(
+            0, Integer.MAX_VALUE, 2, TimeUnit.SECONDS, new SynchronousQueue<>(), Thread.ofPlatform().name("offload").daemon().factory());
 
     private final ScheduledExecutorService thread;
 
@@ -64,8 +74,7 @@ public final class ThreadLoop implements Loop {
 
     @Override
     public <T> CompletableFuture<T> offload(Callable<T> work) {
-        // A virtual thread keeps its carrier while it waits for a disk, so a burst could stop all the others.
-        return Tasks.call(work, Thread.ofPlatform().name("offload").daemon()::start);
+        return Tasks.call(work, OFFLOADED);
     }
 
     /** Uses the JDK's timer, so that whoever waits is let go even if this loop is stuck or has stopped. */
