@@ -171,6 +171,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [large-task-holds-its-shard](large-task-holds-its-shard.md): One task with a large argument stopped every object of its shard.
 - [large-value-before-the-first-view](large-value-before-the-first-view.md): A large value that came before a host's first view threw.
 - [large-value-never-arrives](large-value-never-arrives.md): A large value that held a future was sent again in every epoch.
+- [last-node-after-a-power-cut-is-presumed-lost](last-node-after-a-power-cut-is-presumed-lost.md): After a power cut, the last node to start lost its shards without a verdict.
 - [last-removal-waits-for-dead-nodes](last-removal-waits-for-dead-nodes.md): A drain waited for dead nodes without naming them.
 - [last-result-of-a-restored-run-is-left-out](last-result-of-a-restored-run-is-left-out.md): A result of the last second was dropped if its restored run was cancelled or failed.
 - [last-seed-runs-nothing](last-seed-runs-nothing.md): `idem simulate` reported success for schedules that it had not run.
@@ -250,10 +251,12 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [oasis-without-a-programme-pays-nothing](oasis-without-a-programme-pays-nothing.md): `oasis` gave an insured loss of zero if the programme had no rows.
 - [old-disk-loses-its-lease](old-disk-loses-its-lease.md): A disk from before the last election loses its lease.
 - [old-disk-revives-an-old-group](old-disk-revives-an-old-group.md): One old disk revived a set of voters that had ended.
+- [old-disk-revives-an-undone-drain](old-disk-revives-an-undone-drain.md): An old disk revived a drain that was undone.
 - [old-failed-run-listed-as-finished](old-failed-run-listed-as-finished.md): A run that an early build ended with halted objects was listed as finished.
 - [old-group-serves-after-a-recovery-elsewhere](old-group-serves-after-a-recovery-elsewhere.md): After a recovery at new addresses, the old machines served a second history (open in part).
 - [old-machines-of-a-moved-pair-serve-again](old-machines-of-a-moved-pair-serve-again.md): After a pair had moved, its old machines served a second history.
 - [old-majority-overrules-a-sound-disk](old-majority-overrules-a-sound-disk.md): Two old disks of three won over a sound one that was answering them.
+- [old-note-in-a-read-only-folder-bars-a-disk](old-note-in-a-read-only-folder-bars-a-disk.md): A note in a folder that had become read-only kept a disk out.
 - [old-tombstone-beats-a-hold](old-tombstone-beats-a-hold.md): A tombstone that returns deletes a held run.
 - [older-disk-brings-a-released-hold-back](older-disk-brings-a-released-hold-back.md): An older disk brings a released hold back.
 - [one-bad-folder-stops-results-data](one-bad-folder-stops-results-data.md): One damaged folder kept `results --data` from the others.
@@ -284,6 +287,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [parts-pass-forged-children](parts-pass-forged-children.md): Every part passed a forged line of children.
 - [passed-on-tasks-all-run-at-once](passed-on-tasks-all-run-at-once.md): Awaited tasks were all begun at once, and filled the heap.
 - [pause-ends-a-healthy-run](pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
+- [pause-fails-tasks-that-run-in-turn](pause-fails-tasks-that-run-in-turn.md): One pause failed a run whose tasks ran in turn.
 - [pauses-leave-long-timeouts](pauses-leave-long-timeouts.md): Voters that were paused again and again had no leader for a minute afterwards.
 - [plot-omits-a-lost-node](plot-omits-a-lost-node.md): The plot of results omitted a lost node.
 - [power-cut-while-founding](power-cut-while-founding.md): A power cut just after the first election left no leader for good.
@@ -299,9 +303,12 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recover-counts-a-corrupt-copy-as-found](recover-counts-a-corrupt-copy-as-found.md): A recovery counted a corrupt copy as found.
 - [recover-deletes-traces](recover-deletes-traces.md): A recovery of a sound cluster deleted the traces of stopped runs.
 - [recover-ends-a-group-that-is-slow-to-elect](recover-ends-a-group-that-is-slow-to-elect.md): A recovery ended a sound group that was slow to elect.
+- [recover-ends-a-group-with-slow-notes](recover-ends-a-group-with-slow-notes.md): A recovery ended a working group whose notes were slow.
 - [recover-hides-its-report-on-a-read-only-folder](recover-hides-its-report-on-a-read-only-folder.md): `cluster recover` from a read-only folder never showed its report.
+- [recover-ignores-known-nodes](recover-ignores-known-nodes.md): A recovery did not ask the nodes that the cluster's folder knew.
 - [recover-in-a-clients-folder-founds-again](recover-in-a-clients-folder-founds-again.md): `cluster recover` in a client's copy of a local cluster's folder founded an empty cluster.
 - [recover-in-a-copy-with-a-node-folder-founds-again](recover-in-a-copy-with-a-node-folder-founds-again.md): `cluster recover` still founded an empty cluster in a copy that had a node's folder.
+- [recover-keeps-an-empty-second-founding](recover-keeps-an-empty-second-founding.md): A recovery opened an empty second founding, and left the sound disks out.
 - [recover-leaves-out-nodes-that-change-era](recover-leaves-out-nodes-that-change-era.md): A recovery left out nodes that were changing eras.
 - [recover-leaves-out-the-node-that-halted-the-group](recover-leaves-out-the-node-that-halted-the-group.md): A recovery did not ask the running node for which the group had halted.
 - [recover-of-another-build-founds-a-second-group](recover-of-another-build-founds-a-second-group.md): A recovery took the nodes of another build for dead.
@@ -357,6 +364,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [request-over-frame-limit-hangs](request-over-frame-limit-hangs.md): A request of over half its receiver's heap was sent for ever.
 - [resent-change-undoes-a-later-one](resent-change-undoes-a-later-one.md): A change that was sent again undid a later one.
 - [resent-release-lifts-a-later-hold](resent-release-lifts-a-later-hold.md): A release that is sent again lifts a later hold.
+- [restart-fails-a-run-that-fitted](restart-fails-a-run-that-fitted.md): A run that fitted its heap failed for memory when its node restarted.
 - [restless-placement-and-slow-detours](restless-placement-and-slow-detours.md): Placement is restless, and detours are slow.
 - [restore-changes-decoded-text](restore-changes-decoded-text.md): A restored reader of Shift_JIS decoded the same bytes to other text.
 - [restore-copies-shared-value](restore-copies-shared-value.md): A restore copied a shared value for each holder.
@@ -376,6 +384,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [retention-forgets-a-disk-that-knows-more](retention-forgets-a-disk-that-knows-more.md): After an election, the rule deleted a run of which a disk knew more.
 - [retry-passes-off-doubted-results](retry-passes-off-doubted-results.md): A retry, `--input-from` and `archive` took part of a run for all of it.
 - [returning-disk-halts-a-recovered-cluster](returning-disk-halts-a-recovered-cluster.md): After a restore and its recovery, a disk that returned halted the working cluster.
+- [reused-state-folder-stops-a-new-cluster](reused-state-folder-stops-a-new-cluster.md): A reused folder for state kept a new cluster from beginning.
 - [revived-seat-without-a-mark](revived-seat-without-a-mark.md): A replica kept another history's entries, and stayed a voter.
 - [revocation-binds-only-who-heard](revocation-binds-only-who-heard.md): A revocation bound only those who had heard of it.
 - [rewired-run-with-a-spaced-set-fails-verify](rewired-run-with-a-spaced-set-fails-verify.md): `verify` rejected a run of 0.2.0 that had ended after the upgrade.
@@ -412,6 +421,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [shared-tasks-fill-the-heap](shared-tasks-fill-the-heap.md): Large tasks that followed small ones ran on all cores at once, and failed their run.
 - [short-outage-restarts-the-whole-run](short-outage-restarts-the-whole-run.md): An outage of 31 s sent a run back to its beginning.
 - [slow-link-never-gets-results](slow-link-never-gets-results.md): A client on a slow link gave up on results that were arriving.
+- [slow-link-never-seats-a-voter](slow-link-never-seats-a-voter.md): On a slow network a restarted node never became a voter again.
 - [slow-submission-is-collected](slow-submission-is-collected.md): A slow submission was accepted after its first blobs had been collected.
 - [slow-syncs-elect-nobody](slow-syncs-elect-nobody.md): Voters whose syncs were slow elected nobody.
 - [small-results-use-up-the-inodes](small-results-use-up-the-inodes.md): Small results used up the inodes, and after the next election the cluster never answered.
@@ -453,7 +463,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [tasks-pile-up-behind-an-endless-one](tasks-pile-up-behind-an-endless-one.md): Tasks that piled up behind an endless one stopped their shard.
 - [tied-roll-call-delays-a-verdict](tied-roll-call-delays-a-verdict.md): A tied roll call delayed a verdict.
 - [too-many-stale-disks](too-many-stale-disks.md): Voters whose disks all go back serve the older state.
+- [translated-errors-hide-a-refusal](translated-errors-hide-a-refusal.md): In another language, a refused connection was not recognised.
 - [trap-in-an-initializer-is-silent](trap-in-an-initializer-is-silent.md): A forbidden call in a library's initializer silently changed the answer.
+- [tripwire-fails-a-run-that-fits](tripwire-fails-a-run-that-fits.md): A run that filled under half of the heap was stopped for lack of memory.
 - [twin-names-the-wrong-object](twin-names-the-wrong-object.md): A disagreement with a twin named an object that was only sent the difference.
 - [twin-nodes-empty-the-queue](twin-nodes-empty-the-queue.md): Idle nodes for twins let every run out of the queue.
 - [two-confirmed-hashes-hold-up-every-drain](two-confirmed-hashes-hold-up-every-drain.md): Two confirmed hashes for one name held up every drain, and all collection, for good.

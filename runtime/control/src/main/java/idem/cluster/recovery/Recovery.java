@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -58,6 +59,7 @@ public final class Recovery implements AutoCloseable {
 
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final Reply SILENCE = new Reply.NotYet("it is silent");
 
     /** Runs of which no trace survives had numbers too, and those should not be given again. */
     private static final int NUMBERS_SKIPPED = 1000;
@@ -73,6 +75,9 @@ public final class Recovery implements AutoCloseable {
 
     /** Whether the group will work once it has been told to go on from older data folders. */
     private boolean restored;
+
+    /** Whether the nodes were in two groups when they were last asked. */
+    private boolean divided;
 
     /**
      * What came of a recovery.
@@ -100,30 +105,42 @@ public final class Recovery implements AutoCloseable {
         this.missingNodeProbe = new MissingNodeProbe(survivors.silent(), calls, transport.loop());
         this.latestGeneration = noted.isAfter(survivors.latestGeneration()) ? noted : survivors.latestGeneration();
         this.workingLeader = awaitLeader();
-        this.restored =
-                workingLeader == null && calls.findRestore(survivors.nodes()).isPresent();
+        this.restored = workingLeader == null
+                && !divided
+                && calls.findRestore(survivors.nodes()).isPresent();
     }
 
     private @Nullable Leader awaitLeader() throws InterruptedException {
-        return poll(
-                        electionPatience(),
-                        () -> calls.findLeader(survivors.nodes(), TIMEOUT)
-                                .join()
-                                .filter(this::canBeKept))
-                .orElse(null);
+        return poll(electionPatience(), this::soleLeader).orElse(null);
     }
 
-    private boolean canBeKept(Leader leader) {
-        Reply reply = send(leader.address(), new Request.Status()).join();
-        return reply instanceof Reply.Status(ClusterStatus status)
-                ? status.generation().equals(latestGeneration)
-                : isOfSoundGroup(reply)
-                        && latestGeneration.equals(survivors.generations().get(leader.address()));
+    /** A cluster that was founded again may have two groups, and only a new one unites them. One that has halted ends none that serves. */
+    private Optional<Leader> soleLeader() {
+        Map<Address, Leader> named = new HashMap<>();
+        askAll(new Request.WhoLeads()).forEach(reply -> {
+            if (reply instanceof Reply.Redirect(Leader leader) && leader != null) {
+                named.merge(leader.address(), leader, BinaryOperator.maxBy(Comparator.comparingLong(Leader::term)));
+            }
+        });
+        List<Leader> sound = new ArrayList<>();
+        boolean anyServes = false;
+        boolean anyHalted = false;
+        for (Leader leader : named.values()) {
+            Reply reply = send(leader.address(), new Request.ConfirmGroup(latestGeneration))
+                    .join();
+            boolean current = latestGeneration.equals(survivors.generations().get(leader.address()));
+            anyServes |= reply instanceof Reply.Done;
+            anyHalted |= current && isOfHaltedGroup(reply);
+            if (reply instanceof Reply.Done || (current && reply.equals(Reply.NotYet.RESTORED))) {
+                sound.add(leader);
+            }
+        }
+        divided = sound.size() > 1 || (anyHalted && !anyServes && !sound.isEmpty());
+        return divided ? Optional.empty() : sound.stream().findAny();
     }
 
-    /** Says whether a leader withholds its status for a reason that no new group is needed for. */
-    private static boolean isOfSoundGroup(Reply reply) {
-        return reply.equals(Reply.NotYet.RESTORED) || reply.equals(Reply.NotYet.UNNOTED);
+    private static boolean isOfHaltedGroup(Reply reply) {
+        return reply instanceof Reply.NotYet && !reply.equals(Reply.NotYet.RESTORED) && !reply.equals(SILENCE);
     }
 
     /** Finds out what survives, starting from the founders and {@code others}. It changes nothing. */
@@ -192,9 +209,9 @@ public final class Recovery implements AutoCloseable {
         return workingLeader != null
                 && calls.findLeader(survivors.nodes(), TIMEOUT)
                         .join()
-                        .map(leader -> calls.send(leader.address(), new Request.Status(), TIMEOUT)
-                                .handle((reply, _) -> reply instanceof Reply.NotYet && !isOfSoundGroup(reply))
-                                .join())
+                        .map(leader ->
+                                isOfHaltedGroup(send(leader.address(), new Request.ConfirmGroup(latestGeneration))
+                                        .join()))
                         .orElse(false);
     }
 
@@ -211,6 +228,9 @@ public final class Recovery implements AutoCloseable {
                 where -> where.generation().equals(generation),
                 "enter the new generation");
         Leader leader = workingLeader != null ? workingLeader : found(servers, generation);
+        if (!needsNewGroup()) {
+            var _ = ask(leader.address(), new Request.AdmitOtherFoundings());
+        }
         // A node looks for its leader among the founders, of which none may be left.
         List<Request> invitation = List.of(new Request.Announce(leader), new Request.EnterGeneration(generation));
         Predicate<Reply.Whereabouts> joined = where -> where.generation().equals(generation) && where.disk() >= 0;
@@ -246,7 +266,7 @@ public final class Recovery implements AutoCloseable {
 
         ClusterStatus status = poll(PATIENCE, () -> status(nodes).filter(ClusterStatus::settled))
                 .or(() -> status(nodes))
-                .orElseThrow(() -> cutShort("the new control group stopped answering"));
+                .orElseThrow(() -> unanswered());
         return new Report(found, found.withRuns(kept), status);
     }
 
@@ -333,7 +353,7 @@ public final class Recovery implements AutoCloseable {
             Reply reply = poll(
                             PATIENCE,
                             () -> askLeader(nodes, request).filter(answer -> !(answer instanceof Reply.Redirect)))
-                    .orElseThrow(() -> cutShort("the control group stopped answering"));
+                    .orElseThrow(() -> unanswered());
             if (!(reply instanceof Reply.Listed(RunListing page))) {
                 return Optional.empty();
             }
@@ -344,7 +364,7 @@ public final class Recovery implements AutoCloseable {
 
     private void commit(List<Address> nodes, Request.ForLeader request) throws IOException, InterruptedException {
         var _ = poll(PATIENCE, () -> askLeader(nodes, request).filter(Reply.Done.class::isInstance))
-                .orElseThrow(() -> cutShort("the control group stopped answering"));
+                .orElseThrow(() -> unanswered());
     }
 
     private Optional<ClusterStatus> status(List<Address> nodes) {
@@ -353,7 +373,11 @@ public final class Recovery implements AutoCloseable {
     }
 
     private Optional<Reply> askLeader(List<Address> nodes, Request.ForLeader request) {
-        return calls.findLeader(nodes, TIMEOUT).join().flatMap(leader -> ask(leader.address(), request));
+        return calls.findLeader(nodes, TIMEOUT)
+                .join()
+                .map(leader -> send(leader.address(), request, TIMEOUT.plus(Timeouts.NOTE))
+                        .join())
+                .filter(reply -> !(reply instanceof Reply.NotYet));
     }
 
     private Optional<Reply> ask(Address node, Request request) {
@@ -366,7 +390,11 @@ public final class Recovery implements AutoCloseable {
     }
 
     private CompletableFuture<Reply> send(Address node, Request request) {
-        return calls.send(node, request, TIMEOUT).exceptionally(_ -> new Reply.NotYet("it is silent"));
+        return send(node, request, TIMEOUT);
+    }
+
+    private CompletableFuture<Reply> send(Address node, Request request, Duration timeout) {
+        return calls.send(node, request, timeout).exceptionally(_ -> SILENCE);
     }
 
     private static <T> Optional<T> poll(Duration patience, Supplier<Optional<T>> attempt) throws InterruptedException {
@@ -377,6 +405,13 @@ public final class Recovery implements AutoCloseable {
             outcome = attempt.get();
         }
         return outcome;
+    }
+
+    private IOException unanswered() {
+        return cutShort(
+                askAll(new Request.WhyNoLeader()).anyMatch(Reply.NotYet.UNNOTED::equals)
+                        ? Reply.NotYet.UNNOTED.why()
+                        : "the control group stopped answering");
     }
 
     private static IOException cutShort(String why) {
