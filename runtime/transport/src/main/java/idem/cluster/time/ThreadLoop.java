@@ -25,7 +25,12 @@ public final class ThreadLoop implements Loop {
      * thread waits until that has had a core, so these are reused.
      */
     private static final Executor OFFLOADED = new ThreadPoolExecutor(
-            0, Integer.MAX_VALUE, 2, TimeUnit.SECONDS, new SynchronousQueue<>(), Thread.ofPlatform().name("offload").daemon().factory());
+            0,
+            Integer.MAX_VALUE,
+            2,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
+            Thread.ofPlatform().name("offload").daemon().factory());
 
     private final ScheduledExecutorService thread;
 
