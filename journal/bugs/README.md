@@ -5,6 +5,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [a-majority-waits-for-one-dead-voter](a-majority-waits-for-one-dead-voter.md): A majority with sound disks waited for one dead voter.
 - [a-pause-fails-runs-that-share-a-node](a-pause-fails-runs-that-share-a-node.md): A pause failed runs that shared a node.
 - [a-pause-fills-the-disks-for-good](a-pause-fills-the-disks-for-good.md): The copies that were made while one node was paused filled the other disks.
+- [a-thread-for-each-offloaded-task](a-thread-for-each-offloaded-task.md): A thread for each offloaded task held nodes up on a busy machine.
 - [abandoned-history-is-elected-after-a-recovery](abandoned-history-is-elected-after-a-recovery.md): A disk of an abandoned history was elected, and denied a saved run.
 - [absent-nodes-shards-fill-a-survivor](absent-nodes-shards-fill-a-survivor.md): The shards of absent nodes filled the nodes that were up.
 - [archived-run-with-a-spaced-set-fails-verify](archived-run-with-a-spaced-set-fails-verify.md): An archived run failed `verify` if a key of `--set` had a space around it.
