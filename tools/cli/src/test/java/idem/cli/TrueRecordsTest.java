@@ -253,7 +253,9 @@ class TrueRecordsTest {
     }
 
     @Test
+    @Timeout(240)
     void aSenderThatNoResultNeedsStaysHeldBack() throws Exception {
+        limitS = 170;
         pack("Dependents");
         assertThat(verifyStopped("bystander", "-XX:ActiveProcessorCount=4 -Xmx80m"))
                 .contains("the reference confirms")
