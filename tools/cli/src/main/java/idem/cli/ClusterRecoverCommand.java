@@ -4,6 +4,7 @@ import idem.cli.archive.ArchiveWitness;
 import idem.cli.report.RecoveryReport;
 import idem.cluster.client.KnownNodes;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.local.FoundingMark;
 import idem.cluster.local.LocalCluster;
 import idem.cluster.local.LocalRoll;
 import idem.cluster.protocol.ClusterStatus;
@@ -76,7 +77,7 @@ final class ClusterRecoverCommand extends Subcommand {
         List<Address> nodes =
                 new ArrayList<>(others.stream().map(Address::parse).toList());
         nodes.addAll(new UnfinishedRecovery(cluster.folder()).nodes());
-        if (LocalCluster.hasBeenUp(cluster.folder())) {
+        if (FoundingMark.hasBeenUp(cluster.folder())) {
             nodes.addAll(LocalRoll.members(cluster.folder()));
             if (!dryRun) {
                 try (Transport transport = Transport.client(config.in(ClusterGeneration.FIRST))) {
@@ -143,7 +144,7 @@ final class ClusterRecoverCommand extends Subcommand {
                 () -> ClusterConfig.noteLastRun(cluster.folder(), status.lastRun()),
                 "add the line last-run=" + status.lastRun() + " to its cluster.properties");
         // A local cluster finds each node's folder by its place among the founders.
-        if (!LocalCluster.hasBeenUp(cluster.folder())
+        if (!FoundingMark.hasBeenUp(cluster.folder())
                 && Collections.disjoint(config.founders(), done.found().nodes())
                 && note(
                         () -> ClusterConfig.addFounders(cluster.folder(), status.voters()),

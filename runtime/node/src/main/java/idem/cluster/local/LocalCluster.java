@@ -6,26 +6,21 @@ import idem.cluster.client.ClusterException;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.NodeState;
 import idem.cluster.node.FolderFormat;
-import idem.cluster.node.Node;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.transport.Address;
-import idem.cluster.transport.BootstrapToken;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.FaultInjection;
 import idem.cluster.transport.Faults;
-import idem.cluster.transport.FolderStamp;
 import idem.cluster.transport.FreePorts;
 import idem.cluster.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -63,7 +58,6 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration ELECTION_PATIENCE = Duration.ofSeconds(10);
     private static final int PROBE_TIMEOUT_MS = 1_000;
     private static final int MOST_ASKED = 32;
-    private static final String FOUNDED = "founded";
 
     /** A thousand JVMs that start at once are all too slow to answer each other. */
     private static final int STARTS_AT_ONCE = Math.max(Runtime.getRuntime().availableProcessors(), 5);
@@ -74,6 +68,7 @@ public final class LocalCluster implements AutoCloseable {
     private final NodeOptions options;
     private final Lifetime lifetime;
     private final List<LocalNode> nodes = new ArrayList<>();
+    private final FoundingMark mark;
     private final Transport transport;
     private final Thread onExit = new Thread(this::stop, "idem-stop-nodes");
     /** The nodes that closing kills: those that this object has started. */
@@ -90,6 +85,7 @@ public final class LocalCluster implements AutoCloseable {
         this.options = options;
         this.lifetime = lifetime;
         nodes.addAll(LocalRoll.nodesIn(this.folder, config));
+        mark = new FoundingMark(this.folder, config, nodes());
         transport = Transport.client(config);
         Runtime.getRuntime().addShutdownHook(onExit);
     }
@@ -121,8 +117,8 @@ public final class LocalCluster implements AutoCloseable {
             throws IOException, InterruptedException {
         try (var _ = lockToStart(folder)) {
             var cluster = new LocalCluster(folder, null, options, lifetime);
-            if (cluster.isOnlyACopy()) {
-                throw new IOException(cluster.withoutData());
+            if (cluster.mark.isOnlyACopy()) {
+                throw new IOException(cluster.mark.withoutData());
             }
             return cluster.startAll();
         }
@@ -138,7 +134,9 @@ public final class LocalCluster implements AutoCloseable {
             throws IOException, InterruptedException {
         try (var _ = lockToStart(folder)) {
             var cluster = new LocalCluster(folder, null, options, lifetime);
-            return hasBeenUp(folder) || cluster.isOnlyACopy() ? cluster.startAsMany(onFailure) : cluster.startAll();
+            return FoundingMark.hasBeenUp(folder) || cluster.mark.isOnlyACopy()
+                    ? cluster.startAsMany(onFailure)
+                    : cluster.startAll();
         }
     }
 
@@ -200,24 +198,14 @@ public final class LocalCluster implements AutoCloseable {
             throws IOException, InterruptedException {
         try (var _ = lockToStart(folder);
                 var cluster = new LocalCluster(folder, null, options, Lifetime.DETACHED)) {
-            if (cluster.isOnlyACopy()) {
+            if (cluster.mark.isOnlyACopy()) {
                 return List.of(folder + " is a copy without any founder's data, so no node was started from it");
             }
             List<String> failures = cluster.launchEach();
             cluster.leaveRunning();
-            cluster.stampAsOwn();
+            cluster.mark.stampAsOwn();
             return failures;
         }
-    }
-
-    /** Says whether a folder has started nodes of its own, rather than only describing some that were started by hand. */
-    public static boolean hasBeenUp(Path folder) {
-        // A client's copy may have the mark too.
-        return isMarkedAsFounded(folder) && NodeFiles.anyAreIn(folder);
-    }
-
-    static boolean isMarkedAsFounded(Path folder) {
-        return Files.exists(folder.resolve(FOUNDED));
     }
 
     /** Kills the nodes that were started from a folder, by any process, and returns how many there were. */
@@ -307,7 +295,10 @@ public final class LocalCluster implements AutoCloseable {
 
     private LocalCluster startAll() throws IOException, InterruptedException {
         try {
-            foundOnce();
+            // A stop meanwhile would delete a temporary folder that is still being filled.
+            synchronized (this) {
+                mark.foundOnce();
+            }
             launchAll(nodes.stream().filter(node -> node.process().isEmpty()).toList());
             awaitJoined(nodes, ClusterStatus::groupIsWhole);
             if (awaitedRecovery != null) {
@@ -322,7 +313,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private LocalCluster startAsMany(Consumer<String> onFailure) throws IOException, InterruptedException {
         try {
-            List<String> failures = isOnlyACopy() ? launchThoseWithData() : launchAndJoin();
+            List<String> failures = mark.isOnlyACopy() ? launchThoseWithData() : launchAndJoin();
             if (!failures.isEmpty()
                     && nodes.stream().allMatch(node -> node.process().isEmpty())) {
                 throw new IOException(failures.getFirst());
@@ -337,7 +328,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private List<String> launchAndJoin() throws IOException, InterruptedException {
         List<String> failures = launchEach();
-        stampAsOwn();
+        mark.stampAsOwn();
         if (failures.isEmpty()) {
             try {
                 awaitJoined(nodes, ClusterStatus::groupIsWhole);
@@ -391,7 +382,7 @@ public final class LocalCluster implements AutoCloseable {
         List<String> failures = new ArrayList<>();
         failures.add(
                 own.isEmpty()
-                        ? withoutData() + taken
+                        ? mark.withoutData() + taken
                         : folder
                                 + " is a copy without any founder's data, so only the nodes that have data there were started");
         failures.addAll(
@@ -406,11 +397,6 @@ public final class LocalCluster implements AutoCloseable {
         } catch (IOException _) {
             return false;
         }
-    }
-
-    private String withoutData() {
-        return folder + " has none of its nodes' data, and is not a new cluster's own folder; start"
-                + " the nodes where their data is, or make another cluster in a new folder";
     }
 
     /** Starts the nodes that are down, and returns why each that did not start failed to. */
@@ -442,32 +428,6 @@ public final class LocalCluster implements AutoCloseable {
         return failures;
     }
 
-    /** Empty nodes that were started from a client's copy would take the true ones' ports. */
-    private boolean isOnlyACopy() throws IOException {
-        return nodes.stream().noneMatch(node -> config.founders().contains(node.address()) && node.hasData())
-                && !isStampedAsOwn()
-                && !BootstrapToken.isHeldBy(folder);
-    }
-
-    private boolean isStampedAsOwn() throws IOException {
-        return isMarkedAsFounded(folder)
-                && FolderStamp.isIn(Files.readString(folder.resolve(FOUNDED), StandardCharsets.ISO_8859_1), folder);
-    }
-
-    /** A folder that has been restored or moved elsewhere is the cluster's own once its founders have run there. */
-    private void stampAsOwn() {
-        try {
-            if (!isStampedAsOwn()
-                    && nodes.stream()
-                            .anyMatch(node -> config.founders().contains(node.address())
-                                    && node.process().isPresent())) {
-                Files.writeString(folder.resolve(FOUNDED), "\n" + FolderStamp.of(folder), StandardOpenOption.APPEND);
-            }
-        } catch (IOException _) {
-            // The stamp matters only if every founder's data is lost before the next start, so the nodes stay up.
-        }
-    }
-
     /** Looks at every data folder first, so that nothing changes in a cluster of another format. */
     private static FolderLock lockToStart(Path folder) throws IOException, InterruptedException {
         for (LocalNode node : LocalRoll.nodesIn(folder, ClusterConfig.load(folder))) {
@@ -483,25 +443,6 @@ public final class LocalCluster implements AutoCloseable {
             lock.close();
             throw e;
         }
-    }
-
-    /** The mark is outside the data folders, so that a node that has been wiped never founds the cluster again. */
-    private synchronized void foundOnce() throws IOException {
-        Path mark = folder.resolve(FOUNDED);
-        if (hasBeenUp(folder)) {
-            return;
-        }
-        if (BootstrapToken.isHeldBy(folder) && !Files.exists(mark)) {
-            for (LocalNode node : nodes.subList(0, config.founders().size())) {
-                Node.format(config, node.address(), node.data());
-            }
-        } else if (nodes.stream().noneMatch(node -> Files.exists(node.data()))) {
-            throw new IOException(withoutData());
-        }
-        if (!Files.exists(mark)) {
-            Files.writeString(mark, FolderStamp.of(folder), StandardOpenOption.CREATE, StandardOpenOption.SYNC);
-        }
-        BootstrapToken.useUp(folder);
     }
 
     private void launchAll(List<LocalNode> down) throws IOException, InterruptedException {

@@ -79,7 +79,7 @@ public final class LocalRoll {
         ClusterConfig config = ClusterConfig.load(folder);
         for (LocalNode node : isLocal(config) ? nodesIn(folder, config) : List.<LocalNode>of()) {
             if (node.address().equals(address)
-                    && (LocalCluster.isMarkedAsFounded(folder) || Files.exists(node.log()))) {
+                    && (FoundingMark.isMarkedAsFounded(folder) || Files.exists(node.log()))) {
                 strikeOff(folder, address);
                 node.kill();
                 return true;
