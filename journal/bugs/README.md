@@ -164,7 +164,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [key-refuses-settings-in-another-order](key-refuses-settings-in-another-order.md): A retry with the same settings in another order was refused.
 - [key-retry-needs-a-twin-node](key-retry-needs-a-twin-node.md): A retry with a key was refused for what only a new run needs.
 - [key-starts-a-second-run-beside-a-forgotten-one](key-starts-a-second-run-beside-a-forgotten-one.md): A key started a second run while a live disk knew the first.
-- [key-starts-a-second-run-beside-a-replaced-disk](key-starts-a-second-run-beside-a-replaced-disk.md): A key starts a second run once the disk that knows the first has failed to mount.
+- [key-starts-a-second-run-beside-a-replaced-disk](key-starts-a-second-run-beside-a-replaced-disk.md): A key started a second run once the disk that knew the first had failed to mount.
 - [key-takes-another-program-after-an-upgrade](key-takes-another-program-after-an-upgrade.md): After an upgrade, a key gave a changed program the old program's results.
 - [key-takes-one-program-for-another](key-takes-one-program-for-another.md): `--key` took one of a jar's programs for another.
 - [killed-clients-upload-blocks-a-run](killed-clients-upload-blocks-a-run.md): Each restart made garbage young again.

@@ -3,6 +3,7 @@ package idem.cli;
 import idem.cli.archive.ArchiveWitness;
 import idem.cli.report.RecoveryReport;
 import idem.cluster.client.KnownNodes;
+import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.local.LocalCluster;
 import idem.cluster.local.LocalRoll;
@@ -132,6 +133,10 @@ final class ClusterRecoverCommand extends Subcommand {
                     .ifPresent(first -> deeds.add("run " + run.id() + " has the same key as run " + first.id()
                             + ", which that key now names"));
         }
+        status.nodes().stream()
+                .filter(NodeRecord::vanishedAhead)
+                .forEach(disk -> deeds.add("did without the disk that was at " + disk.address()
+                        + ", so the key of a run that only it knows may start another"));
         deeds.add((recovery.needsNewGroup() ? "made a new control group" : "kept the control group, which works")
                 + " (voters: " + status.voters().size() + ", runs: "
                 + status.runs().size() + "); the next run is number "

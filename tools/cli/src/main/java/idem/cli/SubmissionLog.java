@@ -126,6 +126,11 @@ final class SubmissionLog {
                 .filter(node -> node.standing() == NodeState.SUSPECTED && node.account() == DiskReconciliation.AHEAD)
                 .forEach(node -> warnings.add(node.address() + " is down, and its disk may have results that"
                         + " the cluster has forgotten; start it, and run `idem cluster recover`"));
+        cluster.nodes().stream()
+                .filter(node -> node.vanishedAheadSinceRecovery(cluster.lineage()))
+                .forEach(node -> warnings.add("the disk that was at " + node.address()
+                        + " may know runs that the cluster has forgotten; start a node on that disk, unless it is"
+                        + " lost for good, and run `idem cluster recover`"));
         return warnings;
     }
 

@@ -241,7 +241,13 @@ final class NodeHandler {
         if (draining) {
             audit.commanded(node);
         }
-        return commit(Entry.Once.of(id, new Entry.Drain(node.disk(), draining, /* earlierDisks= */ !draining)));
+        // Their records are otherwise left alone, since each one's version says when its disk vanished.
+        boolean earlierDisks = !draining
+                && term.ledger().roster().disks().stream()
+                        .filter(disk ->
+                                disk.disk() != node.disk() && disk.address().equals(node.address()))
+                        .anyMatch(disk -> disk.draining() && disk.standing() != NodeState.REMOVED);
+        return commit(Entry.Once.of(id, new Entry.Drain(node.disk(), draining, earlierDisks)));
     }
 
     private CompletableFuture<Reply> commit(Entry entry) {

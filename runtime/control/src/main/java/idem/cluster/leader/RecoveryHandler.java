@@ -239,14 +239,20 @@ final class RecoveryHandler {
             return Optional.of(new Reply.Refused(doubt + "a disk knows; run `idem cluster recover`"));
         }
         return ledger.roster().disks().stream()
-                .filter(node -> !node.standing().isRetired()
+                .filter(node -> (!node.standing().isRetired() || isMissed(node, ledger))
                         && node.account() == DiskReconciliation.AHEAD
                         && reportOf(node) == null)
                 .findFirst()
-                .map(node -> node.isLive()
-                        ? new Reply.NotYet(doubt + node.address() + " has yet to tell of")
-                        : new Reply.Refused(
-                                doubt + node.address() + " knows; start that node, and run `idem cluster recover`"));
+                .map(node -> switch (node.standing()) {
+                    case LIVE -> new Reply.NotYet(doubt + node.address() + " has yet to tell of");
+                    case SUSPECTED ->
+                        new Reply.Refused(
+                                doubt + node.address() + " knows; start that node, and run `idem cluster recover`");
+                    default ->
+                        new Reply.Refused(
+                                doubt + "the disk which was at " + node.address()
+                                        + " knows; start a node on that disk, unless it is lost for good, and run `idem cluster recover`");
+                });
     }
 
     /** Says how a disk's index compares with the ledger, as far as this leader has heard. */
@@ -321,8 +327,8 @@ final class RecoveryHandler {
     private Stream<Map.Entry<String, IndexProgress>> knownOn(
             Ledger ledger, Predicate<NodeRecord> which, BiPredicate<IndexProgress, RunRecord> exceeds) {
         return ledger.roster().disks().stream()
-                .filter(which.and(
-                        node -> node.standing() != NodeState.REMOVED && node.standing() != NodeState.FORGOTTEN))
+                .filter(which.and(node -> node.standing() != NodeState.REMOVED
+                        && (node.standing() != NodeState.FORGOTTEN || isMissed(node, ledger))))
                 .flatMap(node -> Stream.ofNullable(reportOf(node)))
                 .flatMap(report -> report.known().entrySet().stream())
                 .filter(known -> !ledger.deletions()
@@ -331,6 +337,10 @@ final class RecoveryHandler {
                 .filter(known -> ledger.runWithIdentity(known.getKey())
                         .map(run -> exceeds.test(known.getValue(), run))
                         .orElse(true));
+    }
+
+    private static boolean isMissed(NodeRecord node, Ledger ledger) {
+        return node.vanishedAheadSinceRecovery(ledger.roster().lineage());
     }
 
     private Stream<NodeRecord> unheard(Ledger ledger) {

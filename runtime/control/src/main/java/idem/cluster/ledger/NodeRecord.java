@@ -60,6 +60,18 @@ public record NodeRecord(
         return !standing.isRetired() || (standing == NodeState.FORGOTTEN && isServer());
     }
 
+    /** Says whether the disk knew more than the ledger when it was replaced or forgotten, which takes no operator's word. */
+    public boolean vanishedAhead() {
+        return account == DiskReconciliation.AHEAD && standing.isRetired() && standing != NodeState.REMOVED;
+    }
+
+    /** A recovery that does without such a disk gives it up. */
+    public boolean vanishedAheadSinceRecovery(LeaderHistory lineage) {
+        return vanishedAhead()
+                && !lineage.recovered().equals(LeaderHistory.Point.START)
+                && changedAt > lineage.recovered().version();
+    }
+
     public Disk asDisk() {
         return new Disk(disk, who.address(), who.machine());
     }

@@ -3,7 +3,6 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import idem.bugs.OpenBug;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.DiskReconciliation;
 import idem.cluster.ledger.Origin;
@@ -144,10 +143,10 @@ class TrueRecoveryTest {
     }
 
     @Test
-    @OpenBug(name = "key-starts-a-second-run-beside-a-replaced-disk", symptom = "the key of the unmounted disk's run")
     void norOnceThatDiskHasFailedToMount() throws Exception {
         try (var cluster = new InProcessCluster(root, 3)) {
             List<Address> founders = List.copyOf(cluster.addresses());
+            recover(cluster);
             startDiskThatKnows(cluster, forgottenRunWithKey("nightly"));
             cluster.awaitStatus(status -> status.settled()
                     && status.live().stream().anyMatch(node -> node.account() == DiskReconciliation.AHEAD));
@@ -164,8 +163,15 @@ class TrueRecoveryTest {
 
             assertThat(submitWithKey("nightly", cluster))
                     .as("the key of the unmounted disk's run")
-                    .isInstanceOf(Reply.Refused.class);
+                    .isInstanceOf(Reply.Refused.class)
+                    .asString()
+                    .contains("the disk which was at " + last);
+            cluster.record("without a key");
+
+            recover(cluster);
             assertThat(submitWithKey("weekly", cluster)).isInstanceOf(Reply.Submitted.class);
+            cluster.client.drain(last, false);
+            assertThat(submitWithKey("monthly", cluster)).isInstanceOf(Reply.Submitted.class);
         }
     }
 
