@@ -422,6 +422,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [shared-range-caches-its-size](shared-range-caches-its-size.md): A constant range of a TreeSet was shared, though reading it changes it.
 - [shared-tasks-fail-a-run-after-two-restarts](shared-tasks-fail-a-run-after-two-restarts.md): Shared tasks failed a run by restarting its node twice.
 - [shared-tasks-fill-the-heap](shared-tasks-fill-the-heap.md): Large tasks that followed small ones ran on all cores at once, and failed their run.
+- [short-lived-run-keeps-its-bytes](short-lived-run-keeps-its-bytes.md): A run that was deleted as it ended kept its bytes for half an hour.
 - [short-outage-restarts-the-whole-run](short-outage-restarts-the-whole-run.md): An outage of 31 s sent a run back to its beginning.
 - [slow-link-never-gets-results](slow-link-never-gets-results.md): A client on a slow link gave up on results that were arriving.
 - [slow-link-never-seats-a-voter](slow-link-never-seats-a-voter.md): On a slow network a restarted node never became a voter again.

@@ -16,6 +16,8 @@ import idem.testkit.simulation.Verdict;
 import idem.testkit.simulation.Violation.Promise;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -65,6 +67,31 @@ class DeletionSchedulesTest {
         scene.await("empty disks", 60, () -> world.servers.stream().allMatch(server -> server.disk.blobs.isEmpty()));
         assertThat(world.servers)
                 .allMatch(server -> server.disk.index.readAll().records().size() == 1);
+    }
+
+    @Test
+    void aRunThatIsDeletedTheMomentThatItEndsLeavesTheDisksAsSoon() {
+        var scene = new Scene(Periods.on(2, 3), 3, 1);
+        Client client = scene.simulation.client;
+        BooleanSupplier areGone =
+                () -> client.results.stream().allMatch(result -> scene.world.copiesOf(result.sha256()) == 0);
+        scene.awaitEnd();
+        scene.pass(5);
+        var _ = client.ask(new Request.Delete("only"), Reply.Done.class);
+        scene.await("the first collection", 60, areGone);
+
+        for (int visitor = 0; visitor < VISITORS; visitor++) {
+            String identity = "visitor " + visitor;
+            var accepted = new CompletableFuture<Long>();
+            var deleted = accepted.thenCompose(_ -> client.ask(new Request.Delete(identity), Reply.Done.class));
+            // Each comes at another point between two rounds of collection.
+            scene.pass(0.1 * visitor);
+            client.submit(identity, "", RunOptions.NONE, accepted::complete);
+
+            scene.await("the deletion", 60, deleted::isDone);
+            assertThat(areGone.getAsBoolean()).isFalse();
+            scene.await("the collection of " + identity, 60, areGone);
+        }
     }
 
     private static Verdict play(Subject subject, long seed) {

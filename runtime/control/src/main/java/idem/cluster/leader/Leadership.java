@@ -167,6 +167,7 @@ public final class Leadership implements BlobCatalogue {
     public void tick() {
         clock.advanceTo(term.loop().nanoTime());
         Ledger ledger = term.ledger();
+        deletedBlobs.follow(ledger);
         replicas.tick(ledger.roster());
         registrar.tick(ledger);
         coordinators.tick(ledger, replicas.addresses(), clock.millis());
@@ -300,8 +301,8 @@ public final class Leadership implements BlobCatalogue {
                     new IllegalStateException(recovery.delay().why()));
         }
         return term.read()
-                .thenCompose(read -> term.loop()
-                        .offload(() -> deletedBlobs.upTo(read, term.loop().nanoTime())))
+                .thenCompose(_ ->
+                        term.loop().offload(() -> deletedBlobs.upTo(term.loop().nanoTime())))
                 .thenComposeAsync(
                         deleted -> {
                             // Both are taken at one moment, so that no blob slips between being spared and being named.
