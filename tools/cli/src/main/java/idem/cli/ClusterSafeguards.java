@@ -75,13 +75,31 @@ final class ClusterSafeguards implements Witness {
         }
     }
 
-    /** Fails if a witness shows that the cluster has gone back. One that can't be used says nothing, so that it can be replaced. */
+    /**
+     * Fails if the cluster's witness or the folder's shows that the cluster has gone back, since either may be the later one. One that
+     * can't be used says nothing, so that it can be replaced.
+     */
     void refuseIfGoneBack(ClusterClient unvouched) {
-        try {
-            var _ = vouched(unvouched::status);
-        } catch (IOException | CommandException unusable) {
-            Errors.warn(err, "the cluster was not checked against its present archive: " + Errors.describe(unusable));
+        Setting setting = unvouched.status().safeguards().archive();
+        Optional<String> another = named.filter(place -> !isRelative(place) && !place.equals(setting.value()));
+        another.ifPresent(place -> consult(place, Setting.UNSET, unvouched));
+        if (!setting.value().isEmpty()
+                && another.flatMap(place -> labelled(place, setting)).isEmpty()) {
+            consult(setting.value(), setting, unvouched);
         }
+    }
+
+    private void consult(String place, Setting setting, ClusterClient unvouched) {
+        try {
+            var _ = new ArchiveWitness(ObjectStore.at(place), config, setting).vouchFor(unvouched::status);
+        } catch (IOException | CommandException unusable) {
+            Errors.warn(
+                    err, "the cluster was not checked against the archive " + place + ": " + Errors.describe(unusable));
+        }
+    }
+
+    private static boolean isRelative(String place) {
+        return !ObjectStore.isS3(place) && !Path.of(place).isAbsolute();
     }
 
     private ClusterStatus vouched(Supplier<ClusterStatus> ask) throws IOException {
@@ -138,8 +156,7 @@ final class ClusterSafeguards implements Witness {
     }
 
     private Choice choose(Setting setting) throws IOException {
-        if (named.filter(place -> !ObjectStore.isS3(place) && !Path.of(place).isAbsolute())
-                .isPresent()) {
+        if (named.filter(ClusterSafeguards::isRelative).isPresent()) {
             throw refusal(line() + " would mean another archive in each working folder; write an absolute path there");
         }
         Optional<String> own = Optional.of(setting.value()).filter(place -> !place.isEmpty());

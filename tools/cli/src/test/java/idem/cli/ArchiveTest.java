@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -107,6 +108,35 @@ class ArchiveTest extends ArchivedClusterFixture {
         assertThat(idem(1, "cluster", "set", "--archive=off")).contains("its machines were restored");
         idem(0, "cluster", "recover");
         idem(0, "results", 1);
+    }
+
+    @Test
+    void noLineOfAFolderLetsARestoredClusterLeaveItsWitness() throws IOException {
+        found(3, archive());
+        idem(0, "cluster", "set", "--archive", folder.resolve("next"));
+        backUp();
+        start(0, 1, 2);
+        idem(0, "submit", "hello");
+        restore();
+
+        for (String line : List.of(archive().toString(), "", "relative")) {
+            ClusterConfig.archiveIn(cluster(), line);
+            assertThat(idem(1, "cluster", "set", "--archive=off")).as(line).contains("its machines were restored");
+        }
+    }
+
+    @Test
+    void aWitnessThatOnlyTheFolderRemembersIsAskedBeforeItIsLeft() throws IOException {
+        found(3, archive());
+        idem(0, "cluster", "set", "--archive=off");
+        backUp();
+        start(0, 1, 2);
+        idem(0, "cluster", "set", "--archive", folder.resolve("next"));
+        idem(0, "submit", "hello");
+        restore();
+        ClusterConfig.archiveIn(cluster(), folder.resolve("next").toString());
+
+        assertThat(idem(1, "cluster", "set", "--archive=off")).contains("its machines were restored");
     }
 
     @Test
