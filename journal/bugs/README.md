@@ -401,6 +401,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [runs-wait-for-holders-or-space](runs-wait-for-holders-or-space.md): A run waited minutes for a checkpoint that took seconds to compute.
 - [s3-loser-leaves-results-in-the-winners-prefix](s3-loser-leaves-results-in-the-winners-prefix.md): A run that lost a shared prefix left its other results there.
 - [s3-lost-reply-fails-a-finished-upload](s3-lost-reply-fails-a-finished-upload.md): One lost reply from S3 failed an upload that had succeeded.
+- [s3-lost-reply-still-fails-a-medium-result](s3-lost-reply-still-fails-a-medium-result.md): One lost reply from S3 still failed the upload of a result of a few MB.
 - [s3-out-overwrites-another-runs-results](s3-out-overwrites-another-runs-results.md): `--out s3://` overwrote another run's results.
 - [s3-upload-hangs-on-a-silent-server](s3-upload-hangs-on-a-silent-server.md): An upload to S3 had no timeout while it sent.
 - [saved-after-its-copies-are-gone](saved-after-its-copies-are-gone.md): A result was recorded as saved after its copies had been destroyed.

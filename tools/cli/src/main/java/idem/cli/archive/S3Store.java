@@ -132,18 +132,31 @@ final class S3Store implements ObjectStore {
         return nameOf("").replaceFirst("/$", "");
     }
 
-    /** Sends the request that makes an object. If its answer was lost, the server refuses the repeat of what it has done. */
+    /**
+     * Sends the request that makes an object. If its answer was lost, the server refuses the repeat of what it has done, and may hang up
+     * before a long body is through.
+     */
     private void complete(HttpMethod method, String key, FileContent content, Request request) throws IOException {
         try {
             write(method, key, overwrites ? request : request.header("If-None-Match", "*"));
         } catch (StoreException e) {
-            boolean isTaken = e.hasCode("PreconditionFailed");
-            if (!(isTaken || e.hasCode("NoSuchUpload")) || !holds(key, content)) {
+            boolean isThere = e.brokeOff() && isFoundAfter(e, key);
+            boolean isTaken = e.hasCode("PreconditionFailed") || (isThere && !overwrites);
+            if (!(isTaken || isThere || e.hasCode("NoSuchUpload")) || !holds(key, content)) {
                 throw isTaken
                         ? new StoreException(
                                 "something else has written " + nameOf(key) + "; give each run a prefix of its own")
                         : e;
             }
+        }
+    }
+
+    private boolean isFoundAfter(StoreException failedWrite, String key) throws IOException {
+        try {
+            return find(key).isPresent();
+        } catch (StoreException e) {
+            failedWrite.addSuppressed(e);
+            throw failedWrite;
         }
     }
 

@@ -16,6 +16,11 @@ public final class StoreException extends IOException {
         this.answer = answer;
     }
 
+    /** Says whether the connection failed before an answer came. A server that is merely silent does not count. */
+    boolean brokeOff() {
+        return answer.matches("(?s)\\w*Exception\\b.*") && !answer.contains("TimeoutException");
+    }
+
     boolean hasCode(String code) {
         return answer.startsWith(code + ":");
     }

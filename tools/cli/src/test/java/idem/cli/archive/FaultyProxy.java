@@ -15,7 +15,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** Stands before an HTTP server. It answers each request first with 503, then with a reset, and a GET then with all but its last byte. It loses the first answer to the end of an upload. */
+/** Stands before an HTTP server. It answers each request first with 503, then with a reset, and a GET then with all but its last byte. It loses the first answer to the end of an upload, and every answer to a conditional write. */
 final class FaultyProxy implements AutoCloseable {
     private static final Pattern LENGTH = Pattern.compile("(?i)\ncontent-length: (\\d+)");
 
@@ -75,7 +75,8 @@ final class FaultyProxy implements AutoCloseable {
                 brokenOff.incrementAndGet();
                 return Arrays.copyOf(answer, answer.length - 1);
             }
-            return attempt == 3 && request.matches("POST .*uploadId.*") ? new byte[0] : answer;
+            boolean isLost = (attempt == 3 && request.matches("POST .*uploadId.*")) || head.contains("If-None-Match");
+            return isLost ? new byte[0] : answer;
         }
     }
 }

@@ -86,6 +86,24 @@ class S3StoreTest {
         assertThat(store.read("total", size - 1, 1)).containsExactly(0);
     }
 
+    /** A server that refuses a long body closes the connection before it has all been sent. */
+    @Test
+    void aWriteWhoseAnswersAreAllLostIsJudgedByWhatTheServerHas() throws IOException {
+        new S3Store("s3://runs/unanswered", minio.environment()).put("taken", "theirs");
+        try (var proxy = new FaultyProxy(minio.address())) {
+            Map<String, String> environment = minio.environment();
+            environment.put("AWS_ENDPOINT_URL", proxy.url());
+            var store = new S3Store("s3://runs/unanswered", environment, false);
+
+            store.put("total", "ours");
+
+            assertThat(store.read("total", 0, 4))
+                    .asString(StandardCharsets.UTF_8)
+                    .isEqualTo("ours");
+            assertThatThrownBy(() -> store.put("taken", "ours")).hasMessageContaining("something else has written");
+        }
+    }
+
     @Test
     void anErrorNamesItsCauseAndNoKey() throws IOException {
         assertThatThrownBy(() -> storeWith("AWS_ENDPOINT_URL", ""))
