@@ -28,6 +28,8 @@ The rest of the first case was designed twice, and not built. The host could com
 Or the host could send the marks and let the sender compare, but the old incarnation's batches that wait in the mail are in no inbox yet, and the sender may be past the mark. A mistake in either saves results of two histories.
 Since no epoch commits during the call, a run would still stop once its logs were full.
 
+[Letting the shards that were never replaced save](overloaded-replays-never-catch-up.md) was built, and undone. The open case passed with it, but results of two histories were saved.
+
 **Test.** `LongCallTest`. Its first case saved nothing without the fix. The second shows that the gate still holds for a shard with words to compare, and that the run says so.
 The third is the open part. `aCallerThatWasReplacedAndHadCaughtUpBeforeTheCallHoldsUpNoResult` fails without the second fix. In `BystanderTest` the replay differs, and nothing of it is saved, wherever the trace of the first execution is. Two of its cases fail if the host answers for every shard in a long call.
 

@@ -11,6 +11,8 @@
 **Why it stays.** The lost shard can't get on if nothing that it does outlives it. The others' results could be saved only by knowing that none depends on the replay. Futures can be passed on, and shards are checkpointed whole,
 so that would be a second gate, by the graph of objects, and a mistake in it would save results of two histories. It was not built.
 
+**An attempt was undone.** The gate admitted the results of shards that had never been replaced. The open case then passed, but five cases of `DivergenceTest` failed. In four, a surviving shard saved a result that came of the differing replay.
+
 The measurement's other symptoms have pages of their own: [the changes of leader](overload-keeps-restarting-seats.md), and [replays that filled a heap](replays-ignore-credit.md).
 
 **Test.** `WithheldResultsTest.aReplayThatIsLongerThanTheTimeBetweenKillsStillCatchesUp` passes, and `othersResultsAreSavedThoughNoEpochFitsBetweenTwoKills` is expected to fail.

@@ -14,6 +14,9 @@ After a loss the inbox sends that with its position. A sender that has grown old
 **Still open.** Loops and calls without futures add nothing to an age. So a replay that leaves a request out, and then does only those for ever within one request, is not caught. To count loops would cost something in each, and can't be done in vectors or the JDK's code.
 By reasoning, nor is one caught that then waits for ever within that request or in `nextSender`, or that never spawns the child that had the words, while another object never ends.
 
+**An attempt at it was undone.** `Arrears` failed a replay that still owed words after a hundred reviews. The open case then passed, but a sound run of `WithheldResultsTest` was failed as not deterministic, since its replay was long.
+Any limit has such a run. To count sent requests in the age would catch a replay that goes on sending, but changes the meaning of a batch.
+
 **Test.** `DivergenceTest.aReplayThatLeavesARequestOutFailsTheRunThoughItNeverEnds` and the four cases of `soDoesOneThatPublishesNothingAfterwards` fail without the fix. `soDoesOneThatOnlyComputesAfterwards` is expected to fail.
 
 **Cost.** Ages are written as differences, which mostly take no byte of their own. They take 8 bytes of heap at each end of a channel. The effect on speed was not measured. Batches and checkpoints changed, and only one build reads those.

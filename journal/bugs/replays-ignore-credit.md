@@ -18,6 +18,9 @@ Two simpler forms did not pass the test, which allows 3.2 MB. Only stopping and 
 To stop the slack at what the senders once had would hold the logs for good if the shard waits for another that waits for a commit, since that commit waits for the logs. A shard can't see that, so the slack was left to grow.
 By reasoning, the large values of futures are not counted either, since they are in no queue.
 
+**An attempt at it was undone.** The slack grew only while the shard had no object that could run. The open case then passed, with a peak of 2.0 MB in place of 29.1. But no epoch committed for the 30 s in which the receiver computed,
+where otherwise fourteen did. A computation need not end, so that would stop a sound run's commits for good. The held batches would have to be in their senders' checkpoints, and their hashes compared without them, which changes the protocol.
+
 **Test.** `OpenMemoryBugsTest.aReplayIsHeldToItsCredit` failed without the fix. `FlowControlTest.aLogThatWasWrittenOnAnOverdraftIsReplayedThoughQueuesAreLong` is stuck if the slack does not grow.
 
 **Cost.** Probes and acks are 8 and 4 bytes longer, so the protocol changed, and no stored format did. A replay takes five more round trips to reach a window of 1 MiB. A commit waits for a replay that is held, and a log that

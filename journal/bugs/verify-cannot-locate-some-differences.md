@@ -11,7 +11,7 @@ In each case the verdict is `different`, with exit code 1.
 - A history is one chained hash, sampled as requests begin. A reply and the next request lie between the same two samples, and a change of either can give the later one.
 - A sample has 16 bits, so two hashes that differ have the same sample one time in 65,536. The verdict compares all 64 bits of the last hash.
 
-**Fix.** None is possible in `verify`. It would take a record with a line for each child and a hash for each request, which grows with the run.
+**Fix.** None is possible in `verify`. It would take a record with a line for each child and a hash for each request, which grows with the run, and changes the manifest's format.
 For wired objects, `--audit` keeps such a record, and `verify --part` and `replay` then name the very request or reply.
 
 **Open** under this page's name. `VerifyCommandTest.aDifferenceAmongChildrenIsLocatedToo` is expected to fail.
