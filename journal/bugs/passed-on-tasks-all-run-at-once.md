@@ -13,5 +13,4 @@ So the number that are half done grows only with the logarithm of their length, 
 
 **Cost.** The heap still fills once. After that, each task that never ends holds up its shard's other tasks once, for twice as long as the one before. Two awaited tasks that each take over 16 s must still fit in the heap together.
 
-**Open** as `half-done-tasks-fail-a-run`. A tester of this fix let twenty tasks work on 5 MiB each, and then on 100. The run failed in three tries of five, though the tasks fit one at a time.
-By reading, the checkpoint to which it went back had all twenty half done, so running in turn freed nothing. A host that runs in turn could begin them again, if the image kept their arguments. That was not tried. `HalfDoneTasksTest` is expected to fail.
+A tester of this fix found that [a checkpoint kept them all half done](half-done-tasks-fail-a-run.md).

@@ -11,11 +11,15 @@ public final class MemoryHistory {
     /** A run that has got this far since a restart is not one that fits nowhere. */
     private static final int COMMITS_TO_FORGIVE = 16;
 
+    /** The first commit that is seen after the heap has filled may be the one that the run goes back to. */
+    private static final int COMMITS_TO_KEEP_TASKS = 2;
+
     private int restarts;
     private volatile boolean runsTasksInTurn;
     private volatile boolean isSharingTasks;
     private int latestCommit;
     private int commits;
+    private int commitsWhenFilled;
     private volatile @Nullable Tenants tenants;
     private volatile @Nullable Tenants culprits;
 
@@ -75,8 +79,14 @@ public final class MemoryHistory {
         isSharingTasks = true;
     }
 
-    void heapFilled() {
+    /** Says whether a shard that starts now must begin its half-done tasks again. If each did, long tasks might never end. */
+    synchronized boolean restartsTasks() {
+        return runsTasksInTurn && commits < commitsWhenFilled + COMMITS_TO_KEEP_TASKS;
+    }
+
+    synchronized void heapFilled() {
         if (isSharingTasks) {
+            commitsWhenFilled = commits;
             runsTasksInTurn = true;
             isSharingTasks = false;
             tenants = null;

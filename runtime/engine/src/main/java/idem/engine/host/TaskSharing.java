@@ -108,6 +108,7 @@ final class TaskSharing {
         private long allocatedBytes;
 
         private boolean isMeasuring;
+        private boolean hasStarted;
 
         Sharer(ShardRunner runner) {
             this.runner = runner;
@@ -115,6 +116,10 @@ final class TaskSharing {
 
         void beforeSlice(Shard shard) {
             TaskQueue tasks = shard.tasks();
+            if (!hasStarted) {
+                hasStarted = true;
+                reviewRestored(tasks);
+            }
             if (history.runsTasksInTurn()) {
                 tasks.runInTurn();
             } else if (tasks.hasInterleaved()) {
@@ -137,6 +142,15 @@ final class TaskSharing {
             if (finished > 0) {
                 taskBytes = Math.max(allocatedBytes / finished, taskBytes - taskBytes / FORGETTING);
                 allocatedBytes = 0;
+            }
+        }
+
+        /** Tasks that a checkpoint has half done hold their memory side by side, even if they then run in turn. */
+        private void reviewRestored(TaskQueue tasks) {
+            if (history.restartsTasks()) {
+                tasks.restartParkedTasks();
+            } else if (tasks.hasParkedTasks()) {
+                history.tasksShared();
             }
         }
 

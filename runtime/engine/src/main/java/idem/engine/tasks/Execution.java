@@ -26,6 +26,9 @@ final class Execution extends TaskActivity {
 
     boolean hasGivenWay;
 
+    /** Whether it came from an image, which does not say how long the task had run. */
+    boolean isRestored;
+
     /** Null unless the task is being recorded. */
     @Nullable
     TaskRecording recording;

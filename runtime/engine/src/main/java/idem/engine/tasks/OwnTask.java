@@ -20,6 +20,9 @@ public final class OwnTask extends Task implements Cell.Producer, Cell.Lazy {
 
     private static final int[] NO_WORDS = {};
 
+    /** A half-done task keeps an argument of up to 4 MiB, also in checkpoints, so that it can be begun again. */
+    private static final int MOST_WORDS_KEPT = 1 << 20;
+
     private final TaskQueue queue;
 
     /** The words of its reply. It is null until the task has finished. */
@@ -106,7 +109,7 @@ public final class OwnTask extends Task implements Cell.Producer, Cell.Lazy {
     /** A long task's argument takes little memory for the time, and may yet stand for its result in checkpoints. */
     @Override
     void begun() {
-        if (saved == null && !queue.costs.areLendable()) {
+        if (argumentWords > MOST_WORDS_KEPT && saved == null && !queue.costs.areLendable()) {
             super.begun();
         }
     }
@@ -130,9 +133,12 @@ public final class OwnTask extends Task implements Cell.Producer, Cell.Lazy {
         return result != null && argument == null;
     }
 
-    /** Returns whichever of the two a checkpoint keeps. Of a suspended task it keeps only the frames. */
+    /** Returns whichever of the two a checkpoint keeps. A suspended task's frames take the place of a large argument. */
     int[] words() {
-        return execution != null ? NO_WORDS : argument != null ? argument : requireNonNull(result);
+        if (execution != null && (argument == null || argumentWords > MOST_WORDS_KEPT)) {
+            return NO_WORDS;
+        }
+        return argument != null ? argument : requireNonNull(result);
     }
 
     private @Nullable Object decodeOrWait() {

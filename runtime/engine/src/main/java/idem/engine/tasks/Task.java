@@ -40,4 +40,12 @@ abstract class Task extends NamedFuture<Object> {
     void begun() {
         argument = null;
     }
+
+    /** Frees what it holds while it is half done, if it still has its argument. It is a pure function, so that costs only time. */
+    final void discardProgress() {
+        if (execution != null && argument != null) {
+            execution = null;
+            spentNs = 0;
+        }
+    }
 }

@@ -178,8 +178,11 @@ public final class TaskImage {
             task.hurry();
         }
         if (in.readBoolean()) {
-            task.argument = null;
+            if (task.argumentWords == 0) {
+                task.argument = null;
+            }
             task.execution = new Execution(program).resetFor(task);
+            task.execution.isRestored = true;
             readFrames(task.execution, in);
         }
     }

@@ -157,6 +157,16 @@ public final class TaskQueue extends TaskSource {
         }
     }
 
+    /** Says whether any task is half done, other than an awaited one that runs next. It looks at them all. */
+    public boolean hasParkedTasks() {
+        return parked().findAny().isPresent();
+    }
+
+    /** Has the {@linkplain #hasParkedTasks parked tasks} begin again when their turn comes. No task may be running. */
+    public void restartParkedTasks() {
+        parked().forEach(Task::discardProgress);
+    }
+
     /** Hears whether the shard's objects must wait for a commit. */
     public void setLacksRoom(boolean lacks) {
         lacksRoom = lacks;
@@ -352,6 +362,10 @@ public final class TaskQueue extends TaskSource {
         return tasks;
     }
 
+    private Stream<OwnTask> parked() {
+        return unfinished().stream().skip(hasAwaited() ? 1 : 0).filter(task -> task.execution != null);
+    }
+
     /** Objects that went on as soon as one task had finished would need a slice for each. */
     private void weigh() {
         long bytes = (long) TASK_BYTES * (size - pressed.size()) + Integer.BYTES * argumentWords;
@@ -383,6 +397,9 @@ public final class TaskQueue extends TaskSource {
     /** Says whether checkpoints would store much less with a task's argument in place of its result. */
     private static boolean isWorthRedoing(OwnTask task, int resultWords) {
         if (task.awaited || task.argument == null || task.argumentWords > MOST_WORDS_KEPT_PER_WORD * resultWords) {
+            return false;
+        }
+        if (task.execution != null && task.execution.isRestored) {
             return false;
         }
         return (task.saved != null && task.saved.holds(task, task.argument))

@@ -68,6 +68,9 @@ public final class TaskRunner implements Dispatcher {
     private long latestCaller;
     private @Nullable Sample sample;
 
+    /** The task that ran last, if that was suspended. */
+    private @Nullable Task halfDone;
+
     /**
      * Makes a runner.
      *
@@ -214,7 +217,6 @@ public final class TaskRunner implements Dispatcher {
             execution.stintNs = 0;
             execution.hasGivenWay = true;
             queue.rotate();
-            queue.hasInterleaved |= requireNonNull(queue.first()).execution != execution;
         }
     }
 
@@ -232,6 +234,7 @@ public final class TaskRunner implements Dispatcher {
     /** Returns the words of its reply, or null if it was suspended. */
     private int @Nullable [] run(Task task) {
         steps++;
+        switchTo(task);
         latestCaller = task.caller();
         Execution execution = task.execution != null ? task.execution : spare.resetFor(task);
         Activity.enter(execution);
@@ -258,7 +261,20 @@ public final class TaskRunner implements Dispatcher {
         return reply(task, execution, result, failure);
     }
 
+    /** In turn, a task that nobody awaits keeps no memory while another goes first. */
+    @SuppressWarnings("ReferenceEquality") // A queue has one object for each task.
+    private void switchTo(Task next) {
+        if (halfDone != null && halfDone != next && halfDone.execution != null) {
+            queue.hasInterleaved = true;
+            if (queue.runsInTurn && !halfDone.awaited) {
+                halfDone.discardProgress();
+            }
+        }
+        halfDone = null;
+    }
+
     private void suspend(Task task, Execution execution) {
+        halfDone = task;
         execution.frames = context.takeContinuation();
         if (task.execution == null) {
             task.execution = execution;

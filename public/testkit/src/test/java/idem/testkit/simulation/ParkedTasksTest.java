@@ -1,0 +1,146 @@
+package idem.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.api.Future;
+import idem.api.Idem;
+import idem.api.Program;
+import idem.api.Publisher;
+import idem.api.Wiring;
+import idem.engine.host.MemoryHistory;
+import idem.engine.shard.Tuning;
+import idem.examples.common.Scramble;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Tasks that are left half done while another runs must not fail a run whose tasks fit one at a time. */
+class ParkedTasksTest {
+    private static final int TASKS = 12;
+    private static final int TABLE_BYTES = 1 << 20;
+
+    @Test
+    void thoseOfACheckpointAreBegunAgainOnceTheHeapHasFilled() {
+        Script script = allHalfDone();
+
+        GatheringTest.fill(script, 0);
+        awaitTwoCommits(script);
+
+        assertThat(Footprint.bytesOnFullestNode(script.cluster)).isLessThan(TASKS / 2 * TABLE_BYTES);
+        GatheringTest.assertFinishes(script);
+    }
+
+    @Test
+    void aNodeThatHasLongRunInTurnKeepsTheirProgressUntilItFillsAgain() {
+        Script script = allHalfDone();
+        var history = new MemoryHistory(0, true);
+        script.cluster.nodes.getFirst().host.useHistory(history);
+        awaitTwoCommits(script);
+        awaitTwoCommits(script);
+        script.restart(script.machineOf("adder"));
+        script.cluster.running().getFirst().host.useHistory(history);
+        awaitTwoCommits(script);
+        assertThat(Footprint.bytesOnFullestNode(script.cluster)).isGreaterThan(TASKS / 2 * TABLE_BYTES);
+
+        GatheringTest.fill(script, script.cluster.running().getFirst().number);
+        awaitTwoCommits(script);
+
+        assertThat(Footprint.bytesOnFullestNode(script.cluster)).isLessThan(TASKS / 2 * TABLE_BYTES);
+        GatheringTest.assertFinishes(script);
+    }
+
+    @Test
+    void inTurnOneThatNobodyAwaitsHoldsNothingWhileAnotherGoesFirst() {
+        Script script = script(Overtaking.class, 2).withoutCheckpoints();
+        script.cluster.running().forEach(node -> node.host.useHistory(new MemoryHistory(0, true)));
+
+        assertThat(peakBytesUntilSaved(script))
+                .isLessThan(peakBytesUntilSaved(script(Overtaking.class, 2).withoutCheckpoints()) - TABLE_BYTES / 2);
+    }
+
+    private static long peakBytesUntilSaved(Script script) {
+        long peakBytes = 0;
+        while (script.state().results().isEmpty()) {
+            long untilNs = script.cluster.timeline.nowNs() + 50 * Timeline.MS;
+            assertThat(untilNs).as("simulated time").isLessThan(60 * Timeline.SECOND);
+            script.runUntil(() -> script.cluster.timeline.nowNs() > untilNs);
+            peakBytes = Math.max(peakBytes, Footprint.bytesOnFullestNode(script.cluster));
+        }
+        return peakBytes;
+    }
+
+    private static Script allHalfDone() {
+        Script script = script(AllAwaited.class, 1);
+        script.runUntil(() -> script.cluster.timeline.nowNs() > Timeline.SECOND);
+        awaitTwoCommits(script);
+        assertThat(Footprint.bytesOnFullestNode(script.cluster)).isGreaterThan(TASKS * TABLE_BYTES);
+        return script;
+    }
+
+    private static void awaitTwoCommits(Script script) {
+        for (int i = 0; i < 2; i++) {
+            long committed = script.state().committedEpoch();
+            script.runUntil(() -> script.state().committedEpoch() > committed);
+        }
+    }
+
+    private static Script script(Class<? extends Program> program, int machines) {
+        return new Script(
+                Workload.sized(program),
+                Conditions.calm(machines, machines, new Tuning(Timeline.MS, 8, 1 << 20, false)));
+    }
+
+    public interface Counter {
+        Future<Long> count(int steps);
+
+        static long withTable(int steps) {
+            long[] table = new long[TABLE_BYTES / Long.BYTES];
+            long sum = 0;
+            for (long i = 0; i < steps; i++) {
+                table[(int) i % 100] += sum + i;
+                sum = Scramble.mix(sum + table[(int) i % 7]);
+            }
+            return sum;
+        }
+    }
+
+    /** The tasks' futures are passed on, so all count as awaited. */
+    public static final class AllAwaited implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher results = wiring.publisher("total");
+            Counter counter = wiring.create("counter", Counter.class, steps -> Idem.task(Counter::withTable, steps));
+            wiring.create("adder", Runnable.class, () -> {
+                        List<Future<Long>> counts = new ArrayList<>();
+                        for (int i = 0; i < TASKS; i++) {
+                            counts.add(counter.count(100_000 + i));
+                        }
+                        long total = 0;
+                        for (Future<Long> count : counts) {
+                            total += count.get();
+                        }
+                        results.publish("total", Long.toString(total));
+                    })
+                    .run();
+        }
+    }
+
+    /** The first task begins while its caller waits for another node, and is half done when the second is awaited. */
+    public static final class Overtaking implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher results = wiring.publisher("total");
+            Counter echo = wiring.create("echo", Counter.class, steps -> Future.of((long) steps));
+            wiring.create("adder", Runnable.class, () -> {
+                        Future<Long> first = Idem.task(Counter::withTable, 50_000);
+                        long total = 0;
+                        for (int i = 0; i < 10; i++) {
+                            total += echo.count(i).get();
+                        }
+                        total += Idem.task(Counter::withTable, 20_000).get();
+                        results.publish("total", Long.toString(total + first.get()));
+                    })
+                    .run();
+        }
+    }
+}
