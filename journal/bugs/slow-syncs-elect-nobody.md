@@ -20,3 +20,14 @@ At first only candidates did. With 300 ms for a sync, an election then took abou
 A tester of the promises slowed each sync by 700 ms, and killed the leader. There was none for over 240 s. A voter's three syncs outlasted the 2 s of the call, however long Ratis would have waited.
 A call for a vote now has 16 s, also by a detour. `SlowVotesTest.soIsOneWhoseVotesTakeLongerThanAnyOtherCallMay` fails without that.
 On a busy machine, the tester's script then had a leader after 53 s, and after 115 s with 1.5 s for a sync, in one run each. Slower disks were not tried.
+
+## An election that took a minute
+That test then failed now and then, twice in ten runs side by side: no leader answered within a client's 60 s. Six of the others took 45 to 59 s.
+
+After two slow votes, a replica still waited for as long as its new allowance, 10 to 16 s, before it started again with it. That wait is meant for a delay that comes and goes, but here no election could succeed meanwhile.
+A replica without a leader now starts again at once if two votes in a row have outlasted its allowance by a second (`ElectionTimeouts.isOutlastedBy`). With that alone, twenty runs had a leader after 19 to 57 s.
+
+In the slowest, a node had stood in one term and voted in the next, and had counted those votes apart. It learned a round later than the rest, and its failed bid reset their long timers. A node now counts each vote that it asks for as its own too.
+Twenty runs on a busy machine then had a leader after 20 to 30 s. `SlowVotesTest` is unchanged, and `ElectionTimeoutsTest` and `RoundTripsTest` have a case each.
+
+**Cost.** A starved node that has no leader, and has seen two votes of over a second, starts its replica again sooner than it did. No format or message changes.

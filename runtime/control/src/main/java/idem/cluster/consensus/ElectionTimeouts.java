@@ -30,6 +30,11 @@ final class ElectionTimeouts {
         bearableNs = nowNs;
     }
 
+    /** Says whether votes of this length can't end within an election. Waiting would then only put off the first that succeeds. */
+    boolean isOutlastedBy(Duration vote) {
+        return vote.compareTo(set.plus(LEAST_SHORTFALL)) > 0;
+    }
+
     /** Takes note of the allowance that is needed now, and says whether the timeouts should change. */
     boolean isWrong(Duration needed, long nowNs) {
         if (needed.compareTo(set.multipliedBy(2).plus(LEAST_SHORTFALL)) <= 0) {

@@ -231,7 +231,9 @@ final class LocalVoter {
         if (timing == null) {
             timing = new ElectionTimeouts(open.allowance(), loop.nanoTime());
         }
-        if (timing.isWrong(calls.allowance(), loop.nanoTime()) && !open.hasLeader()) {
+        boolean isMistimed =
+                timing.isWrong(calls.allowance(), loop.nanoTime()) || timing.isOutlastedBy(calls.voteTime());
+        if (isMistimed && !open.hasLeader()) {
             LOG.info(
                     "{}: replica {} starts again, with timeouts that suit the network's delay",
                     replica.address(),

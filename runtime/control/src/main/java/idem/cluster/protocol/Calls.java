@@ -102,6 +102,11 @@ public final class Calls {
         return voter -> transport.roundTrips().voted(voter, begunNs);
     }
 
+    /** See {@link idem.cluster.transport.RoundTrips#voteTime}. */
+    public Duration voteTime() {
+        return transport.roundTrips().voteTime();
+    }
+
     /** See {@link idem.cluster.transport.RoundTrips#woke}. */
     public void woke(Duration late) {
         transport.roundTrips().woke(late);

@@ -16,6 +16,16 @@ class ElectionTimeoutsTest {
     }
 
     @Test
+    void theyGrowAtOnceOnlyIfNoVoteFitsInThem() {
+        var timing = new ElectionTimeouts(Duration.ZERO, 0);
+
+        assertThat(timing.isOutlastedBy(Duration.ofMillis(900))).isFalse();
+        assertThat(timing.isOutlastedBy(Duration.ofSeconds(2))).isTrue();
+        assertThat(new ElectionTimeouts(Duration.ofSeconds(8), 0).isOutlastedBy(Duration.ofSeconds(4)))
+                .isFalse();
+    }
+
+    @Test
     void timeoutsShrinkOnlyAfterAMinute() {
         var timing = new ElectionTimeouts(Duration.ofSeconds(10), 0);
 

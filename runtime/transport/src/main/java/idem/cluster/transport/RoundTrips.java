@@ -72,6 +72,20 @@ public final class RoundTrips {
     /** Takes note that a node, which may be this one, has voted. A candidate counts the sync of its own vote too. */
     public void voted(Address voter, long begunNs) {
         observe(new Key(voter, VOTE), begunNs);
+        if (self != null && !voter.equals(self)) {
+            // Otherwise a node that stands in one term and votes in the next would learn later than the rest.
+            observe(new Key(self, VOTE), begunNs);
+        }
+    }
+
+    /** Returns how long the slowest voter's last two votes each took at least, or zero if no votes are slow. */
+    public Duration voteTime() {
+        long nowNs = nanoClock.getAsLong();
+        return Duration.ofNanos(delays.entrySet().stream()
+                .filter(slow -> slow.getKey().kind().equals(VOTE) && !hasLapsed(slow.getValue(), nowNs))
+                .mapToLong(slow -> slow.getValue().steadyNs())
+                .max()
+                .orElse(0));
     }
 
     /** Takes note that a timer of this process has fired so late. */

@@ -75,20 +75,35 @@ class RoundTripsTest {
         vote(450);
         call(5);
         assertThat(trips.allowance()).isZero();
+        assertThat(trips.voteTime()).isZero();
 
         vote(450);
         call(5);
         assertThat(trips.allowance()).isGreaterThan(Duration.ofSeconds(1));
         assertThat(trips.allowance(PEER)).as("what delays a suspicion").isZero();
+        assertThat(trips.voteTime()).hasMillis(450);
 
         vote(5);
+        assertThat(trips.voteTime()).isZero();
         assertThat(trips.allowance()).isZero();
     }
 
+    @Test
+    void aVoteThatWasAskedForAndOneThatWasGivenAreTwoInARow() {
+        vote(PEER, 4_000);
+        vote(SELF, 2_400);
+
+        assertThat(trips.voteTime()).hasMillis(2_400);
+    }
+
     private void vote(long tookMs) {
+        vote(PEER, tookMs);
+    }
+
+    private void vote(Address voter, long tookMs) {
         long begunNs = nowNs;
         nowNs += Duration.ofMillis(tookMs).toNanos();
-        trips.voted(PEER, begunNs);
+        trips.voted(voter, begunNs);
     }
 
     private void call(long tookMs) {
