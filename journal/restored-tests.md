@@ -74,3 +74,19 @@ An independent review read each change to these tests since `0922da71`. A verdic
 | `WithheldResultsTest`, `SlowVotesTest`, `WiringInputTest`, `AbsentDiskTest`, `QuarantineTest`, `ReplayedStretchesTest`, `FolderFormatTest`, `OtherFormatTest`, `PermissionsTest` | As strict. Their old cases are unchanged, or follow a new format or request. |
 | `MembershipTest` | As strict. It waits for the moment that a sleep only guessed. |
 | `ModuleRulesTest` | Two more classes may touch the real machine. Both watch the real heap, as `MemoryGuard` does. |
+
+## A third reading
+Another independent review read these, and ran the classes on real nodes twice.
+
+| test | verdict |
+| --- | --- |
+| `RelayedLogTest` | As strict. Its harness moved to `RatisGroup` with the same patience, and the one fault that was added there is off by default. |
+| `PartialCommitTest`, `ManyLossesTest` | Stricter. Three cases moved with their workloads and assertions, and two were added. |
+| `ShortPipelineTest` | As strict, together with `StandardFaultsTest`, which still demands six timed faults. It has the old workload, seed and limit. |
+| `UntrustedDisksTest` | As strict. Only the padding differs, and each case still waits until the log is trimmed. |
+| `SecondFoundingTest` | Stricter. The second cluster must still serve nobody, and the recovery must now keep the first one's run. The old case expected the sound disk to be turned away, which was the bug. |
+| `HeapTripwireTest` | Stricter by a case. The others keep their sizes and times. |
+| `TrueRecordsTest`, the held sender | As strict about the verdict and the heap. Its limit, now 170 s for 60, only cuts a hang short. |
+| `TrueRecoveryTest`, the unmounted disk | Stricter about the refusal, which must name the disk. **Narrower in two ways,** which [the fix states](bugs/key-starts-a-second-run-beside-a-replaced-disk.md): the cluster must have been recovered before, and an unrelated key need pass only after the next recovery. |
+
+The three passages above stay as they are. The first needs `a-majority-waits-for-one-dead-voter` to be fixed, and the second `overloaded-replays-never-catch-up`. The third would take another schedule of checkpoints.

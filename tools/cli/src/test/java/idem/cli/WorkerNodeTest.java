@@ -181,10 +181,13 @@ class WorkerNodeTest {
         Folders.delete(state);
         // Only the submitter's copy of the cluster's folder has this file.
         Files.delete(cluster.resolve("submitted"));
+        Files.delete(folder.resolve("log-0"));
 
         start(0, "--found", "--state=" + state);
 
         eventually(() -> assertThat(folder.resolve("data-0/index")).exists());
+        // Any sooner, a command might fail only because the node is slow to start.
+        eventually(() -> assertThat(folder.resolve("log-0")).content().contains("joined as node"));
     }
 
     @Test
