@@ -267,6 +267,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [one-dead-one-restarted-stops-cluster](one-dead-one-restarted-stops-cluster.md): With one of three dead, restarting another stopped the cluster.
 - [one-large-object-takes-node-after-node](one-large-object-takes-node-after-node.md): An object that was too large filled node after node.
 - [one-machine-holds-a-majority-of-seats](one-machine-holds-a-majority-of-seats.md): One machine of three held a majority of the seats.
+- [one-nodes-refusal-to-wire-is-final](one-nodes-refusal-to-wire-is-final.md): One node that could not wire a program refused it for all.
 - [one-of-two-voters-cannot-move](one-of-two-voters-cannot-move.md): One of two voters could not move.
 - [one-shard-takes-all-the-room](one-shard-takes-all-the-room.md): A run with a full backlog ran one slice of one shard in each epoch.
 - [one-slow-node-blinds-the-detector](one-slow-node-blinds-the-detector.md): One slow node delayed the verdicts on all the others.
@@ -481,6 +482,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [two-ups-lose-the-nodes](two-ups-lose-the-nodes.md): After two `cluster up`s at once, `down` could not stop the nodes.
 - [unacked-batches-store-large-values](unacked-batches-store-large-values.md): Small batches that were not yet acked made checkpoints store large values.
 - [unborn-child-escapes-the-replay-check](unborn-child-escapes-the-replay-check.md): The futures of a child that a replay is slow to spawn are not compared.
+- [unconfirmed-change-passes-for-a-failed-one](unconfirmed-change-passes-for-a-failed-one.md): A `delete` that had deleted its run said only to try again later.
 - [unfit-spare-holds-the-group-up](unfit-spare-holds-the-group-up.md): A spare that could take no replica held the group up.
 - [unknown-object-is-no-bad-usage](unknown-object-is-no-bad-usage.md): `status --object` exited with 1 for a name that the run does not have.
 - [unlike-jdk-objects-are-the-same](unlike-jdk-objects-are-the-same.md): == was true for some of the JDK's objects that are not the same.

@@ -10,6 +10,6 @@
 
 **What is no bug.** With a dead voter and a denying one among four, a run waits, since no majority can hold its results. `status` names the disks.
 
-**Tests.** `CustodyTest.aRunEndsThoughTwoOfFiveVotersDenyHavingItsResults` and `soItDoesIfAThirdDiesAndASpareTakesItsPlace` fail without the fix. The client's part has no test, and none of this was staged on real disks.
+**Tests.** `CustodyTest.aRunEndsThoughTwoOfFiveVotersDenyHavingItsResults` and `soItDoesIfAThirdDiesAndASpareTakesItsPlace` fail without the fix. So does `StoringAgainTest.disksThatDenyHavingItArePassedOver` without the client's part. None of this was staged on real disks.
 
 **Cost.** One more question to each holder of a blob that is stored again. No format or message changes.

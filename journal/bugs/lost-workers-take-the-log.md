@@ -9,6 +9,6 @@
 **Fix.** Two of the three keepers are servers, in different zones where there are several. A cluster without workers or zones has the keepers that it had.
 A server's room for a running run is now its share among the servers, since it keeps the copies of many workers. A worker rests longer between two sends, by the number of workers to a server, so that a chatty program can't swamp the voters.
 
-**Test.** Both cases of `LogKeepersTest` fail without the fix, and the tester's script now finds all 180 lines. The room and the rest have no test, and were not tried with hundreds of workers.
+**Test.** Both cases of `LogKeepersTest` fail without the fix, and the tester's script now finds all 180 lines. `NodeLogsTest` has a case for the room and one for the rest, and each fails without its part. They were not tried with hundreds of real workers.
 
 **Cost.** With a hundred workers to a server, a line leaves its worker after up to a second, not 10 ms. Servers keep more of a log, within a sixty-fourth of their heaps. Lines past that bound still go with the workers. No format or message changes.

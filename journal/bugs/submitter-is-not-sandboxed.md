@@ -14,8 +14,8 @@ Accepting the run and wiring it when it leaves the queue would need a new phase 
 That process takes the code from the jar, and hashes each file that the wiring opened (`ClaimedOrigin`). It also requires that objects will read what the wiring saw, which matters for a gzip file, since the client unpacks that.
 The client keeps asking for as long as this takes, and a wiring for which nobody has asked for a minute is ended.
 
-Two neighbours were found by reading, and have no test. A submission whose key or identity the ledger had was written to the log unchecked, and would have begun a run if a deletion had come just before it. It is now answered without an entry.
-And a wiring that waited for a blob kept the node's one turn even after it was cancelled.
+Two neighbours were found by reading. A submission whose key or identity the ledger had was written to the log unchecked, and would have begun a run if a deletion had come just before it. It is now answered without an entry, and `ResubmissionTest` fails otherwise.
+And a wiring that waited for a blob kept the node's one turn even after it was cancelled. That has no test.
 
 **Test.** `SubmittersWordTest`, of which six cases were seen to fail without the fix. The seventh has the `Duration`, and replaces the case in `ImageFilterTest` that asked the filter to refuse it.
 On four node processes, a submitter's runs had the owner's receipts: two examples, and a jar with a library on its `Class-Path`, with gzip and empty files, with `--confirm`, and with the leader killed during the wiring. A wiring that needed 2.4 GiB was refused.

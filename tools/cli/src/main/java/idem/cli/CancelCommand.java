@@ -20,7 +20,8 @@ final class CancelCommand extends ClientCommand {
         long id = found.id();
         json.nameRun(id, found.identity());
         client.cancel(id);
-        RunStatus status = client.watch(id, 0, Duration.ZERO).status();
+        RunStatus status =
+                Errors.afterChange(() -> client.watch(id, 0, Duration.ZERO).status());
         json.print(StatusReport.line(status), StatusReport.json(status));
         return ExitCode.DONE;
     }

@@ -36,12 +36,13 @@ final class ClusterSetCommand extends Subcommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
         try (ClusterClient client = cluster.connectWithoutWitness(ClusterClient.USUAL_PATIENCE)) {
-            if (archive != null || confirm != null) {
+            boolean changes = archive != null || confirm != null;
+            if (changes) {
                 change(client);
             }
             // Only now, since the change may replace a witness that is gone.
             client.consult(cluster.safeguards());
-            Safeguards now = client.status().safeguards();
+            Safeguards now = (changes ? Errors.afterChange(client::status) : client.status()).safeguards();
             json.print(
                     "archive: " + (now.hasArchive() ? now.archive().value() : OFF) + "; confirm: " + now.confirms(),
                     new Json()

@@ -21,6 +21,7 @@ import java.nio.file.FileSystemException;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
@@ -105,6 +106,15 @@ final class Errors {
     /** Puts a failure into words, for a command that has more to say about it. */
     static String describe(Throwable thrown) {
         return String.valueOf(explain(unwrap(thrown)).getMessage());
+    }
+
+    /** Asks the cluster about a change that it has confirmed. A failure to do so must not pass for that of the change. */
+    static <T> T afterChange(Supplier<T> question) {
+        try {
+            return question.get();
+        } catch (ClusterException e) {
+            throw CommandException.runFailed("the change was made, but then: " + e.getMessage());
+        }
     }
 
     static void warn(PrintWriter err, String message) {

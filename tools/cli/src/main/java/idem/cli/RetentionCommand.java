@@ -43,7 +43,7 @@ final class RetentionCommand extends ClientCommand {
                     !keep.isZero()
                             && cluster.safeguards().choiceOf(client).store().isPresent());
         }
-        ClusterStatus status = client.status();
+        ClusterStatus status = time == null ? client.status() : Errors.afterChange(client::status);
         long keepMs = status.keepMs();
         json.print(
                 keepMs == 0

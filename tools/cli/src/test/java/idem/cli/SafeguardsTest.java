@@ -318,6 +318,34 @@ class SafeguardsTest extends ArchivedClusterFixture {
         assertThat(idem(1, "cluster", "set")).contains("were restored");
     }
 
+    @Test
+    void goingBackToAnArchiveThatMissedARecoveryTakesAnother() throws IOException {
+        found(3, archive());
+        idem(0, "submit", "hello");
+        idem(0, "cluster", "set", "--archive", folder.resolve("next"));
+        stopNodes();
+        start(0);
+        assertThat(idem(0, "cluster", "recover")).contains("made a new control group");
+
+        assertThat(idem(1, "cluster", "set", "--archive", archive()))
+                .contains("the change was made", "idem cluster recover");
+        assertThat(idem(0, "cluster", "recover")).contains("kept the control group");
+
+        assertThat(idem(0, "cluster", "set")).contains("archive: " + archive());
+    }
+
+    @Test
+    void settingAnArchiveAgainDoesNotHideARestore() throws IOException {
+        found(3, archive());
+        idem(0, "cluster", "set", "--archive=off");
+        backUp();
+        start(0, 1, 2);
+        idem(0, "cluster", "set", "--archive", archive());
+        restore();
+
+        assertThat(idem(1, "cluster", "set", "--archive", archive())).contains("the change was made", "were restored");
+    }
+
     private void reportARun() throws IOException {
         found(1, archive());
         idem(0, "retention", "1d");

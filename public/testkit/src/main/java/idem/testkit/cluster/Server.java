@@ -40,6 +40,9 @@ final class Server {
     @Nullable
     LoadedProgram faultyProgram;
 
+    /** How many more wirings its nodes refuse, as for a full temporary folder. */
+    int wiringsToRefuse;
+
     String zone = "";
 
     /** Which build its nodes are started with, counted from 0. */

@@ -151,6 +151,10 @@ final class SimulatedNode implements Machine {
 
     @Override
     public CompletableFuture<Reply> rewire(Request.Rewire request, BlobClient blobs) {
+        if (links.server.wiringsToRefuse > 0) {
+            links.server.wiringsToRefuse--;
+            return CompletableFuture.completedFuture(new Reply.Refused("its temporary folder is full"));
+        }
         Submission submission = layout.submission();
         return Client.store(submission, blobs)
                 .thenApply(stored -> new Reply.Rewired(

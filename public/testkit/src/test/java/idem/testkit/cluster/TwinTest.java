@@ -20,7 +20,9 @@ import idem.testkit.simulation.Verdict;
 import idem.testkit.simulation.Violation;
 import idem.testkit.simulation.Violation.Promise;
 import idem.testkit.simulation.Workload;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -108,7 +110,29 @@ class TwinTest {
         assertThat(waited).isTrue();
     }
 
+    @Test
+    void aRunGetsItsTwinThoughEveryNodeHasRefusedOnce() {
+        RunState state = ClusterSimulation.onOwnThread(() -> {
+            ClusterSimulation simulation = cluster(SHORT, Conditions.standard(4), 1);
+            simulation.world.servers.forEach(server -> server.wiringsToRefuse = 1);
+            long alone = submitAlone(simulation, bare -> bare.withWiringInput(List.of(bare.plan())));
+            simulation.await(
+                    "it did not end",
+                    600 * Timeline.SECOND,
+                    () -> !run(simulation, alone).isRunning());
+            assertThat(simulation.world.violations).isEmpty();
+            return run(simulation, alone).state();
+        });
+
+        assertThat(state.error()).isEmpty();
+        assertThat(state.phase()).isEqualTo(Phase.FINISHED);
+    }
+
     private long submitUnwirable(ClusterSimulation simulation) {
+        return submitAlone(simulation, bare -> bare);
+    }
+
+    private long submitAlone(ClusterSimulation simulation, UnaryOperator<RunState> completion) {
         assertThat(simulation.start()).isTrue();
         simulation.await(
                 "the first pair did not come",
@@ -119,7 +143,8 @@ class TwinTest {
                 first.state().plan(),
                 first.state().packs(),
                 simulation.world.layout.submission().shards());
-        var accepted = simulation.client.ask(new Request.Submit("alone", first.origin(), state), Reply.Submitted.class);
+        var accepted = simulation.client.ask(
+                new Request.Submit("alone", first.origin(), completion.apply(state)), Reply.Submitted.class);
         simulation.await("it was not accepted", 60 * Timeline.SECOND, accepted::isDone);
         long alone = accepted.join().run();
         simulation.await(

@@ -20,6 +20,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Chosen steps of upgrades, on whole simulated nodes. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -63,6 +65,20 @@ class UpgradeTest {
                     .singleElement()
                     .matches(earlier -> earlier.build().equals("build-0") && earlier.results() > 0);
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void soItDoesIfOnlyOneOfThreeNodesCanWireIt(int sound) {
+        var scene = new Scene(Periods.on(2, 300), 3, 1);
+        scene.world
+                .others(List.of(scene.world.servers.get(sound)))
+                .forEach(server -> server.wiringsToRefuse = Integer.MAX_VALUE);
+
+        restartOn(1, scene.world.servers, scene);
+        scene.finish();
+
+        assertThat(run(scene).origin().build()).isEqualTo("build-1");
     }
 
     @Test

@@ -11,10 +11,16 @@ import idem.engine.run.RunState;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Has nodes check and wire programs, each for its own build. Only the control thread may call it. */
 record BuildCalls(Term term, Calls calls) {
+    /** A program that no node can wire must not take its turn on every one. */
+    private static final int MOST_MACHINES = 3;
 
     /**
      * Asks until the node has done the work, and completes on the control thread. It fails if the node is lost first, or the
@@ -26,37 +32,79 @@ record BuildCalls(Term term, Calls calls) {
         return answer;
     }
 
-    /** Has a {@code node} wire a run anew, and cut it for some {@code nodes}, as {@link #ask} does. */
-    CompletableFuture<Reply> rewire(RunRecord run, NodeRecord node, List<NodeRecord> nodes) {
+    /** Has one of the {@code able} nodes wire a run anew, and cut it for some {@code nodes}, as {@link #ask} does. */
+    CompletableFuture<Reply> rewire(
+            RunRecord run, List<NodeRecord> able, List<NodeRecord> nodes, Consumer<NodeRecord> onAsking) {
         var cut = new Request.Cut(
                 nodes.size(),
                 nodes.stream().mapToInt(each -> each.who().cores()).sum());
-        return wire(run.state(), run.origin().checks().audit(), null, node, cut);
+        return wire(run.state(), run.origin().checks().audit(), null, able, cut, onAsking);
     }
 
-    /** Has a node wire a submission from the jar and the input that it names, as {@link #ask} does. */
-    CompletableFuture<Reply> wire(Request.Submit submit, NodeRecord node, Request.Cut cut) {
-        return wire(submit.state(), submit.origin().checks().audit(), submit.origin(), node, cut);
+    /** Has one of the {@code able} nodes wire a submission from the jar and the input that it names, as {@link #ask} does. */
+    CompletableFuture<Reply> wire(Request.Submit submit, List<NodeRecord> able, Request.Cut cut) {
+        return wire(submit.state(), submit.origin().checks().audit(), submit.origin(), able, cut, _ -> {});
     }
 
     private CompletableFuture<Reply> wire(
-            RunState state, boolean isAudited, @Nullable Origin claimed, NodeRecord node, Request.Cut cut) {
+            RunState state,
+            boolean isAudited,
+            @Nullable Origin claimed,
+            List<NodeRecord> able,
+            Request.Cut cut,
+            Consumer<NodeRecord> onAsking) {
         if (state.wiringInput().isEmpty() || state.packs().isEmpty()) {
             return CompletableFuture.completedFuture(new Reply.Refused("its build kept too little to wire it anew"));
         }
-        return ask(
-                node,
-                new Request.Rewire(
-                        node.who().build(),
-                        term.ledger().locate(state.packs().getLast()),
-                        term.ledger().locate(state.wiringInput().getFirst()),
-                        isAudited,
-                        cut,
-                        claimed));
+        var answer = new CompletableFuture<Reply>();
+        askInTurn(able, List.of(), answer, node -> {
+            onAsking.accept(node);
+            return ask(
+                    node,
+                    new Request.Rewire(
+                            node.who().build(),
+                            term.ledger().locate(state.packs().getLast()),
+                            term.ledger().locate(state.wiringInput().getFirst()),
+                            isAudited,
+                            cut,
+                            claimed));
+        });
+        return answer;
+    }
+
+    /** A refusal may be the fault of one machine, such as a full temporary folder. */
+    private void askInTurn(
+            List<NodeRecord> untried,
+            List<String> refusals,
+            CompletableFuture<Reply> answer,
+            Function<NodeRecord, CompletableFuture<Reply>> ask) {
+        NodeRecord node = chooseLargest(untried);
+        CompletableFuture<Reply> call = ask.apply(node);
+        var _ = answer.whenComplete((_, _) -> call.cancel(false));
+        var _ = call.whenComplete((reply, failure) -> {
+            if (failure != null) {
+                answer.completeExceptionally(failure);
+            } else if (reply instanceof Reply.Refused(String why)) {
+                List<String> reasons =
+                        Stream.concat(refusals.stream(), Stream.of(why)).toList();
+                List<NodeRecord> rest = untried.stream()
+                        .filter(other -> isLive(other)
+                                && !other.who().machine().equals(node.who().machine()))
+                        .toList();
+                if (rest.isEmpty() || reasons.size() == MOST_MACHINES) {
+                    answer.complete(new Reply.Refused(
+                            reasons.stream().distinct().collect(Collectors.joining("; and on another machine, "))));
+                } else {
+                    askInTurn(rest, reasons, answer, ask);
+                }
+            } else {
+                answer.complete(reply);
+            }
+        });
     }
 
     /** Picks one of those with the most cores, which probably have the most memory too. */
-    NodeRecord chooseLargest(List<NodeRecord> nodes) {
+    private NodeRecord chooseLargest(List<NodeRecord> nodes) {
         int mostCores =
                 nodes.stream().mapToInt(node -> node.who().cores()).max().orElseThrow();
         List<NodeRecord> largest =

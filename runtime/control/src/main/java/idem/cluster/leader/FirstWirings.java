@@ -45,7 +45,7 @@ final class FirstWirings {
             if (nodes.isEmpty()) {
                 return CompletableFuture.completedFuture(new Reply.NotYet("no node that could wire it is live"));
             }
-            job = new Job(submit, wire(submit, calls.chooseLargest(nodes), cut), clock.millis());
+            job = new Job(submit, wire(submit, nodes, cut), clock.millis());
         }
         byIdentity.put(submit.identity(), new Job(job.submit(), job.wiring(), clock.millis()));
 
@@ -65,11 +65,11 @@ final class FirstWirings {
         });
     }
 
-    private CompletableFuture<Reply> wire(Request.Submit submit, NodeRecord node, Request.Cut cut) {
+    private CompletableFuture<Reply> wire(Request.Submit submit, List<NodeRecord> nodes, Request.Cut cut) {
         var ended = new CompletableFuture<Void>();
         CompletableFuture<Reply> reply = replicationCheck
                 .spare(RunHandler.blobsOf(submit), () -> {
-                    CompletableFuture<Reply> call = calls.wire(submit, node, cut);
+                    CompletableFuture<Reply> call = calls.wire(submit, nodes, cut);
                     var _ = ended.thenRun(() -> call.cancel(false));
                     return call;
                 })

@@ -13,9 +13,11 @@ import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -23,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gives a run its twin if no client does, as when the submitter has died. One of the twins' nodes wires that, so the two runs still
- * share no wiring. If that node can't, and no client is at work on the twin, the run fails. Only the control thread may call it.
+ * share no wiring. If they can't in two tries, and no client is at work on the twin, the run fails. Only the control thread may call it.
  */
 final class MissingTwins {
     /** A client that is only slower than this finds the twin there, and is content. */
@@ -44,6 +46,7 @@ final class MissingTwins {
     private final Map<Long, CompletableFuture<Optional<String>>> attempts = new HashMap<>();
 
     private final Map<Long, Long> lastHopeMs = new HashMap<>();
+    private final Set<Long> retried = new HashSet<>();
     private long dueMs;
 
     MissingTwins(Term term, BuildCalls calls, ReplicationCheck replicationCheck) {
@@ -62,13 +65,14 @@ final class MissingTwins {
         waitingSinceMs.keySet().retainAll(waiting.stream().map(RunRecord::id).toList());
         attempts.keySet().retainAll(waitingSinceMs.keySet());
         lastHopeMs.keySet().retainAll(waitingSinceMs.keySet());
+        retried.retainAll(waitingSinceMs.keySet());
         attempts.values().removeIf(CompletableFuture::isCompletedExceptionally);
         for (RunRecord run : waiting) {
             if (nowMs - waitingSinceMs.computeIfAbsent(run.id(), _ -> nowMs) >= PATIENCE_MS) {
                 attempts.computeIfAbsent(run.id(), _ -> wireTwinOf(run, ledger.roster()))
                         .exceptionally(_ -> Optional.empty())
                         .getNow(Optional.empty())
-                        .ifPresentOrElse(why -> failAfterGrace(run, why, nowMs), () -> lastHopeMs.put(run.id(), nowMs));
+                        .ifPresentOrElse(why -> retryOrFail(run, why, nowMs), () -> lastHopeMs.put(run.id(), nowMs));
             }
         }
     }
@@ -79,8 +83,13 @@ final class MissingTwins {
         return new Reply.Done();
     }
 
-    private void failAfterGrace(RunRecord run, String refusal, long nowMs) {
-        if (nowMs - lastHopeMs.computeIfAbsent(run.id(), _ -> nowMs) >= GRACE_MS) {
+    private void retryOrFail(RunRecord run, String refusal, long nowMs) {
+        if (nowMs - lastHopeMs.computeIfAbsent(run.id(), _ -> nowMs) < GRACE_MS) {
+            return;
+        }
+        if (retried.add(run.id())) {
+            attempts.remove(run.id());
+        } else {
             var _ = term.commit(new Entry.Advance(
                     run.id(),
                     new RunCommand.Fail("no client has submitted its twin, and a node could not wire that: " + refusal
@@ -102,7 +111,7 @@ final class MissingTwins {
         if (nodes.isEmpty()) {
             return CompletableFuture.failedFuture(new IOException("no node for twins is live"));
         }
-        return calls.rewire(run, calls.chooseLargest(nodes), nodes).thenCompose(reply -> {
+        return calls.rewire(run, nodes, nodes, _ -> {}).thenCompose(reply -> {
             if (reply instanceof Reply.Rewired(Rewiring rewiring, var _)) {
                 return replicationCheck
                         .name(rewiring.blobs(), () -> submitIfLacking(run.id(), rewiring))

@@ -16,7 +16,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +33,7 @@ final class RunRewirer {
 
     /** The reply stays here if it is a refusal, so that the same build is not asked again. */
     private record Attempt(
-            String build, NodeRecord node, CompletableFuture<Reply> reply, CompletableFuture<?> committed) {
+            String build, Supplier<NodeRecord> node, CompletableFuture<Reply> reply, CompletableFuture<?> committed) {
         Optional<String> refusal() {
             return reply.state() == Future.State.SUCCESS && reply.resultNow() instanceof Reply.Refused(String why)
                     ? Optional.of(why)
@@ -136,7 +138,7 @@ final class RunRewirer {
                 .map(why ->
                         "it was begun by " + run.origin().build() + ", and can't start again on " + build + ": " + why);
         stuck.blockedReason =
-                refusal.orElse(attempt.node().address() + " is wiring it anew, to start it again on " + build);
+                refusal.orElse(attempt.node().get().address() + " is wiring it anew, to start it again on " + build);
         if (refusal.isPresent() && policy.isBuildGone()) {
             var _ = term.commit(new Entry.Advance(
                     run.id(),
@@ -161,13 +163,14 @@ final class RunRewirer {
     }
 
     private Attempt begin(RunRecord run, String build, List<NodeRecord> nodes) {
-        NodeRecord node = calls.chooseLargest(
-                nodes.stream().filter(each -> each.who().build().equals(build)).toList());
+        List<NodeRecord> able =
+                nodes.stream().filter(each -> each.who().build().equals(build)).toList();
+        var asked = new AtomicReference<>(able.getFirst());
         // It is cut for all the nodes, since the rest will probably come to that build too.
-        CompletableFuture<Reply> reply = calls.rewire(run, node, nodes);
+        CompletableFuture<Reply> reply = calls.rewire(run, able, nodes, asked::set);
         return new Attempt(
                 build,
-                node,
+                asked::get,
                 reply,
                 reply.thenCompose(answer -> answer instanceof Reply.Rewired(Rewiring rewiring, var _)
                         ? commit(run, rewiring)

@@ -1,5 +1,6 @@
 package idem.cluster.client;
 
+import idem.cluster.access.Change;
 import idem.cluster.ledger.CommandId;
 import idem.cluster.membership.Directory;
 import idem.cluster.membership.LeaderSearch;
@@ -121,7 +122,17 @@ final class LeaderClient {
     }
 
     <R extends Reply> R ask(Request.ForLeader request, Class<R> expected) {
-        Reply reply = answerTo(request, expected);
+        Reply reply;
+        try {
+            reply = answerTo(request, expected);
+        } catch (ClusterException silence) {
+            throw Change.actionOf(request)
+                    .map(action -> new ClusterException(
+                            "the change was not confirmed, so it may have been made, or may yet be (" + action + "): "
+                                    + silence.getMessage(),
+                            silence))
+                    .orElse(silence);
+        }
         if (reply instanceof Reply.Refused refused) {
             throw new ClusterException(refused.why());
         }

@@ -2,6 +2,7 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import idem.cluster.client.ClusterClient;
 import idem.cluster.protocol.Request;
@@ -47,6 +48,20 @@ class SlowNotesTest {
             assertThatThrownBy(client::status)
                     .hasMessageContaining("note their progress")
                     .hasMessageNotContaining("no leader");
+        }
+    }
+
+    @Test
+    void aDeletionThatIsNotConfirmedSaysThatItMayHaveBeenMade() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1);
+                var client = ClusterClient.connect(cluster.config, PATIENCE)) {
+            cluster.record("doomed");
+            InProcessCluster.await(() -> catchThrowable(client::status) == null);
+            try (var _ = hangTheNote(cluster)) {
+                assertThatThrownBy(() -> client.delete("doomed")).hasMessageContaining("may have been made");
+            }
+
+            InProcessCluster.await(() -> cluster.recorded().isEmpty());
         }
     }
 
