@@ -24,3 +24,6 @@ If the leader changes first, or a disk is away, the blobs go as other garbage, [
 **Tests.** `DeletedRunsTest.aDeletedRunsBytesGoSoonThoughTheyAreNewAndTheDiskHasRoom` fails without the fix. `CollectorTest.aDeletedRunsBlobGoesSoonUnlessItIsNamedOrHasBeenHeldSince` guards the other side. The bug's script exits with 0, unchanged.
 
 **Cost.** The leader keeps a deleted run's hashes for five minutes. No format or message changes.
+
+**A submission that reads the deleted run.** A client holds the results behind `--input-from` only once its wiring has ended. With the run deleted 5 s into a wiring of over 30 s, the submission exited with 1, named the missing file, and began no run.
+That is what [the manual](../../docs/deleting.md) says, so it was left. Holding them from the start would keep all of a deleted run's results for another half hour.

@@ -9,6 +9,6 @@
 **Fix.** `BuildCalls` asks up to three machines in turn, for all of them. `MissingTwins` also tries once more after its minute of grace, since twins may have a single machine.
 A refusal does not say whose fault it is, and to add that would change the protocol.
 
-**Tests.** `UpgradeTest.soItDoesIfOnlyOneOfThreeNodesCanWireIt` and `TwinTest.aRunGetsItsTwinThoughEveryNodeHasRefusedOnce` fail without the fix.
+**Tests.** `UpgradeTest.soItDoesIfOnlyOneOfThreeNodesCanWireIt` and `TwinTest.aRunGetsItsTwinThoughEveryNodeHasRefusedOnce` fail without the fix. A submitter's case has no test of its own, but the same three node processes now took eight submissions of eight.
 
 **Cost.** A program that no node can wire is tried three times before it is refused, or six as a twin, whose run fails a minute later. Three unfit machines can still be picked in a row.

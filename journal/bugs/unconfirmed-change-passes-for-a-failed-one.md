@@ -8,7 +8,7 @@
 
 **Fix.** `LeaderClient.ask` says of any change without a final answer that it may have been made, and names it. The three commands say that theirs was made.
 
-**Tests.** `SlowNotesTest.aDeletionThatIsNotConfirmedSaysThatItMayHaveBeenMade` and `SafeguardsTest.settingAnArchiveAgainDoesNotHideARestore` fail without the fix.
+**Tests.** `SlowNotesTest.aDeletionThatIsNotConfirmedSaysThatItMayHaveBeenMade` and `SafeguardsTest.settingAnArchiveAgainDoesNotHideARestore` fail without the fix. With a node process whose folder for state had gone, `delete` now says so, and the run is gone afterwards.
 
 **Cost.** None. The exit code is still 1, as for an unconfirmed submission, so a script must look before it takes that to mean no change.
 
