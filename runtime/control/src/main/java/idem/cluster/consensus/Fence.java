@@ -40,6 +40,7 @@ public final class Fence {
     private final Keeper keeper;
     private final BooleanSupplier lapsed;
     private volatile long openedAtNs;
+    private volatile long vouchedTerm = -1;
 
     Fence(@Nullable Floor floor, LongSupplier nanoClock, Keeper keeper, BooleanSupplier lapsed) {
         this.lapsed = lapsed;
@@ -110,6 +111,15 @@ public final class Fence {
     public boolean admitsLeader(long term) {
         Floor now = floor();
         return now != null && term > now.term();
+    }
+
+    /** Takes the term of the leader that the node follows, which is thus of its own founding. */
+    public void vouchFor(long term) {
+        vouchedTerm = term;
+    }
+
+    public boolean isVouchedFor(long term) {
+        return term == vouchedTerm;
     }
 
     /** Says whether a replica with this log has forgotten nothing. A leader that the fence admitted has then written to it. */

@@ -11,6 +11,7 @@ import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -19,17 +20,20 @@ import java.util.stream.Collectors;
  * The call names the leader, since their folders may name no node that is left.
  *
  * <p>It also calls the servers that have been forgotten, in case it is this group that has missed a recovery. Those that are only
- * suspected are still dialled by their neighbours.
+ * suspected are still dialled by their neighbours. And it calls the nodes of another founding that it has turned away, which may since
+ * have elected a leader of their own.
  */
 final class LateNodeNotifier {
     private static final long GAP_MS = 250;
 
     private final Leader leader;
     private final Calls calls;
+    private final Supplier<List<Address>> ofOtherFoundings;
     private long nextAtMs;
     private int turn;
 
-    LateNodeNotifier(Leader leader, Calls calls) {
+    LateNodeNotifier(Leader leader, Calls calls, Supplier<List<Address>> ofOtherFoundings) {
+        this.ofOtherFoundings = ofOtherFoundings;
         this.leader = leader;
         this.calls = calls;
     }
@@ -54,6 +58,7 @@ final class LateNodeNotifier {
                     .map(NodeRecord::address)
                     .filter(node -> !live.contains(node))
                     .toList());
+            callNextOf(ofOtherFoundings.get());
         }
     }
 

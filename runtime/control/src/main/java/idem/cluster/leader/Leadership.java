@@ -151,7 +151,7 @@ public final class Leadership implements BlobCatalogue {
         this.nodes = new NodeHandler(term, replicas, audit, policy, layers, indexes, calls);
         this.fallbacks = new FallbackKeeper(term, policy, layers);
         this.reaper = new NodeReaper(term, replicas, audit);
-        this.lateNodes = new LateNodeNotifier(self, calls);
+        this.lateNodes = new LateNodeNotifier(self, calls, registrar::ofOtherFoundings);
     }
 
     /** May be called from any thread. */

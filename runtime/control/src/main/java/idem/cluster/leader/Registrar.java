@@ -21,6 +21,7 @@ import idem.cluster.transport.DistinctLog;
 import idem.cluster.transport.RunSerial;
 import idem.engine.ports.BlobRef;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -57,6 +58,7 @@ final class Registrar {
     private final Consumer<View> publish;
     private final DistinctLog log = new DistinctLog();
     private final Set<Address> ofOtherHistories = ConcurrentHashMap.newKeySet();
+    private final Set<Address> ofOtherFoundings = new LinkedHashSet<>();
     private View issued;
     private long reviewedVersion;
     private Map<Long, BlobRef> plans;
@@ -106,6 +108,7 @@ final class Registrar {
         if (join.history() != 0 && join.history() != roster.history()) {
             return meetOtherFounding(join.who().address());
         }
+        ofOtherFoundings.remove(join.who().address());
         boolean removed = roster.withFolder(join.who().folder())
                 .filter(node -> node.standing() == NodeState.REMOVED)
                 .isPresent();
@@ -153,6 +156,11 @@ final class Registrar {
         return term.read().thenApply(_ -> new Reply.Done());
     }
 
+    /** Lists the nodes that have been turned away for being of another founding. */
+    List<Address> ofOtherFoundings() {
+        return List.copyOf(ofOtherFoundings);
+    }
+
     /** Only a recovery decides which of two foundings goes on. Until then clients may take this one for the other. */
     private CompletableFuture<Reply> meetOtherFounding(Address node) {
         Ledger ledger = term.ledger();
@@ -162,6 +170,7 @@ final class Registrar {
             return term.read().thenApply(_ -> new Reply.Superseded());
         }
         ofOtherHistories.add(node);
+        ofOtherFoundings.add(node);
         return recovery.wentBack().thenApply(_ -> Reply.NotYet.FOUNDED_AGAIN);
     }
 

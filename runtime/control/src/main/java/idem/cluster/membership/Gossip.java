@@ -44,6 +44,9 @@ final class Gossip {
 
         /** Hears, before it has joined, who is said to lead. */
         void hint(Leader leader);
+
+        /** Hears from a node of another founding of the cluster. */
+        void meet(Address node, Leader itsLeader);
     }
 
     private final Transport transport;
@@ -82,6 +85,14 @@ final class Gossip {
                 .forEach(disk -> transport.sendEveryWay(disk.address(), Service.GOSSIP, direct));
     }
 
+    /** Shows a node which view this one has, if it has any. */
+    void compareWith(Address node) {
+        View held = holder.view();
+        if (held != null) {
+            sendTo(List.of(node), new Digest(held.stamp()));
+        }
+    }
+
     private void hear(Address from, byte[] body) {
         View held = holder.view();
         switch (CODEC.decode(body)) {
@@ -93,7 +104,9 @@ final class Gossip {
     }
 
     private void reconcile(Address with, View held, View.Stamp theirs) {
-        if (held.stamp().isAfter(theirs)) {
+        if (theirs.history() != held.stamp().history()) {
+            holder.meet(with, theirs.leader());
+        } else if (held.stamp().isAfter(theirs)) {
             sendTo(List.of(with), new Update(held.after(theirs.version(), directory.records()), false));
         } else if (theirs.isAfter(held.stamp())) {
             sendTo(List.of(with), new Digest(held.stamp()));

@@ -71,6 +71,7 @@ public final class Membership {
     private final LeaderSearch search;
     private final Joiner joiner;
     private final Gossip gossip;
+    private final OtherFoundings otherFoundings;
     private final Health health;
     private final DistinctLog log = new DistinctLog();
 
@@ -112,6 +113,7 @@ public final class Membership {
         search = new LeaderSearch(config, calls, directory, loop);
         joiner = new Joiner(calls, search, loop, events);
         gossip = new Gossip(transport, directory, events, loop, crowded);
+        otherFoundings = new OtherFoundings(calls, loop, events);
         health = new Health(transport, comingPauseMs, events);
     }
 
@@ -162,9 +164,15 @@ public final class Membership {
                         .orElseGet(() -> CompletableFuture.failedFuture(failure)));
     }
 
-    /** Has the node try a leader, if it is looking for one. */
+    /** Has the node try a leader, if it is looking for one. If it follows another, the two may be of different foundings. */
     public void announce(Leader leader) {
-        loop.execute(() -> joiner.hint(leader));
+        loop.execute(() -> {
+            joiner.hint(leader);
+            Leader own = lastLeader();
+            if (own != null && !own.equals(leader) && !leader.address().equals(who.address())) {
+                gossip.compareWith(leader.address());
+            }
+        });
     }
 
     /** Spreads a whole view that this node has issued as the leader. */
@@ -247,6 +255,7 @@ public final class Membership {
             leaderDoubted = false;
             return;
         }
+        replicas.voters().forEach(voter -> voter.fence().vouchFor(leader.term()));
         var report = new Request.HoldsReplica(who.address(), held, replicas.serving(leader.term()), mark);
         var _ = calls.send(leader.address(), report, REPLICA_REPORT_GAP.multipliedBy(3))
                 .whenComplete((reply, _) -> {
@@ -294,10 +303,6 @@ public final class Membership {
             if (reply instanceof Reply.Refused(String why) && !refused) {
                 refused = true;
                 listener.refused(why);
-            } else if (reply.equals(Reply.NotYet.FOUNDED_AGAIN) && view != null && !refused) {
-                // It would otherwise go on serving clients in its own group.
-                refused = true;
-                listener.refused(Reply.NotYet.FOUNDED_AGAIN.why());
             } else if (reply.equals(Reply.NotYet.FOUNDED_AGAIN)) {
                 log.report(Reply.NotYet.FOUNDED_AGAIN.why());
             } else if (reply instanceof Reply.Copied verdict && !refused) {
@@ -355,6 +360,11 @@ public final class Membership {
         @Override
         public void hint(Leader leader) {
             joiner.hint(leader);
+        }
+
+        @Override
+        public void meet(Address node, Leader itsLeader) {
+            otherFoundings.meet(node, itsLeader, () -> gossip.compareWith(node));
         }
 
         @Override

@@ -79,6 +79,9 @@ public final class Recovery implements AutoCloseable {
     /** Whether the nodes were in two groups when they were last asked. */
     private boolean divided;
 
+    /** The leader of the only one of those groups that has unfinished runs, which a new group would end. */
+    private @Nullable Leader busyLeader;
+
     /**
      * What came of a recovery.
      *
@@ -114,7 +117,7 @@ public final class Recovery implements AutoCloseable {
         return poll(electionPatience(), this::soleLeader).orElse(null);
     }
 
-    /** A cluster that was founded again may have two groups, and only a new one unites them. One that has halted ends none that serves. */
+    /** A cluster that was founded again may have two groups. One that has halted ends none that serves. */
     private Optional<Leader> soleLeader() {
         Map<Address, Leader> named = new HashMap<>();
         askAll(new Request.WhoLeads()).forEach(reply -> {
@@ -136,7 +139,42 @@ public final class Recovery implements AutoCloseable {
             }
         }
         divided = sound.size() > 1 || (anyHalted && !anyServes && !sound.isEmpty());
+        List<Leader> busy = sound.size() > 1 && !anyHalted
+                ? sound.stream().filter(this::hasUnfinishedRuns).toList()
+                : List.of();
+        busyLeader = busy.size() == 1 ? busy.getFirst() : null;
         return divided ? Optional.empty() : sound.stream().findAny();
+    }
+
+    private boolean hasUnfinishedRuns(Leader leader) {
+        return survivors.runs().stream()
+                .map(FoundRun::listing)
+                .filter(run -> run.stop() == null)
+                .map(run -> send(
+                        leader.address(),
+                        new Request.Listing(run.identity(), run.lifecycle().serial(), 0)))
+                .toList()
+                .stream()
+                .anyMatch(reply -> reply.join() instanceof Reply.Listed(RunListing run) && run.stop() == null);
+    }
+
+    /** Has the nodes of other foundings change over to a leader's group. Those that parted from it in any other way don't. */
+    private void uniteUnder(Leader first) throws InterruptedException {
+        var _ = poll(
+                electionPatience().multipliedBy(2),
+                () -> admitOtherFoundings(first).filter(leader -> {
+                    var _ = askAll(new Request.Announce(leader)).toList();
+                    return askAll(new Request.WhoLeads()).allMatch(new Reply.Redirect(leader)::equals);
+                }));
+    }
+
+    /** Only the leader that was told admits them, so this tells whichever now leads the group of the {@code first}, and returns that. */
+    private Optional<Leader> admitOtherFoundings(Leader first) {
+        return ask(first.address(), new Request.WhoLeads())
+                .map(reply -> reply instanceof Reply.Redirect(Leader leader) ? leader : null)
+                .filter(leader -> send(leader.address(), new Request.AdmitOtherFoundings())
+                                .join()
+                        instanceof Reply.Done);
     }
 
     private static boolean isOfHaltedGroup(Reply reply) {
@@ -166,7 +204,7 @@ public final class Recovery implements AutoCloseable {
     }
 
     public boolean needsNewGroup() {
-        return workingLeader == null && !restored;
+        return workingLeader == null && !restored && busyLeader == null;
     }
 
     /** Recovers, given the highest number that the caller knows a run to have had, or 0. */
@@ -175,6 +213,11 @@ public final class Recovery implements AutoCloseable {
             restored = false;
             var _ = askAll(new Request.AcceptRestore()).toList();
             workingLeader = awaitLeader();
+        }
+        if (busyLeader != null) {
+            uniteUnder(busyLeader);
+            workingLeader = awaitLeader();
+            busyLeader = null;
         }
         try {
             return attempt(lastKnownRun);
@@ -224,15 +267,15 @@ public final class Recovery implements AutoCloseable {
         List<Address> servers = serversAmong(nodes);
         awaitEach(
                 nodes,
-                List.of(new Request.EnterGeneration(generation)),
+                () -> List.of(new Request.EnterGeneration(generation)),
                 where -> where.generation().equals(generation),
                 "enter the new generation");
         Leader leader = workingLeader != null ? workingLeader : found(servers, generation);
-        if (!needsNewGroup()) {
-            var _ = ask(leader.address(), new Request.AdmitOtherFoundings());
-        }
         // A node looks for its leader among the founders, of which none may be left.
-        List<Request> invitation = List.of(new Request.Announce(leader), new Request.EnterGeneration(generation));
+        Supplier<List<Request>> invitation = () -> List.of(
+                new Request.Announce(
+                        needsNewGroup() ? leader : admitOtherFoundings(leader).orElse(leader)),
+                new Request.EnterGeneration(generation));
         Predicate<Reply.Whereabouts> joined = where -> where.generation().equals(generation) && where.disk() >= 0;
         awaitEach(nodes, invitation, joined, "join the control group");
 
@@ -298,11 +341,12 @@ public final class Recovery implements AutoCloseable {
 
     /** Repeats some requests to each node until its answer to the last shows that it is as {@code wanted}. */
     private void awaitEach(
-            List<Address> nodes, List<Request> requests, Predicate<Reply.Whereabouts> wanted, String step)
+            List<Address> nodes, Supplier<List<Request>> round, Predicate<Reply.Whereabouts> wanted, String step)
             throws IOException, InterruptedException {
         Set<Address> behind = new LinkedHashSet<>(nodes);
         var _ = poll(PATIENCE, () -> {
             Map<Address, CompletableFuture<Reply>> replies = new HashMap<>();
+            List<Request> requests = round.get();
             behind.forEach(node -> requests.forEach(request -> replies.put(node, send(node, request))));
             replies.forEach((node, reply) -> {
                 if (reply.join() instanceof Reply.Whereabouts where && wanted.test(where)) {

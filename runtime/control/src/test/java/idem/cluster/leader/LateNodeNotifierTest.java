@@ -36,7 +36,7 @@ class LateNodeNotifierTest {
                 return CompletableFuture.completedFuture(new Reply.Done());
             });
 
-            new LateNodeNotifier(new Leader(1, gone), new Calls(leader)).tick(ledger.roster(), 0);
+            new LateNodeNotifier(new Leader(1, gone), new Calls(leader), List::of).tick(ledger.roster(), 0);
 
             assertThat(called).succeedsWithin(Duration.ofMinutes(1));
         }

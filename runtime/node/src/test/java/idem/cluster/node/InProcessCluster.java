@@ -176,10 +176,14 @@ final class InProcessCluster implements AutoCloseable {
 
     /** Commits something that must never be lost: a run, already stopped, with the given name. */
     void record(String name) {
+        Request submit = stoppedRun(name);
+        await(() -> ask(submit) instanceof Reply.Submitted);
+    }
+
+    static Request stoppedRun(String name) {
         BlobRef nothing = new BlobRef("0".repeat(64), 0, List.of());
         RunState stopped = RunState.submitted(nothing, List.of(), 0).apply(new RunCommand.Cancel());
-        Request submit = new Request.Submit(name, new Origin(name, nothing, "", nothing, "", "", 0), stopped);
-        await(() -> ask(submit) instanceof Reply.Submitted);
+        return new Request.Submit(name, new Origin(name, nothing, "", nothing, "", "", 0), stopped);
     }
 
     List<String> recorded() {

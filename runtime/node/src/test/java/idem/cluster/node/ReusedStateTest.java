@@ -2,6 +2,7 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.client.FoundingNote;
 import idem.cluster.consensus.ratis.MirroredFile;
 import idem.cluster.transport.Address;
@@ -54,11 +55,29 @@ class ReusedStateTest {
         assertThat(generationOfAnEmptyDisk(recovered)).hasToString("1-abc");
     }
 
+    @Test
+    @OpenBug(name = "old-state-folder-stops-a-new-cluster", symptom = "the founder's generation")
+    void aNewClusterBeginsThoughOnlyTheEarlierVersionHasUsedTheFolder() throws IOException {
+        NodeSettings founder = onAnEmptyDisk(next);
+        Node.format(founder);
+
+        assertThat(generationAfterStarting(founder))
+                .as("the founder's generation")
+                .isEqualTo(ClusterGeneration.FIRST);
+    }
+
     private ClusterGeneration generationOfAnEmptyDisk(ClusterConfig config) throws IOException {
+        return generationAfterStarting(onAnEmptyDisk(config));
+    }
+
+    private NodeSettings onAnEmptyDisk(ClusterConfig config) throws IOException {
         Path data = Files.createTempDirectory(root, "data");
-        Node.start(new NodeSettings(config, address, "only", data, 1, false, false).withState(state))
-                .close();
-        try (var folder = new DataFolder(data, config)) {
+        return new NodeSettings(config, address, "only", data, 1, false, false).withState(state);
+    }
+
+    private static ClusterGeneration generationAfterStarting(NodeSettings settings) throws IOException {
+        Node.start(settings).close();
+        try (var folder = new DataFolder(settings.data(), settings.config())) {
             return folder.generation();
         }
     }

@@ -123,12 +123,12 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
             }
             case APPEND -> {
                 AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(call.body());
-                follow(request.getLeaderTerm());
+                follow(request.getServerRequest(), request.getLeaderTerm());
                 yield promising(request, appendSerializer.append(request, server));
             }
             case SNAPSHOT -> {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(call.body());
-                follow(request.getLeaderTerm());
+                follow(request.getServerRequest(), request.getLeaderTerm());
                 InstallSnapshotReplyProto answer = appendSerializer.install(request, server);
                 fence.promise(request.getLeaderTerm(), own.get().log());
                 yield answer;
@@ -278,10 +278,25 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
         require(fence.admitsLeader(term) && files.failure().isEmpty());
     }
 
-    private void follow(long leaderTerm) throws IOException {
+    private void follow(RaftRpcRequestProto header, long leaderTerm) throws IOException {
         require(fence.admitsLeader(leaderTerm));
+        if (mayBeOfAnotherFounding(RaftPeerId.valueOf(header.getRequestorId()), leaderTerm)) {
+            throw new IOException("replica " + replica.id() + " has yet to hear of the leader of term " + leaderTerm);
+        }
         unknownCandidates.heardFromLeader();
         vote.record(leaderTerm, VoteFile.NOBODY);
+    }
+
+    /**
+     * The first replicas have the same ids in every founding of a cluster, so one founding's leader would depose the other's, and write
+     * to its log. Such a replica follows a leader that its log does not name only once it has voted in that term, or its node follows it.
+     */
+    private boolean mayBeOfAnotherFounding(RaftPeerId leader, long term) {
+        return VoterId.termOf(replica.id()) == 0
+                && term > vote.current().term()
+                && !fence.isVouchedFor(term)
+                && configured.apply(leader).isEmpty()
+                && !own.get().log().equals(LogPosition.EMPTY);
     }
 
     /** A leader counts its own copy of an entry only with a follower's, so both promise it when that has been confirmed. */
