@@ -10,6 +10,12 @@
 
 Version 0.2.0 left nothing there that names a cluster. So a new cluster that is the first to use its folder looks just like the old one on a new disk, and must obey the note. The node now logs that it does, and what to do.
 
-**Test.** `ReusedStateTest`, which fails without the fix.
+**That case is open,** as `old-state-folder-stops-a-new-cluster`. Two fixes were weighed on paper, and neither was built.
+
+- `--found` on an empty disk could overrule the note. But a founder of the old cluster that has lost its disk, with `--found` left on, starts with the same files and options. If no other node answers, only this note keeps it from
+  [beginning a second cluster](found-left-on-begins-a-second-cluster.md). That would trade a wait for a wrong answer.
+- A note that is older than `cluster.properties` could be passed over. But that file is copied, issued and mounted anew for old clusters too, so its date proves nothing.
+
+**Test.** `ReusedStateTest`, which fails without the fix. Its `aNewClusterBeginsThoughOnlyTheEarlierVersionHasUsedTheFolder` is expected to fail.
 
 **Cost.** One more small file. An earlier version does not see a recovery that this one has noted there.

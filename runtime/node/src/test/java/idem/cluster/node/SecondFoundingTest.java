@@ -3,17 +3,23 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.client.KnownNodes;
+import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.InventoryPart;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.recovery.Recovery;
 import idem.cluster.transport.Address;
+import idem.cluster.transport.Faults;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -74,16 +80,58 @@ class SecondFoundingTest {
             List<Address> later = foundAgain(cluster);
 
             cluster.start(later);
-            InProcessCluster.await(() -> later.stream()
-                    .anyMatch(node ->
-                            cluster.send(node, new Request.WhoLeads()).join() instanceof Reply.Redirect(Leader leader)
-                                    && leader != null
-                                    && leader.address().equals(node)));
+            InProcessCluster.await(() -> !leadersAmong(later, cluster).isEmpty());
 
             DeletedRunsTest.recover(cluster);
             cluster.awaitSettled(3);
             assertThat(cluster.recorded()).containsExactly("first");
         }
+    }
+
+    @Test
+    void aRecoveryTakesThatNodeInThoughTheLeaderChanges() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            List<Address> later = foundAgain(cluster);
+            List<Address> voters = List.of(cluster.addresses().getFirst(), cluster.newAddress(), cluster.newAddress());
+            cluster.start(voters.subList(1, 3));
+            cluster.awaitSettled(3);
+            voters.forEach(node -> cutOff(cluster, node, later));
+            cluster.start(later);
+            var who = (Reply.Identified)
+                    cluster.send(later.getFirst(), new Request.Identify()).join();
+            var itsRequest = new Request.Join(who.who(), who.who().life(), CommitWatermark.NONE);
+
+            try (Recovery recovery = Recovery.survey(cluster.config, later)) {
+                var done = new FutureTask<>(() -> recovery.carryOut(0));
+                Thread.ofPlatform().daemon().start(done);
+                InProcessCluster.await(() -> cluster.ask(itsRequest) instanceof Reply.Superseded);
+                List<Address> leading = new ArrayList<>();
+                InProcessCluster.await(() -> leading.addAll(leadersAmong(voters, cluster)));
+                Address told = leading.getFirst();
+                cutOff(cluster, told, cluster.addresses());
+                InProcessCluster.await(() -> {
+                    List<Address> leaders = leadersAmong(voters, cluster);
+                    return !leaders.isEmpty() && !leaders.contains(told);
+                });
+                voters.forEach(node -> cluster.setFaults(node, Faults.NONE));
+
+                assertThat(done.get().found().nodes()).containsAll(later);
+            }
+            assertThat(cluster.recorded()).containsExactly("first");
+        }
+    }
+
+    private static void cutOff(InProcessCluster cluster, Address node, List<Address> from) {
+        cluster.setFaults(node, Faults.NONE.withCuts(Set.copyOf(from), Set.copyOf(from)));
+    }
+
+    private static List<Address> leadersAmong(List<Address> nodes, InProcessCluster cluster) {
+        return nodes.stream()
+                .filter(node ->
+                        cluster.send(node, new Request.WhoLeads()).join() instanceof Reply.Redirect(Leader leader)
+                                && leader != null
+                                && leader.address().equals(node))
+                .toList();
     }
 
     /** Returns the other nodes, which are stopped. */

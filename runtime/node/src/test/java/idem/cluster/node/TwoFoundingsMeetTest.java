@@ -2,12 +2,14 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.Faults;
+import idem.engine.run.Phase;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,8 +53,10 @@ class TwoFoundingsMeetTest {
 
         heal();
 
-        cluster.awaitStatus(
-                status -> status.live().size() == 4 && status.forgotten().size() == 1 && status.settled());
+        InProcessCluster.await(() -> cluster.ask(new Request.Status()) instanceof Reply.Status(ClusterStatus status)
+                && status.live().size() == 4
+                && status.forgotten().size() == 1
+                && status.settled());
         DeletedRunsTest.recover(cluster);
         assertThat(cluster.recorded()).containsExactlyInAnyOrder("first", "second");
     }
@@ -82,10 +86,10 @@ class TwoFoundingsMeetTest {
         heal();
         awaitBothClosed();
 
-        assertThat(DeletedRunsTest.recover(cluster).generation()).isEqualTo(ClusterGeneration.FIRST);
+        ClusterStatus status = DeletedRunsTest.recover(cluster);
 
-        int saved = cluster.client.results(run).size();
-        InProcessCluster.await(() -> cluster.client.results(run).size() > saved);
+        assertThat(status.generation()).isEqualTo(ClusterGeneration.FIRST);
+        assertThat(status.runs()).anyMatch(kept -> kept.id() == run && kept.phase() == Phase.RUNNING);
         assertThat(cluster.recorded()).contains("first", "second");
     }
 
