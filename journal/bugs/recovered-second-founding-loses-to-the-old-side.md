@@ -23,6 +23,8 @@ The first idea was that a recovery of a second founding should always make a new
 - Only the leader that a recovery had told admitted other foundings, so an election cut the recovery short. It now tells the leader in every round.
 
 **Test.** `TwoFoundingsMeetTest`, `UnknownLeaderTest` and `SecondFoundingTest.aRecoveryTakesThatNodeInThoughTheLeaderChanges` fail without the fixes.
+On four real processes with a cut link, the old side served alone before the fix. It now joins the recovered side, and the key names its run.
+A related lead, that old voters which were paused during the recovery don't join, did not repeat: they joined in one try before the fix and in one after it.
 
 **Cost.** A stray founder that has elected itself now closes the sound cluster to clients as soon as they meet, until a recovery. A first replica that has missed both a change of voters and the election follows the new leader a little later, once its node has that one's view.
 No message has changed. Until a call passes between them, both sides still serve, as [a majority that is cut off from a recovery](recovery-cannot-fence-a-cut-off-majority.md) does.
