@@ -289,6 +289,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [parts-pass-forged-children](parts-pass-forged-children.md): Every part passed a forged line of children.
 - [passed-on-tasks-all-run-at-once](passed-on-tasks-all-run-at-once.md): Awaited tasks were all begun at once, and filled the heap.
 - [half-done-tasks-fail-a-run](half-done-tasks-fail-a-run.md): Tasks that a checkpoint had half done filled the heap again.
+- [retry-meets-the-stopped-tasks](retry-meets-the-stopped-tasks.md): A run was tried again while its stopped tasks still held the heap.
 - [pause-ends-a-healthy-run](pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
 - [pause-fails-tasks-that-run-in-turn](pause-fails-tasks-that-run-in-turn.md): One pause failed a run whose tasks ran in turn.
 - [pauses-leave-long-timeouts](pauses-leave-long-timeouts.md): Voters that were paused again and again had no leader for a minute afterwards.

@@ -29,6 +29,9 @@ final class Node implements Network, Threads {
     final NodeSpills spills;
     boolean draining;
 
+    /** Stands for a worker in a call that can't be paused, and that outlasts its host. */
+    boolean hasStraggler;
+
     /** Checkpoints are not counted, whether they come from a disk or from a shard. */
     long bytesFromOthers;
 
@@ -214,6 +217,11 @@ final class Node implements Network, Threads {
     @Override
     public boolean areWantedByOthers() {
         return false;
+    }
+
+    @Override
+    public boolean isResting() {
+        return !hasStraggler;
     }
 
     @Override

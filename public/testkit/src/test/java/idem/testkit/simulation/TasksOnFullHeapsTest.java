@@ -37,6 +37,28 @@ class TasksOnFullHeapsTest {
     }
 
     @Test
+    void theRetryWaitsForTasksThatCannotBePausedAndIsNotBlamedForThem() {
+        var script = script(Workload.sized(TasksTest.Hogged.class), 1, 1);
+        script.runUntilSaved(1);
+        Node node = script.cluster.nodes.getFirst();
+        node.hasStraggler = true;
+
+        for (int filling = 0; filling < 2; filling++) {
+            GatheringTest.fill(script, 0);
+            long untilNs = script.cluster.timeline.nowNs() + 3 * Timeline.SECOND;
+            script.runUntil(() -> script.cluster.timeline.nowNs() > untilNs);
+
+            assertThat(script.count("shards")).isOne();
+            assertThat(script.count("shards_started") + script.count("shards_restored"))
+                    .as("shards that the next host has launched")
+                    .isZero();
+        }
+
+        node.hasStraggler = false;
+        GatheringTest.assertFinishes(script);
+    }
+
+    @Test
     void tasksThatRunInTurnStillGetPastAVeryLongOne() {
         var script = script(Workload.sized(TasksTest.Hogged.class), 1, 1);
         script.runUntil(() -> script.state().execution().hasBegun());

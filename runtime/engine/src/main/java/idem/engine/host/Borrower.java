@@ -110,6 +110,9 @@ final class Borrower {
         }
 
         private void runSlice() {
+            if (closed) {
+                return;
+            }
             int before = tasks.size();
             sliceEndNs = world.nanoClock().getAsLong() + world.tuning().sliceNs();
             running.incrementAndGet();

@@ -53,6 +53,7 @@ public final class RunHost implements AutoCloseable {
     private final int node;
     private final BlobRef plan;
     private final Network network;
+    private final Threads workers;
     private final int cores;
     private final long heapBytes;
     private final Lender lender;
@@ -118,6 +119,7 @@ public final class RunHost implements AutoCloseable {
         this.node = node;
         this.plan = plan;
         this.network = network;
+        this.workers = workers;
         var pages = new Pages();
         var runClock = new RunClock(traceClock);
         var trace = new NodeTrace(node, runClock);
@@ -280,10 +282,12 @@ public final class RunHost implements AutoCloseable {
      * of memory may have left work half done, so this host starts none of those, and {@link #isSpent} instead.
      */
     public synchronized void outOfMemory(String why) {
-        if (!adopter.hasRecentShards() && !sharing.history().isSharingTasks()) {
+        MemoryHistory history = sharing.history();
+        boolean sharedTasks = history.isSharingTasks() || (history.runsTasksInTurn() && starter.awaitsFormerWorkers());
+        if (!adopter.hasRecentShards() && !sharedTasks) {
             // No placement is to blame.
             fail(why, true);
-        } else if (lifecycle.runOutOfMemory(why, sharing.history().isSharingTasks())) {
+        } else if (lifecycle.runOutOfMemory(why, sharedTasks)) {
             // The state changes first, since all that follows allocates, and may fail.
             dismissAll();
             report();
@@ -311,6 +315,7 @@ public final class RunHost implements AutoCloseable {
     public synchronized void succeed(RunHost spent) {
         Report.OutOfMemory report = spent.lackOfMemoryReport();
         lifecycle.succeed(spent.lifecycle, report);
+        starter.succeed(spent.starter, spent.workers);
         sharing.use(spent.sharing.history());
         sharing.history().heapFilled();
     }

@@ -11,6 +11,10 @@ import idem.engine.run.Owner;
 import idem.engine.shard.RunView;
 import idem.engine.shard.ShardEnvironment;
 import java.lang.System.Logger.Level;
+import idem.engine.ports.Threads;
+import java.util.ArrayList;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +36,11 @@ final class ShardStarter {
     private final RestoreLimiter restoreLimiter;
     private final Surges surges;
     private final long standbyBytes;
+    private final List<Runnable> postponed = new ArrayList<>();
+
+    /** Null unless it waits for those of an earlier host. */
+    private @Nullable Threads formerWorkers;
+
     private long shardsStarted;
     private long shardsRestored;
     private long movesFromInterims;
@@ -90,9 +99,25 @@ final class ShardStarter {
         }
     }
 
+    /** Starts nothing until a spent host's workers rest. A call that can't be paused holds its memory until it returns. */
+    void succeed(ShardStarter spent, Threads itsWorkers) {
+        Threads former = Objects.requireNonNullElse(spent.formerWorkers, itsWorkers);
+        formerWorkers = former.isResting() ? null : former;
+    }
+
+    boolean awaitsFormerWorkers() {
+        return formerWorkers != null;
+    }
+
     /** Launches a shard, now or when its turn comes. The run is {@code shortHanded} if some nodes are away. */
     void start(Direction.Start start, ShardRunner runner, RunView next, boolean shortHanded) {
-        if (shortHanded && runner.incarnation() > ExecutionState.FIRST_INCARNATION) {
+        if (formerWorkers != null) {
+            postponed.add(() -> {
+                if (!runner.isDismissed()) {
+                    start(start, runner, next, shortHanded);
+                }
+            });
+        } else if (shortHanded && runner.incarnation() > ExecutionState.FIRST_INCARNATION) {
             launchIfItFits(start, runner, next);
         } else {
             launch(start, runner, next);
@@ -101,6 +126,11 @@ final class ShardStarter {
 
     /** Launches the waiting shards that there is room to fetch by now. */
     void advance() {
+        if (formerWorkers != null && formerWorkers.isResting()) {
+            formerWorkers = null;
+            postponed.forEach(Runnable::run);
+            postponed.clear();
+        }
         restoreLimiter.advance();
     }
 

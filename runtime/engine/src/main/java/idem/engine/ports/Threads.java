@@ -22,6 +22,11 @@ public interface Threads extends Executor {
         return false;
     }
 
+    /** Says whether none of the run's tasks is on a core. */
+    default boolean isResting() {
+        return true;
+    }
+
     /** Counts the bytes that the calling thread has allocated so far, if that is known. */
     default long allocatedByThisThread() {
         return 0;

@@ -69,8 +69,8 @@ final class RunWorkers implements Threads {
         return unfinished.get() > 0;
     }
 
-    /** Says whether none of the run's tasks is on a core. */
-    boolean isResting() {
+    @Override
+    public boolean isResting() {
         return running.isEmpty();
     }
 

@@ -38,7 +38,7 @@ final class Workers implements AutoCloseable {
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("ticker").daemon().factory());
     private final Map<RunWorkers, Runnable> ticks = new ConcurrentHashMap<>();
-    private final Map<Long, RunWorkers.Stragglers> stopping = new ConcurrentHashMap<>();
+    private final Map<RunWorkers.Stragglers, Long> stopping = new ConcurrentHashMap<>();
     private final CrashLoopGuard suspects = new CrashLoopGuard(Restart.lastNote());
     private final MemoryGuard guard;
 
@@ -126,7 +126,7 @@ final class Workers implements AutoCloseable {
     }
 
     synchronized void forget(long id, RunWorkers run) {
-        stopping.put(id, run.new Stragglers());
+        stopping.put(run.new Stragglers(), id);
         guard.forget(run);
         ticks.remove(run);
         if (ticks.isEmpty() && timer != null) {
@@ -137,13 +137,13 @@ final class Workers implements AutoCloseable {
 
     /** Says which run has stopped and still holds a thread, as it does inside a method of the JDK that takes for ever. */
     Optional<String> lostCore() {
-        stopping.values().removeIf(RunWorkers.Stragglers::haveLeft);
+        stopping.keySet().removeIf(RunWorkers.Stragglers::haveLeft);
         if (!stopping.isEmpty()) {
             nudge();
         }
         return stopping.entrySet().stream()
-                .filter(run -> run.getValue().mostCpuNs() > MOST_CPU_AFTER_STOP.toNanos())
-                .map(run -> "run " + run.getKey() + " has stopped, and Java can't stop one of its threads")
+                .filter(run -> run.getKey().mostCpuNs() > MOST_CPU_AFTER_STOP.toNanos())
+                .map(run -> "run " + run.getValue() + " has stopped, and Java can't stop one of its threads")
                 .findAny();
     }
 
