@@ -3,6 +3,7 @@ package idem.engine.host;
 import idem.engine.channels.Surges;
 import idem.engine.ports.Network;
 import idem.engine.ports.SharedHeap;
+import idem.engine.ports.Threads;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.protocol.StandbyState;
@@ -11,14 +12,13 @@ import idem.engine.run.Owner;
 import idem.engine.shard.RunView;
 import idem.engine.shard.ShardEnvironment;
 import java.lang.System.Logger.Level;
-import idem.engine.ports.Threads;
 import java.util.ArrayList;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when the shards that come to a node are fetched and launched, and counts how they began. Those that come while other
