@@ -19,6 +19,7 @@ although it happened to deal the test's seed a schedule that passes.
 and one with 63 ms must lose between 1.6 and 2.5 s. Every gain in the system made it fail more often. At `1bf49626` it failed for 8 of the seeds 1 to 12, and seven of those ended too soon.
 
 **The test now** gives that job 1,200 periods, and times the first six faults. The nodes, the seed, the faults, their timing and both limits are the same. It passes for 15 of the seeds 1 to 16, with a mean of 2.0 s. Seed 5 costs 2.87 s.
+At `bd3aa9c0`, with no change aimed at this, seed 5 cost 1.79 s. The seeds 2 to 11 and 14 all passed, with 1.56 to 2.28 s. So the miss moves with the deal, and another seed may still have it.
 
 **What is left is mostly not the faults' cost.** The simulated machines differ threefold in speed, and the placer learns that only by moving shards. In one schedule of seed 5 the job saved 8 results a second at first, and 19 after a minute.
 The first fault strikes at the first result, and all are measured against the best ten seconds, so that climb is charged to them. No fault stalled that run for over 1.6 s.
