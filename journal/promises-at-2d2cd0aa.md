@@ -7,5 +7,5 @@ A tester of the promises ran the audits with `--minutes 1` and seed 31, on 5 to 
 - The scripts of five known issues showed them again.
 
 ## Leads
-- **A run of `swelling_tasks` failed for memory,** in one of two that ended, though its tasks fit one at a time. The cause was not traced. The message is that of [a bug that was fixed afterwards](bugs/tripwire-fails-a-run-that-fits.md). The audit has not been repeated.
+- **A run of `swelling_tasks` failed for memory,** in one of two that ended, though its tasks fit one at a time. The cause was not traced. The message is that of [a bug that was fixed afterwards](bugs/tripwire-fails-a-run-that-fits.md). The audit then passed with the seeds 1 to 3 at `bd3aa9c0`, and with seed 4 once [half-done tasks](bugs/half-done-tasks-fail-a-run.md) and [stopped ones](bugs/retry-meets-the-stopped-tasks.md) had been mended, either of which may also have been the cause.
 - **A cluster was not whole 90 s after a pause through a restart,** in a first try of `dealt_outages`, while five clusters shared five cores. Its logs fit [starved voters](bugs/starved-voters-hold-elections.md). With more cores it was whole within 28 s, four times of four.
