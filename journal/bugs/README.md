@@ -241,6 +241,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [oasis-counts-a-waiting-period-as-a-deductible](oasis-counts-a-waiting-period-as-a-deductible.md): `oasis` refunded a waiting period under a maximum deductible.
 - [oasis-empty-footprint-loses-nothing](oasis-empty-footprint-loses-nothing.md): `oasis` gave losses of 0 for a table with only a header.
 - [oasis-ignores-building-counts](oasis-ignores-building-counts.md): `oasis` passed over tables that it did not know.
+- [oasis-ignores-hooks-and-the-other-sampler](oasis-ignores-hooks-and-the-other-sampler.md): `oasis` passed over a model's hooks, and Oasis's other sampler.
 - [oasis-ignores-model-settings](oasis-ignores-model-settings.md): `oasis` passed over the model's settings.
 - [oasis-ignores-ri-layers](oasis-ignores-ri-layers.md): `oasis` counted treaties by their folders.
 - [oasis-ignores-zipped-settings](oasis-ignores-zipped-settings.md): `oasis` passed over `settings.csv.gz`.

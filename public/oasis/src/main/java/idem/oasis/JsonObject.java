@@ -92,6 +92,10 @@ final class JsonObject {
         return members.get(name) instanceof JsonObject;
     }
 
+    boolean isText(String name) {
+        return members.get(name) instanceof String;
+    }
+
     List<String> names() {
         return List.copyOf(members.keySet());
     }

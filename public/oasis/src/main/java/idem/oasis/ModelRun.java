@@ -53,6 +53,7 @@ final class ModelRun {
         options = new Options(wiring.input(), OPTIONS);
         String file = folder.hasFile(SETTINGS) ? SETTINGS : PORTFOLIO + SETTINGS;
         streamed = !folder.hasFile(file);
+        OtherSettings.refuseOtherAnalysis(folder, file);
         JsonObject analysis = JsonObject.read(folder, file);
         settings = AnalysisSettings.read(file, analysis);
         if (!streamed && settings.requests().isEmpty()) {
@@ -85,6 +86,9 @@ final class ModelRun {
         requireInts(table("events"), "event_id", eventIds);
         requireInts(PORTFOLIO + "items", "item_id", items.ids());
         Portfolio portfolio = Portfolio.read(folder, PORTFOLIO, items, vulnerabilities, true);
+        if (!options.hasPerilRule() && portfolio.mayExceedAValue()) {
+            OtherSettings.refuseDefaultPerilRule(folder);
+        }
         long groups = Math.max(
                 portfolio.damageStreams().groupIds().length,
                 portfolio.hazardStreams().groupIds().length);

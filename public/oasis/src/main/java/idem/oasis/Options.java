@@ -52,6 +52,10 @@ final class Options {
         return get("years", 2, Integer.MAX_VALUE, byDefault);
     }
 
+    boolean hasPerilRule() {
+        return values.containsKey("gul_alloc_rule");
+    }
+
     boolean allocatesByGroundUp() {
         return get("il_alloc_rule", 1, 3, 2) == 1;
     }

@@ -252,6 +252,76 @@ class ReportsTest {
         folder.assertRefused("meta-data/Model_Settings.json: " + name + " is not read from this file");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            gulmc                        | false
+            GulMC                        | "No"
+            net_ri                       | false
+            KERNEL_ALLOC_RULE_GUL        | 2
+            exposure_pre_analysis_module | "hook.py"
+            post_file_gen_module         | "hook.py"
+            pre_loss_module              | "hook.py"
+            post_analysis_module         | "hook.py"
+            model_package_dir            | "../supplier"
+            user_data_dir                | "../mine"
+            model_df_engine              | "supplier.Reader"
+            base_df_engine               | {"path": "supplier.Reader"}
+            """)
+    void anotherSamplerOrAModelsOwnCodeIsNotPassedOver(String name, String value) {
+        String member = "{\"" + name + "\": " + value + "}";
+        folder.text("oasislmf.json", member);
+        folder.assertRefused("oasislmf.json: " + name + " ");
+
+        folder.files.remove("oasislmf.json");
+        String listed = "{\"string_parameters\": [{\"name\": \"" + name + "\", \"default\": " + value + "}]}";
+        for (String settings : List.of(member, listed)) {
+            folder.text("model_settings.json", "{\"computation_settings\": " + settings + "}");
+            folder.assertRefused("model_settings.json: " + name + " ");
+        }
+    }
+
+    @Test
+    void optionsThatChangeNoLossAreAccepted() throws Exception {
+        String expected = folder.run().rows("gul_S1_palt");
+        folder.text("runs/copy.json", folder.text(SETTINGS));
+        folder.text("oasislmf.json", """
+                {"gulmc": "True", "net_ri": true, "pre_loss_module": "", "post_analysis_module": null,
+                 "lookup_module_path": "keys.py", "kernel_num_processes": 4, "analysis_settings_json": "runs/copy.json",
+                 "base_df_engine": "oasis_data_manager.df_reader.reader.OasisPandasReader"}
+                """);
+        assertThat(folder.run().rows("gul_S1_palt")).isEqualTo(expected);
+    }
+
+    @Test
+    void otherAnalysisSettingsThanOasisWouldTakeAreRefused() {
+        folder.text("runs/historic.json", folder.text(SETTINGS).replace("\"p\"", "\"h\""));
+        for (String option : List.of("analysis_settings_json", "Analysis_Settings_File_Path")) {
+            folder.text("oasislmf.json", "{\"" + option + "\": \"./runs/historic.json\"}");
+            folder.assertRefused("oasislmf.json: names runs/historic.json as the analysis settings");
+        }
+    }
+
+    @Test
+    void oasissOwnDefaultForSeveralPerilsIsNotPassedOver() throws Exception {
+        folder.files.remove(SETTINGS);
+        folder.table("static/events", "event_id 1 2");
+        folder.text("oasislmf.json", "{}");
+        folder.addRow("input/items.csv", "3,1,10,1,5");
+        folder.assertRefused("oasislmf.json: leaves Oasis with gul_alloc_rule 0");
+
+        folder.addRow("settings.csv", "gul_alloc_rule,0");
+        assertThat(folder.run().files()).containsKey("gul.bin");
+    }
+
+    @Test
+    void norIsItForDamageAboveTheValue() {
+        folder.text("oasislmf.json", "{}");
+        folder.table(
+                "static/damage_bin_dict",
+                "bin_index,bin_from,bin_to,interpolation,damage_type 1,0,0,0,2 2,250,250,250,2 3,5000,5000,5000,2");
+        folder.assertRefused("oasislmf.json: leaves Oasis with gul_alloc_rule 0");
+    }
+
     @Test
     void norIsAnOptionOfTheModelsInARunWithoutAnalysisSettings() {
         folder.files.remove(SETTINGS);

@@ -78,6 +78,12 @@ public record Portfolio(
                 Streams.of(correlations.hazardGroupIds(), correlations.perilIds(), correlations.hazard()));
     }
 
+    /** {@return whether a coverage could lose more than its value: it has several perils, or damage is not a ratio} */
+    public boolean mayExceedAValue() {
+        return IntStream.range(1, coverages.length).anyMatch(item -> coverages[item] == coverages[item - 1])
+                || bins.stream().anyMatch(bin -> bin.unit() != DamageBin.Unit.RATIO);
+    }
+
     private static int[] depths(Items items, Correlations correlations, Vulnerabilities model) {
         int[] sources = correlations.sources();
         int[] depths = new int[items.size()];
