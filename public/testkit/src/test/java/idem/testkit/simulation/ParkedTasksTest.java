@@ -12,6 +12,7 @@ import idem.engine.shard.Tuning;
 import idem.examples.common.Scramble;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** Tasks that are left half done while another runs must not fail a run whose tasks fit one at a time. */
@@ -56,6 +57,22 @@ class ParkedTasksTest {
 
         assertThat(peakBytesUntilSaved(script))
                 .isLessThan(peakBytesUntilSaved(script(Overtaking.class, 2).withoutCheckpoints()) - TABLE_BYTES / 2);
+    }
+
+    @Test
+    void aHeapThatTheSecondTaskFillsInItsFirstSliceIsExcused() {
+        Script script = script(AllAwaited.class, 1).withoutCheckpoints();
+        for (int begun = 0; begun < 2; begun++) {
+            var lastBytes = new AtomicLong(Long.MAX_VALUE);
+            script.runUntil(() -> {
+                long bytes = Footprint.bytesOnFullestNode(script.cluster);
+                return bytes - lastBytes.getAndSet(bytes) >= TABLE_BYTES;
+            });
+        }
+
+        GatheringTest.fill(script, 0);
+
+        GatheringTest.assertFinishes(script);
     }
 
     private static long peakBytesUntilSaved(Script script) {

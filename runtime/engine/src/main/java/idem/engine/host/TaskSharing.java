@@ -118,12 +118,11 @@ final class TaskSharing {
             TaskQueue tasks = shard.tasks();
             if (!hasStarted) {
                 hasStarted = true;
+                tasks.whenInterleaving(() -> history.tasksShared());
                 reviewRestored(tasks);
             }
             if (history.runsTasksInTurn()) {
                 tasks.runInTurn();
-            } else if (tasks.hasInterleaved()) {
-                history.tasksShared();
             }
             isMeasuring = cores > 1 && !history.runsTasksInTurn() && tasks.size() > 0;
             if (isMeasuring) {

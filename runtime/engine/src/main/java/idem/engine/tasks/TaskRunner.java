@@ -265,8 +265,9 @@ public final class TaskRunner implements Dispatcher {
     @SuppressWarnings("ReferenceEquality") // A queue has one object for each task.
     private void switchTo(Task next) {
         if (halfDone != null && halfDone != next && halfDone.execution != null) {
-            queue.hasInterleaved = true;
-            if (queue.runsInTurn && !halfDone.awaited) {
+            if (!queue.runsInTurn) {
+                queue.onInterleaving.run();
+            } else if (!halfDone.awaited) {
                 halfDone.discardProgress();
             }
         }

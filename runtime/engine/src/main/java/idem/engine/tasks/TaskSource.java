@@ -6,16 +6,16 @@ import org.jspecify.annotations.Nullable;
 public abstract class TaskSource {
     final TaskCosts costs = new TaskCosts();
     boolean runsInTurn;
-    boolean hasInterleaved;
+    Runnable onInterleaving = () -> {};
 
     /** Hears that the heap has no room for many tasks that are half done. */
     public final void runInTurn() {
         runsInTurn = true;
     }
 
-    /** Says whether a task has ever been left half done so that another could go first. */
-    public final boolean hasInterleaved() {
-        return hasInterleaved;
+    /** Has {@code action} run whenever a task is left half done for another, before that one can fill the heap. */
+    public final void whenInterleaving(Runnable action) {
+        onInterleaving = action;
     }
 
     /** Returns the one to run next. */
