@@ -61,7 +61,7 @@ class ParkedTasksTest {
 
     @Test
     void aHeapThatTheSecondTaskFillsInItsFirstSliceIsExcused() {
-        Script script = script(AllAwaited.class, 1).withoutCheckpoints();
+        Script script = script(AllAwaited.class, 1);
         for (int begun = 0; begun < 2; begun++) {
             var lastBytes = new AtomicLong(Long.MAX_VALUE);
             script.runUntil(() -> {
