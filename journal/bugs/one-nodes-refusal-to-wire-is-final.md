@@ -6,9 +6,13 @@
 
 **Cause.** `FirstWirings`, `MissingTwins` and `RunRewirer` each asked one node, at random, and took its refusal for the program's fault.
 
-**Fix.** `BuildCalls` asks up to three machines in turn, for all of them. `MissingTwins` also tries once more after its minute of grace, since twins may have a single machine.
+**Fix.** `BuildCalls` asks up to six machines in turn, for all of them: the three largest, then voters, and then any at random. `MissingTwins` also tries once more after its minute of grace, since twins may have a single machine.
 A refusal does not say whose fault it is, and to add that would change the protocol.
 
-**Tests.** `UpgradeTest.soItDoesIfOnlyOneOfThreeNodesCanWireIt` and `TwinTest.aRunGetsItsTwinThoughEveryNodeHasRefusedOnce` fail without the fix. A submitter's case has no test of its own, but the same three node processes now took eight submissions of eight, and the tester's cluster five of five.
+The first fix asked only the three largest, so three large machines that were full still refused everything. A submission needs room on most voters anyway, and any three of five include one of those.
+To remember who has refused was weighed, and not built. After a few faulty programs, a large one would then go to the smallest machines.
 
-**Cost.** A program that no node can wire is tried three times before it is refused, or six as a twin, whose run fails a minute later. Three unfit machines can still be picked in a row, and always are if they have more cores than the rest. Giving the last try to a server would help then, and was not tried.
+**Tests.** `UpgradeTest.soItDoesIfOnlyOneOfThreeNodesCanWireIt` and `TwinTest.aRunGetsItsTwinThoughEveryNodeHasRefusedOnce` fail without the fix. With only the first fix, all three seeds of `UpgradeTest.andIfNeitherTheLargestMachinesNorTwoOfFiveVotersCan` fail. A submitter's case has no test of its own, but the same three node processes now took eight submissions of eight, and the tester's cluster five of five.
+
+**Cost.** A program that no node can wire is tried six times before it is refused, or twelve as a twin, whose run fails a minute later. Six unfit machines are still taken for a faulty program, as [the manual](../../docs/access.md#submissions) says.
+That takes three unfit voters, unless fewer than three may wire the run, as on the twins' side.

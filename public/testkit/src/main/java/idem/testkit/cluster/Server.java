@@ -43,6 +43,9 @@ final class Server {
     /** How many more wirings its nodes refuse, as for a full temporary folder. */
     int wiringsToRefuse;
 
+    /** How many cores its nodes say that they have. */
+    int cores = 1;
+
     String zone = "";
 
     /** Which build its nodes are started with, counted from 0. */

@@ -71,7 +71,7 @@ final class SimulatedNode implements Machine {
                 disk.folder,
                 server.address,
                 server.address.host(),
-                1,
+                server.cores,
                 server.worker,
                 server.zone,
                 server.twin,

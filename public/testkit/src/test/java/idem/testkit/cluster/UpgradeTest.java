@@ -81,6 +81,37 @@ class UpgradeTest {
         assertThat(run(scene).origin().build()).isEqualTo("build-1");
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void andIfNeitherTheLargestMachinesNorTwoOfFiveVotersCan(long seed) {
+        var scene = new Scene(Periods.on(2, 600), 11, seed);
+        for (Server large : scene.spares()) {
+            large.cores = 2;
+            large.wiringsToRefuse = Integer.MAX_VALUE;
+        }
+        assertThat(scene.voters()).hasSize(5);
+        scene.voters().subList(0, 2).forEach(voter -> voter.wiringsToRefuse = Integer.MAX_VALUE);
+
+        restartOn(1, scene.world.servers, scene);
+        scene.finish();
+
+        assertThat(run(scene).origin().build()).isEqualTo("build-1");
+    }
+
+    @Test
+    void aProgramThatNoMachineCanWireIsTriedOnSix() {
+        var scene = new Scene(Periods.on(2, 600), 11, 1);
+        scene.world.servers.forEach(server -> server.wiringsToRefuse = 1);
+
+        restartOn(1, scene.world.servers, scene);
+        scene.awaitEnd();
+
+        assertThat(run(scene).state().error()).contains("its temporary folder is full");
+        assertThat(scene.world.servers)
+                .filteredOn(server -> server.wiringsToRefuse == 0)
+                .hasSize(6);
+    }
+
     @Test
     void aFinishedRunIsNotRepeatedOnAnotherBuild() {
         var scene = new Scene(Periods.on(2, 5), 3, 1);

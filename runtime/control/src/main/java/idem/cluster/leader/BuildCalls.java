@@ -18,9 +18,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Has nodes check and wire programs, each for its own build. Only the control thread may call it. */
-record BuildCalls(Term term, Calls calls) {
-    /** A program that no node can wire must not take its turn on every one. */
-    private static final int MOST_MACHINES = 3;
+record BuildCalls(Term term, Calls calls, VoterReconfigurer replicas) {
+    private static final int LARGEST_MACHINES = 3;
+
+    /** A program that no node can wire must not take its turn on every one. Any three of five voters include one of each majority. */
+    private static final int MOST_MACHINES = LARGEST_MACHINES + 3;
 
     /**
      * Asks until the node has done the work, and completes on the control thread. It fails if the node is lost first, or the
@@ -78,7 +80,7 @@ record BuildCalls(Term term, Calls calls) {
             List<String> refusals,
             CompletableFuture<Reply> answer,
             Function<NodeRecord, CompletableFuture<Reply>> ask) {
-        NodeRecord node = chooseLargest(untried);
+        NodeRecord node = refusals.size() < LARGEST_MACHINES ? chooseLargest(untried) : chooseVoterOrAny(untried);
         CompletableFuture<Reply> call = ask.apply(node);
         var _ = answer.whenComplete((_, _) -> call.cancel(false));
         var _ = call.whenComplete((reply, failure) -> {
@@ -107,9 +109,21 @@ record BuildCalls(Term term, Calls calls) {
     private NodeRecord chooseLargest(List<NodeRecord> nodes) {
         int mostCores =
                 nodes.stream().mapToInt(node -> node.who().cores()).max().orElseThrow();
-        List<NodeRecord> largest =
-                nodes.stream().filter(node -> node.who().cores() == mostCores).toList();
-        return largest.get(term.loop().random().nextInt(largest.size()));
+        return anyOf(
+                nodes.stream().filter(node -> node.who().cores() == mostCores).toList());
+    }
+
+    /** The largest machines may all be full, but most voters have room in a cluster that takes submissions. */
+    private NodeRecord chooseVoterOrAny(List<NodeRecord> nodes) {
+        var addresses = replicas.addresses();
+        List<NodeRecord> voters = nodes.stream()
+                .filter(node -> addresses.contains(node.address()))
+                .toList();
+        return anyOf(voters.isEmpty() ? nodes : voters);
+    }
+
+    private NodeRecord anyOf(List<NodeRecord> nodes) {
+        return nodes.get(term.loop().random().nextInt(nodes.size()));
     }
 
     private void poll(NodeRecord node, Request.ForBuild request, CompletableFuture<Reply> answer) {

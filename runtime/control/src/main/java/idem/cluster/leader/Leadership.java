@@ -123,7 +123,7 @@ public final class Leadership implements BlobCatalogue {
         this.coordinators = new Coordinators(term, replicationCheck, queue, ports, coordinating);
         health.preside(new Court(term, coordinators));
         var indexes = new VoterIndexes(replicas, calls);
-        var buildCalls = new BuildCalls(term, calls);
+        var buildCalls = new BuildCalls(term, calls, replicas);
         this.rewirer = new RunRewirer(term, buildCalls, replicationCheck, coordinators::lacksRoom);
         this.missingTwins = new MissingTwins(term, buildCalls, replicationCheck);
         this.oldOutcomes = new OldOutcomeReader(term, ports);
