@@ -31,3 +31,11 @@ A run of 0.2.0 that read such a file, or whose `--set` added a second row for a 
 
 **What remains.** A column that holds only things shaped like numbers is taken for numbers. If it mixes a code such as `4.10` with `250.000`, and the table's columns are not `key` and `value`,
 its bytes are those of an honest column of decimals. So are those of a file of one column with only `250.000` and `120.000`, and no `sep=;`.
+
+**A second look** found two cases between commas in which the file does hold evidence. Both are now refused, and `CsvReadingsTest` has them.
+
+- `250.000` was read as 250 even beside a column of numbers such as `"0,25"`. A field such as `"1,2"` is as likely a list, so it alone refuses nothing.
+- A column of days such as `04.10` showed the point for `"1,250"`. No spreadsheet writes a number with that zero.
+
+A sound file is refused only if its one sign of a decimal point is a column padded with zeros, or if it has none and a column of pairs such as `"0,12"`. A file with a number of three decimals now has its first 1,000 rows read twice.
+`4.10,"1,250"` stays open: it is also a price beside a count, as any English spreadsheet saves them.

@@ -31,6 +31,8 @@ public final class Csv extends Table {
     private final boolean commaSeparated;
     private final byte[] columnMarks;
     private byte decimalMark;
+    private boolean soughtDecimalCommas;
+    private boolean hasDecimalCommas;
     private long row;
 
     private Csv(InputFile file, CsvHeader header, CsvScanner rows, byte decimalMark, long firstRow) {
@@ -166,7 +168,7 @@ public final class Csv extends Table {
     double numberAt(int field, String column) {
         byte mark = commaSeparated ? NumberStyle.POINT : decimalMark(field);
         double value = Numerals.decimal(rows.window(), rows.start(field), rows.end(field), mark);
-        if (Double.isNaN(value)) {
+        if (Double.isNaN(value) || (commaSeparated && hasThreePlaces(field) && hasDecimalCommas())) {
             value = Double.parseDouble(plainNumber(field, column, "a finite decimal number"));
         }
         if (!Double.isFinite(value)) {
@@ -200,7 +202,7 @@ public final class Csv extends Table {
         return whole;
     }
 
-    /** {@return a field's number as Java writes it} Where commas separate the fields, a point is always a decimal point. */
+    /** {@return a field's number as Java writes it} Where commas separate the fields, a point never groups thousands. */
     private String plainNumber(int field, String column, String rule) {
         String text = textAt(field);
         Optional<String> withPoint = NumberStyle.plain(text, NumberStyle.POINT);
@@ -208,6 +210,9 @@ public final class Csv extends Table {
         if (withPoint.isEmpty() && withComma.isEmpty()) {
             throw mustBe(column, rule);
         } else if (withPoint.isPresent() && (withPoint.equals(withComma) || (commaSeparated && !text.contains(",")))) {
+            if (withComma.isPresent() && !withPoint.equals(withComma) && hasDecimalCommas()) {
+                throw ambiguous(field, column);
+            }
             return withPoint.get();
         } else if (commaSeparated && withPoint.isEmpty()) {
             throw mustBe(column, rule + " with a decimal point, since commas separate the fields");
@@ -254,9 +259,28 @@ public final class Csv extends Table {
      */
     private IntStream witnesses(int field) {
         if (commaSeparated) {
-            return IntStream.range(0, width);
+            return IntStream.range(0, width)
+                    .filter(column ->
+                            column == field || !NumberStyle.has(header.rowsBelow(file), column, NumberStyle.PADDED));
         }
         return has("key") && has("value") ? IntStream.empty() : IntStream.of(field);
+    }
+
+    /** {@return whether a column of numbers clearly has decimal commas, and nothing in the first rows has a decimal point} */
+    private boolean hasDecimalCommas() {
+        if (!soughtDecimalCommas) {
+            soughtDecimalCommas = true;
+            for (int column = 0; column < width && !hasDecimalCommas && markOfFile() == NumberStyle.COMMA; column++) {
+                hasDecimalCommas = NumberStyle.has(header.rowsBelow(file), column, NumberStyle.CLEAR_COMMA)
+                        && NumberStyle.markOf(header.rowsBelow(file), column) == NumberStyle.COMMA;
+            }
+        }
+        return hasDecimalCommas;
+    }
+
+    private boolean hasThreePlaces(int field) {
+        int point = rows.end(field) - ".000".length();
+        return point > rows.start(field) && rows.window()[point] == NumberStyle.POINT;
     }
 
     private byte markOfFile() {

@@ -14,6 +14,12 @@ final class NumberStyle {
 
     static final int ALL_COLUMNS = -1;
 
+    /** A day or a code such as 04.10. A spreadsheet writes no number so. */
+    static final Pattern PADDED = Pattern.compile("\\h*+0\\d+\\..*");
+
+    /** A number such as 0,25 or 12,05 or 1.234,5, which unlike 1,2 is hardly a list. */
+    static final Pattern CLEAR_COMMA = Pattern.compile("\\h*+[-+]?(?:0,\\d|\\d++,0|[\\d.]+\\.\\d{3},)\\d+\\h*");
+
     private static final int SAMPLED_ROWS = 1_000;
     private static final int MAX_CHARS = 1_100;
     private static final Pattern WITH_POINT = form("\\.", ",");
@@ -50,6 +56,20 @@ final class NumberStyle {
             // The broken row is refused when the cursor gets there.
         }
         return notPoint == notComma ? UNKNOWN : notComma ? POINT : COMMA;
+    }
+
+    /** {@return whether a column has a field of this form in the first rows} */
+    static boolean has(CsvScanner rows, int column, Pattern form) {
+        try {
+            for (int row = 0; row < SAMPLED_ROWS && rows.next(); row++) {
+                if (column < rows.fields() && form.matcher(rows.text(column)).matches()) {
+                    return true;
+                }
+            }
+        } catch (InvalidInputException _) {
+            // The broken row is refused when the cursor gets there.
+        }
+        return false;
     }
 
     /** {@return the number as Java writes it, if {@code text} is one whose decimal mark is {@code mark}} */

@@ -18,6 +18,10 @@ class CsvReadingsTest {
             perils;value/n1,2;1.250                               ! t.csv:2: value is "1.250"
             host|value/n192.168.100.200|1.250                     ! t.csv:2: value is "1.250"
             zone,value/n4.10,"1,250"/nsouth,7                     ! t.csv:2: value is "1,250"
+            day,value/n04.10,"1,250"/n31.12,7                     ! t.csv:2: value is "1,250"
+            share,value/n"0,25",250.000                           ! t.csv:2: value is "250.000"
+            rate,value/n"1,5",7/n"12,05",-1.250                   ! t.csv:3: value is "-1.250"
+            tiv,value/n"1.234,5", 250.000 /n7,8                   ! t.csv:2: value is
             key;value/nversion;4.10/nlimit;250.000                ! t.csv:3: value is "250.000"
             key;value/nshare;0.5/nload;1,125                      ! t.csv:3: value is "1,125"
             key;value/nlayers;1,2/nlimit;250,000                  ! t.csv:3: value is "250,000"
@@ -54,6 +58,10 @@ class CsvReadingsTest {
             ,kind,value/n0,value,100/n1,value,250        ! [100.0, 250.0]
             kind,value,/nvalue,1,x/ncost,2,y             ! [1.0, 2.0]
             value,share/n"250,000",0.25/n"120,000",1     ! [250000.0, 120000.0]
+            perils,value/n"1,2",1.250/n"0,1",2.500       ! [1.25, 2.5]
+            perils,value/n"0,12",1.250/n"1,2,3",2.500    ! [1.25, 2.5]
+            share,value/n"0,25",1.250/n"0,5",0.125       ! [1.25, 0.125]
+            day,value,share/n04.10,"1,250",0.5           ! [1250.0]
             value,kind/n1,value/n2,cost                  ! [1.0, 2.0]
             """)
     void readsWhatHasOneReading(String text, String values) {
