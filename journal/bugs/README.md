@@ -38,7 +38,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [code-compiled-before-the-flags](code-compiled-before-the-flags.md): Code that was compiled before Idem was loaded kept its faults.
 - [collector-parts-compare-as-the-same](collector-parts-compare-as-the-same.md): == on the parts of collectors, and on two of a formatter's queries.
 - [commit-too-large-for-the-log](commit-too-large-for-the-log.md): A commit that was too large for the log.
-- [commons-math-resamples-otherwise](commons-math-resamples-otherwise.md): Commons Math resamples otherwise than in plain Java.
+- [commons-math-resamples-otherwise](commons-math-resamples-otherwise.md): Commons Math resampled otherwise than in plain Java.
 - [constructors-escape-static-state](constructors-escape-static-state.md): A hand-made constructor could change a constant that all objects share.
 - [copies-destroyed-between-check-and-commit](copies-destroyed-between-check-and-commit.md): Copies can be destroyed between the leader's check and the commit.
 - [copy-keeps-the-seat-of-a-pair](copy-keeps-the-seat-of-a-pair.md): A copy keeps the seat of a pair.

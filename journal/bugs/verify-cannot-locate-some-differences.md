@@ -14,4 +14,7 @@ In each case the verdict is `different`, with exit code 1.
 **Fix.** None is possible in `verify`. It would take a record with a line for each child and a hash for each request, which grows with the run.
 For wired objects, `--audit` keeps such a record, and `verify --part` and `replay` then name the very request or reply.
 
+Two ways that keep the format were weighed later, again only by reasoning. A second run of the reference repeats the first, so it shows nothing of the recorded run.
+Subtracting each of the reference's children from the sum would name one that is missing altogether, but its parent's history would then usually differ too. It can't name a child that ran otherwise.
+
 **Open** under this page's name. `VerifyCommandTest.aDifferenceAmongChildrenIsLocatedToo` is expected to fail.

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.api.Program;
-import idem.bugs.OpenBug;
 import idem.corpus.Scenario;
 import idem.reference.Reference;
 import idem.testkit.simulation.Simulation;
@@ -67,9 +66,38 @@ class LibrariesTest {
     }
 
     @Test
-    @OpenBug(name = "commons-math-resamples-otherwise", symptom = "median 10.0")
     void aDistributionOverASampleGivesPlainJavasValues() {
         assertThat(endOf(check(Resampling.class))).isEqualTo(new Resampling().compute());
+    }
+
+    /** The library adds up the probabilities in its hash map's order, as if that ascended. */
+    public static final class WrongQuantile extends Scenario {
+        @Override
+        public Object compute() {
+            return new EnumeratedRealDistribution(new double[] {1, 2, 3, 5, 4}).inverseCumulativeProbability(0.5);
+        }
+    }
+
+    @Test
+    void aSamplesQuantileThatIsWrongInPlainJavaFails() {
+        assertThat(new WrongQuantile().compute()).isNotEqualTo(3.0);
+        assertThat(endOf(check(WrongQuantile.class))).contains("halted", "sort the sample first");
+    }
+
+    public static final class SortedSample extends Scenario {
+        @Override
+        public Object compute() {
+            double[] values = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10};
+            var sample = new EnumeratedRealDistribution(values);
+            return Arrays.stream(values)
+                    .mapToObj(value -> (int) sample.inverseCumulativeProbability(value / 10 - 0.05))
+                    .toList();
+        }
+    }
+
+    @Test
+    void aSortedSampleKeepsItsTrueQuantiles() {
+        assertThat(endOf(check(SortedSample.class))).isEqualTo("[1, 2, 3, 4, 5, 6, 7, 8, 9, 10]");
     }
 
     public static final class UnseededDistribution extends Scenario {

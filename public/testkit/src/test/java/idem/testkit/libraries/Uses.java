@@ -12,6 +12,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.MinMaxPriorityQueue;
 import com.google.common.collect.Range;
 import com.google.common.collect.Sets;
 import com.google.common.collect.TreeBasedTable;
@@ -38,6 +39,8 @@ import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 import org.apache.commons.csv.CSVRecord;
 import org.apache.commons.math3.distribution.BetaDistribution;
+import org.apache.commons.math3.distribution.EnumeratedIntegerDistribution;
+import org.apache.commons.math3.distribution.EnumeratedRealDistribution;
 import org.apache.commons.math3.distribution.GammaDistribution;
 import org.apache.commons.math3.distribution.LogNormalDistribution;
 import org.apache.commons.math3.distribution.NormalDistribution;
@@ -72,6 +75,49 @@ import org.ejml.simple.SimpleMatrix;
  */
 public final class Uses {
     private Uses() {}
+
+    /** Multiples of 64 collide, so that the JDK makes a tree of their bucket. */
+    public static final class CommonsMathSamples extends Scenario {
+        private static final EnumeratedRealDistribution CONSTANT =
+                new EnumeratedRealDistribution(new double[] {900, 10, 250, 10, 40, 7000});
+
+        @Override
+        public Object compute() {
+            int[] counts = new int[40];
+            Arrays.setAll(counts, i -> i * 7 % 31 * 64);
+            var whole = new EnumeratedIntegerDistribution(new Well512a(1), counts);
+            var real = new EnumeratedRealDistribution(
+                    new Well512a(2), Arrays.stream(counts).asDoubleStream().toArray());
+            var weighted = new EnumeratedRealDistribution(new double[] {3, 1, 2}, new double[] {1, 1, 1});
+            pause(0);
+            return List.of(
+                    Arrays.toString(whole.sample(12)),
+                    Arrays.toString(real.sample(12)),
+                    real.getNumericalVariance(),
+                    CONSTANT.inverseCumulativeProbability(0.5),
+                    weighted.inverseCumulativeProbability(0.5));
+        }
+    }
+
+    /** Its iterator follows the elements that a removal moves by their identity, which equal boxes share in Idem. */
+    public static final class GuavaMinMaxQueue extends Scenario {
+        @Override
+        public Object compute() {
+            List<Integer> left = new ArrayList<>();
+            for (int step = 3; step < 9; step++) {
+                MinMaxPriorityQueue<Integer> queue = MinMaxPriorityQueue.create();
+                for (int i = 0; i < 24; i++) {
+                    queue.add(1000 + i * step % 29 % 7);
+                }
+                queue.removeIf(number -> number % 3 == 0);
+                pause(0);
+                while (!queue.isEmpty()) {
+                    left.add(queue.removeFirst());
+                }
+            }
+            return left;
+        }
+    }
 
     private static String rounded(double value) {
         return String.format(Locale.ROOT, "%.10g", value);

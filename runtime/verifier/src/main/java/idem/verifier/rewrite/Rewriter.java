@@ -30,6 +30,7 @@ public final class Rewriter {
             rewrite(type, method, hierarchy);
             HandlerGuards.addTo(method, libraries.onlyCaches(type.name));
         }
+        SampleDistributions.adapt(type);
         if ((type.access & Opcodes.ACC_INTERFACE) == 0 && Hierarchy.isPlatform(type.superName)) {
             StableIdentity.addTo(type, hierarchy);
             Substitutes.inherit(type, hierarchy);
