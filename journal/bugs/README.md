@@ -118,6 +118,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [growth-is-noted-too-late](growth-is-noted-too-late.md): A group that had only just grown could be revived by two old disks.
 - [growth-mark-has-a-window](growth-mark-has-a-window.md): Two disks from just before a fourth voter was proposed revived the three.
 - [gzip-cut-between-members](gzip-cut-between-members.md): A gzip file that was cut between two members was read as whole.
+- [half-done-tasks-overflow-the-restore](half-done-tasks-overflow-the-restore.md): Half-done tasks fill a smaller heap before they can be dropped.
 - [handler-guard-names-a-hidden-class](handler-guard-names-a-hidden-class.md): A multi-catch crashed only the reference.
 - [hashmap-subclass-gains-callbacks](hashmap-subclass-gains-callbacks.md): A subclass of HashMap had callbacks that the check did not know.
 - [hashmap-subclass-sequenced-views](hashmap-subclass-sequenced-views.md): A HashMap subclass's own `sequencedKeySet` became its `keySet`.
@@ -291,6 +292,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [parts-pass-forged-children](parts-pass-forged-children.md): Every part passed a forged line of children.
 - [passed-on-tasks-all-run-at-once](passed-on-tasks-all-run-at-once.md): Awaited tasks were all begun at once, and filled the heap.
 - [half-done-tasks-fail-a-run](half-done-tasks-fail-a-run.md): Tasks that a checkpoint had half done filled the heap again.
+- [recovery-does-not-give-up-a-replaced-disk](recovery-does-not-give-up-a-replaced-disk.md): A recovery did not give up a replaced disk until the leader changed.
 - [retry-meets-the-stopped-tasks](retry-meets-the-stopped-tasks.md): A run was tried again while its stopped tasks still held the heap.
 - [pause-ends-a-healthy-run](pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
 - [pause-fails-tasks-that-run-in-turn](pause-fails-tasks-that-run-in-turn.md): One pause failed a run whose tasks ran in turn.
@@ -484,6 +486,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [two-old-disks-lose-saved-run](two-old-disks-lose-saved-run.md): Two old disks of five, and a slow third node, lost a saved run.
 - [two-old-disks-of-a-regrown-cluster](two-old-disks-of-a-regrown-cluster.md): Two old disks revived a group that had grown again.
 - [two-old-founders-of-a-grown-cluster](two-old-founders-of-a-grown-cluster.md): Two old disks among the first three voters revived that group.
+- [two-recovered-foundings-both-serve](two-recovered-foundings-both-serve.md): Two foundings that have each had a recovery both go on serving.
 - [two-runs-restart-a-node-without-end](two-runs-restart-a-node-without-end.md): Two runs could restart a node without end.
 - [two-ups-lose-the-nodes](two-ups-lose-the-nodes.md): After two `cluster up`s at once, `down` could not stop the nodes.
 - [unacked-batches-store-large-values](unacked-batches-store-large-values.md): Small batches that were not yet acked made checkpoints store large values.

@@ -15,8 +15,11 @@ In two tries of two, `submit --key` started another run with exit code 0, and `s
 
 A cluster that was never recovered bars nothing. It has forgotten no run, and a disk there counts as ahead only because its index could not be read.
 
-**Test.** `TrueRecoveryTest.norOnceThatDiskHasFailedToMount` fails without the fix. It now begins with a recovery, as the bug does, and expects an unrelated key to pass only after the next one. The forgotten worker has no test of its own.
+**Test.** `TrueRecoveryTest.norOnceThatDiskHasFailedToMount` fails without the fix. It now begins with a recovery, as the bug does, and expects an unrelated key to pass only after the next one. `norOnceItsWorkerHasBeenForgotten` fails if workers are left out of the fix.
 
 **Cost.** Submissions with unrelated new keys are refused too, until that recovery. In a cluster that was once recovered, so they are after a disk with an unreadable index has been swapped. No format or message changes.
 
 **Left.** Whoever recovers without the disk gives up its keys, as with any disk that misses a recovery. A worker's bar also ends when its record is erased, once 64 workers have gone.
+
+**Open** as `erased-worker-frees-a-forgotten-key`, for the latter. `LedgerTest.aWorkerThatKnewMoreBarsNewKeysHoweverManyGoAfterIt` is expected to fail. It passed once `Roster.forget` kept such a record. That was undone, since it changes
+what a stored entry means: voters of two builds would make different ledgers of one log. It needs a new protocol and format.

@@ -12,4 +12,4 @@
 
 **Cost.** One more small file in memory.
 
-**Left.** By reading, what an abandoned upgrade left beside the memo and in the cluster's folder may make the next upgrade look like a restore, which asks for a recovery. That was not tried.
+What an abandoned upgrade left in the cluster's folder also made the next upgrade look like a restore, which [has been fixed](too-many-stale-disks.md).

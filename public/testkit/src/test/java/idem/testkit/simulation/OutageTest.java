@@ -3,6 +3,7 @@ package idem.testkit.simulation;
 import static idem.testkit.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.engine.run.BlockedReason;
 import idem.engine.run.Phase;
 import idem.engine.run.ShardRecord;
@@ -55,14 +56,23 @@ class OutageTest {
 
     @Test
     void oneThatTookSecondsIsComputedAgainAfterTheLeastWait() {
+        assertThat(waitOfAYoungRunNs()).isBetween(90 * SECOND, 100 * SECOND);
+        assertThat(finishAndCountFreshStarts()).isOne();
+    }
+
+    @Test
+    @OpenBug(name = "run-waits-for-a-lost-checkpoint", symptom = "the wait for the checkpoint")
+    void aYoungRunCarriesOnWithoutWaitingForIt() {
+        assertThat(waitOfAYoungRunNs()).as("the wait for the checkpoint").isLessThan(30 * SECOND);
+    }
+
+    private long waitOfAYoungRunNs() {
         commitSomeWork(0);
         var _ = crashAnOwnerAndItsHolders();
         long crashedNs = script.cluster.timeline.nowNs();
 
         script.runUntil(() -> script.state().execution().ranMs() == 0);
-
-        assertThat(script.cluster.timeline.nowNs() - crashedNs).isBetween(90 * SECOND, 100 * SECOND);
-        assertThat(finishAndCountFreshStarts()).isOne();
+        return script.cluster.timeline.nowNs() - crashedNs;
     }
 
     @Test

@@ -7,6 +7,7 @@ import idem.api.Idem;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
+import idem.bugs.OpenBug;
 import idem.engine.host.MemoryHistory;
 import idem.engine.shard.Tuning;
 import idem.examples.common.Scramble;
@@ -28,6 +29,39 @@ class ParkedTasksTest {
 
         assertThat(Footprint.bytesOnFullestNode(script.cluster)).isLessThan(TASKS / 2 * TABLE_BYTES);
         GatheringTest.assertFinishes(script);
+    }
+
+    @Test
+    @OpenBug(name = "tasks-with-large-arguments-stay-half-done", symptom = "the bytes that were freed")
+    void soAreThoseWithLargeArguments() {
+        Script script = allHalfDone(LargeArguments.class);
+        long before = Footprint.bytesOnFullestNode(script.cluster);
+
+        GatheringTest.fill(script, 0);
+        awaitTwoCommits(script);
+
+        assertThat(before - Footprint.bytesOnFullestNode(script.cluster))
+                .as("the bytes that were freed")
+                .isGreaterThan(TASKS / 2 * TABLE_BYTES);
+    }
+
+    @Test
+    @OpenBug(name = "half-done-tasks-overflow-the-restore", symptom = "the most bytes during the restore")
+    void theirProgressTakesNoRoomDuringThatRestore() {
+        Script script = allHalfDone();
+        long committed = script.state().committedEpoch();
+        List<Long> samples = new ArrayList<>();
+
+        GatheringTest.fill(script, 0);
+        script.runUntil(() -> !script.cluster.nodes.getFirst().host.isSpent());
+        script.runUntil(() -> {
+            samples.add(Footprint.bytesOnFullestNode(script.cluster));
+            return script.state().committedEpoch() > committed;
+        });
+
+        assertThat(samples.stream().reduce(0L, Math::max))
+                .as("the most bytes during the restore")
+                .isLessThan(TASKS / 2 * TABLE_BYTES);
     }
 
     @Test
@@ -70,7 +104,11 @@ class ParkedTasksTest {
     }
 
     private static Script allHalfDone() {
-        Script script = script(AllAwaited.class, 1);
+        return allHalfDone(AllAwaited.class);
+    }
+
+    private static Script allHalfDone(Class<? extends Program> program) {
+        Script script = script(program, 1);
         script.runUntil(() -> script.cluster.timeline.nowNs() > Timeline.SECOND);
         awaitTwoCommits(script);
         assertThat(Footprint.bytesOnFullestNode(script.cluster)).isGreaterThan(TASKS * TABLE_BYTES);
@@ -108,21 +146,40 @@ class ParkedTasksTest {
     public static final class AllAwaited implements Program {
         @Override
         public void wire(Wiring wiring) {
-            Publisher results = wiring.publisher("total");
-            Counter counter = wiring.create("counter", Counter.class, steps -> Idem.task(Counter::withTable, steps));
-            wiring.create("adder", Runnable.class, () -> {
-                        List<Future<Long>> counts = new ArrayList<>();
-                        for (int i = 0; i < TASKS; i++) {
-                            counts.add(counter.count(100_000 + i));
-                        }
-                        long total = 0;
-                        for (Future<Long> count : counts) {
-                            total += count.get();
-                        }
-                        results.publish("total", Long.toString(total));
-                    })
-                    .run();
+            addUp(wiring, steps -> Idem.task(Counter::withTable, steps));
         }
+    }
+
+    public static final class LargeArguments implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            addUp(wiring, steps -> {
+                int[] argument = new int[1_100_000];
+                argument[0] = steps;
+                return Idem.task(LargeArguments::count, argument);
+            });
+        }
+
+        private static long count(int[] argument) {
+            return Counter.withTable(argument[0]) + argument[1];
+        }
+    }
+
+    private static void addUp(Wiring wiring, Counter starter) {
+        Publisher results = wiring.publisher("total");
+        Counter counter = wiring.create("counter", Counter.class, starter);
+        wiring.create("adder", Runnable.class, () -> {
+                    List<Future<Long>> counts = new ArrayList<>();
+                    for (int i = 0; i < TASKS; i++) {
+                        counts.add(counter.count(100_000 + i));
+                    }
+                    long total = 0;
+                    for (Future<Long> count : counts) {
+                        total += count.get();
+                    }
+                    results.publish("total", Long.toString(total));
+                })
+                .run();
     }
 
     /** The first task begins while its caller waits for another node, and is half done when the second is awaited. */

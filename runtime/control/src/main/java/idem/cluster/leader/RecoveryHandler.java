@@ -327,8 +327,7 @@ final class RecoveryHandler {
     private Stream<Map.Entry<String, IndexProgress>> knownOn(
             Ledger ledger, Predicate<NodeRecord> which, BiPredicate<IndexProgress, RunRecord> exceeds) {
         return ledger.roster().disks().stream()
-                .filter(which.and(node -> node.standing() != NodeState.REMOVED
-                        && (node.standing() != NodeState.FORGOTTEN || isMissed(node, ledger))))
+                .filter(which.and(node -> !isGivenUp(node, ledger)))
                 .flatMap(node -> Stream.ofNullable(reportOf(node)))
                 .flatMap(report -> report.known().entrySet().stream())
                 .filter(known -> !ledger.deletions()
@@ -337,6 +336,16 @@ final class RecoveryHandler {
                 .filter(known -> ledger.runWithIdentity(known.getKey())
                         .map(run -> exceeds.test(known.getValue(), run))
                         .orElse(true));
+    }
+
+    private static boolean isGivenUp(NodeRecord node, Ledger ledger) {
+        return switch (node.standing()) {
+            case LIVE, SUSPECTED -> false;
+            case REMOVED -> true;
+            case FORGOTTEN -> !isMissed(node, ledger);
+            case REPLACED ->
+                node.changedAt() < ledger.roster().lineage().recovered().version();
+        };
     }
 
     private static boolean isMissed(NodeRecord node, Ledger ledger) {

@@ -3,6 +3,7 @@ package idem.cluster.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import idem.bugs.OpenBug;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
 import idem.engine.checkpoint.Layer;
@@ -70,6 +71,25 @@ class LedgerTest {
                 .extracting(NodeRecord::disk)
                 .isEqualTo(IntStream.range(64, 140).boxed().toList());
         assertThat(roster.disk(70)).map(NodeRecord::who).contains(worker(70, 2));
+    }
+
+    @Test
+    @OpenBug(name = "erased-worker-frees-a-forgotten-key", symptom = "the disks that bar new keys")
+    void aWorkerThatKnewMoreBarsNewKeysHoweverManyGoAfterIt() {
+        Ledger ledger = Ledger.EMPTY
+                .apply(new Entry.TermBegun(1))
+                .apply(new Entry.EndRecovery(ClusterGeneration.FIRST))
+                .apply(new Entry.JoinAhead(worker(0, 1)));
+        for (int node = 0; node < 100; node++) {
+            ledger = ledger.apply(new Entry.Join(worker(node + 1, 1)))
+                    .apply(new Entry.Suspect(List.of(node)))
+                    .apply(new Entry.Forget(List.of(node)));
+        }
+
+        Roster roster = ledger.roster();
+        assertThat(roster.disks().stream().filter(disk -> disk.vanishedAheadSinceRecovery(roster.lineage())))
+                .as("the disks that bar new keys")
+                .hasSize(1);
     }
 
     @Test

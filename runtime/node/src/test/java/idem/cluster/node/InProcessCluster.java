@@ -111,11 +111,16 @@ final class InProcessCluster implements AutoCloseable {
 
     void start(List<Address> nodes) throws IOException {
         for (Address address : nodes) {
-            running.put(
-                    address,
-                    NodeRunner.start(new NodeSettings(
-                            config, address, address.toString(), data(address), 1, true, false, memory)));
+            running.put(address, NodeRunner.start(settingsOf(address)));
         }
+    }
+
+    void startWorker(Address address) throws IOException {
+        running.put(address, NodeRunner.start(settingsOf(address).withRole(true, "")));
+    }
+
+    private NodeSettings settingsOf(Address address) {
+        return new NodeSettings(config, address, address.toString(), data(address), 1, true, false, memory);
     }
 
     /** Stops nodes at the same moment, so that none of them is replaced while the others still run. */

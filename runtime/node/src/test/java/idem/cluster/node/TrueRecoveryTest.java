@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.DiskReconciliation;
+import idem.cluster.ledger.NodeState;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunOptions;
@@ -176,6 +177,58 @@ class TrueRecoveryTest {
     }
 
     @Test
+    void norOnceItsWorkerHasBeenForgotten() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            List<Address> founders = cluster.addresses();
+            recover(cluster);
+            Address worker = diskThatKnows(cluster, forgottenRunWithKey("nightly"));
+            cluster.startWorker(worker);
+            cluster.awaitStatus(status -> status.settled()
+                    && status.live().stream().anyMatch(node -> node.account() == DiskReconciliation.AHEAD));
+
+            cluster.kill(List.of(worker));
+            cluster.awaitSettled(3);
+            cluster.awaitStatus(
+                    status -> status.nodes().stream().anyMatch(node -> node.standing() == NodeState.FORGOTTEN));
+
+            assertThat(submitWithKey("nightly", cluster))
+                    .as("the key, under the leader that has the worker's report")
+                    .isInstanceOf(Reply.Refused.class);
+            cluster.kill(founders);
+            cluster.start(founders);
+            assertThat(submitWithKey("nightly", cluster))
+                    .as("the key, under a later leader")
+                    .isInstanceOf(Reply.Refused.class)
+                    .asString()
+                    .contains("the disk which was at " + worker);
+
+            recover(cluster);
+            assertThat(submitWithKey("weekly", cluster)).isInstanceOf(Reply.Submitted.class);
+        }
+    }
+
+    @Test
+    void aRecoveryGivesUpAReplacedDiskThoughTheLeaderHasItsReport() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            recover(cluster);
+            Address worker = diskThatKnows(cluster, forgottenRunWithKey("nightly"));
+            cluster.startWorker(worker);
+            cluster.awaitStatus(status -> !status.forgotten().isEmpty());
+            cluster.kill(List.of(worker));
+            cluster.wipe(worker);
+            cluster.startWorker(worker);
+            cluster.awaitStatus(
+                    status -> status.nodes().stream().anyMatch(node -> node.standing() == NodeState.REPLACED));
+            assertThat(submitWithKey("nightly", cluster)).isInstanceOf(Reply.Refused.class);
+
+            recover(cluster);
+
+            assertThat(cluster.client.status().forgotten()).isEmpty();
+            assertThat(submitWithKey("nightly", cluster)).isInstanceOf(Reply.Submitted.class);
+        }
+    }
+
+    @Test
     void aDiskThatHasBeenRemovedNoLongerAsksForARecovery() throws Exception {
         try (var cluster = new InProcessCluster(root, 3)) {
             startDiskThatKnows(cluster, forgottenRunWithKey("nightly"));
@@ -270,10 +323,14 @@ class TrueRecoveryTest {
     }
 
     private static void startDiskThatKnows(InProcessCluster cluster, RunListing run) throws IOException {
+        cluster.start(List.of(diskThatKnows(cluster, run)));
+    }
+
+    private static Address diskThatKnows(InProcessCluster cluster, RunListing run) throws IOException {
         Address survivor = cluster.newAddress();
         Node.format(cluster.config, survivor, cluster.data(survivor));
         new ResultIndex(DataFolder.indexIn(cluster.data(survivor))).keep(List.of(run));
-        cluster.start(List.of(survivor));
+        return survivor;
     }
 
     private static RunListing forgottenRunWithKey(String key) {

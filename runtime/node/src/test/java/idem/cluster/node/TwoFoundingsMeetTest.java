@@ -2,6 +2,7 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.Reply;
@@ -13,6 +14,7 @@ import idem.engine.run.Phase;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -100,11 +102,39 @@ class TwoFoundingsMeetTest {
         InProcessCluster.await(() -> askOthers(new Request.Remove(founder)).anyMatch(Reply.Done.class::isInstance));
         heal();
 
-        var who = (Reply.Identified) ask(founder, new Request.Identify());
-        var asWhenItStarts = new Request.Join(who.who(), who.who().life(), CommitWatermark.NONE);
+        Request asWhenItStarts = joinFromAnotherFounding(founder);
         InProcessCluster.await(() -> askOthers(asWhenItStarts).anyMatch(Reply.NotYet.FOUNDED_AGAIN::equals));
 
         awaitBothClosed();
+    }
+
+    @Test
+    @OpenBug(name = "two-recovered-foundings-both-serve", symptom = "what the two leaders tell each other's nodes")
+    void onlyOneTakesInTheOthersNodesIfBothHaveBeenRecovered() throws Exception {
+        DeletedRunsTest.recover(cluster);
+        cluster.awaitSettled(4);
+        foundAgainOutOfReach();
+        InProcessCluster.await(() -> ask(founder, new Request.EndRecovery()) instanceof Reply.Done);
+
+        assertThat(List.of(verdictOn(founder, others), verdictOn(others.getFirst(), List.of(founder))))
+                .as("what the two leaders tell each other's nodes")
+                .contains(Reply.NotYet.FOUNDED_AGAIN);
+    }
+
+    private Reply verdictOn(Address stranger, List<Address> group) {
+        Request join = joinFromAnotherFounding(stranger);
+        List<Reply> verdicts = new ArrayList<>();
+        InProcessCluster.await(() -> verdicts.addAll(group.stream()
+                .map(node -> ask(node, join))
+                .filter(reply -> reply instanceof Reply.Superseded || reply.equals(Reply.NotYet.FOUNDED_AGAIN))
+                .toList()));
+        return verdicts.getFirst();
+    }
+
+    /** The node's life stands in for the number of its history. */
+    private Request joinFromAnotherFounding(Address node) {
+        var who = (Reply.Identified) ask(node, new Request.Identify());
+        return new Request.Join(who.who(), who.who().life(), CommitWatermark.NONE);
     }
 
     private void foundAgainOutOfReach() throws IOException {
