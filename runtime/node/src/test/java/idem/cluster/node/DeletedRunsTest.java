@@ -314,7 +314,7 @@ class DeletedRunsTest {
             String run = recoverWithout(
                     cluster,
                     identity -> cluster.client.hold(identity, "audit"),
-                    identity -> cluster.ask(new Request.Hold(identity, "", Long.MAX_VALUE / 4)));
+                    identity -> cluster.carryOut(new Request.Hold(identity, "", Long.MAX_VALUE / 4)));
             cluster.client.hold(run, "lawsuit");
 
             cluster.start(cluster.config.founders().subList(1, 3));
@@ -363,7 +363,7 @@ class DeletedRunsTest {
             String run = recoverWithout(
                     cluster,
                     _ -> {},
-                    identity -> cluster.ask(new Request.Restore(
+                    identity -> cluster.carryOut(new Request.Restore(
                             new RunListing(1, identity, null, null, List.of(), List.of(), unnamed), null, false)));
             cluster.client.delete(run);
 
@@ -383,15 +383,15 @@ class DeletedRunsTest {
             LeavingDisksTest.squares(cluster);
             String run = cluster.client.status().runs().getFirst().identity();
             var hold = Request.Hold.after(cluster.client.status(), run, "audit");
-            cluster.ask(hold);
+            cluster.carryOut(hold);
             var release = Request.Hold.after(cluster.client.status(), run, "");
-            cluster.ask(release);
+            cluster.carryOut(release);
             assertThat(cluster.client.status().runs().getFirst().hold()).isEmpty();
             cluster.client.hold(run, "lawsuit");
 
-            cluster.ask(release);
+            cluster.carryOut(release);
             assertThatThrownBy(() -> cluster.client.delete(run)).hasMessageContaining("lawsuit");
-            cluster.ask(hold);
+            cluster.carryOut(hold);
             assertThatThrownBy(() -> cluster.client.delete(run)).hasMessageContaining("lawsuit");
 
             cluster.client.hold(run, "");
@@ -419,7 +419,7 @@ class DeletedRunsTest {
         List<RunStatus> runs = cluster.client.status().runs();
         cluster.client.delete(runs.get(0).identity());
         cluster.client.hold(runs.get(1).identity(), "audit");
-        cluster.ask(new Request.Safeguard(
+        cluster.carryOut(new Request.Safeguard(
                 new Safeguards(Safeguards.Setting.UNSET, Safeguards.Setting.of("true", 1)), true));
         ClusterStatus status = cluster.client.status();
         assertThat(status.safeguards().confirms()).isTrue();

@@ -200,6 +200,11 @@ final class InProcessCluster implements AutoCloseable {
                 .orElse(null);
     }
 
+    /** Repeats a request until the leader says that it is done, as a client would. */
+    void carryOut(Request request) {
+        await(() -> ask(request) instanceof Reply.Done);
+    }
+
     /** Puts a request to one node. */
     CompletableFuture<Reply> send(Address node, Request request) {
         return calls.send(node, request, PATIENCE);
