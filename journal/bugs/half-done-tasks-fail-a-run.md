@@ -20,3 +20,4 @@ showed the bug only at times. With 60 passes over the large table in place of 10
 The work on the dropped tasks is done twice.
 
 **Left.** The bug stays open. On cores that were overloaded severalfold, `HalfDoneTasksTest` still failed in three runs of eleven, at least twice after the run had gone back to its checkpoint. So it keeps its mark.
+In the one failure whose log was kept, the node restarted for its full heap, and stopped the run 7 s after it had joined again. So the restore itself may fill the heap, before any task is dropped. That was not confirmed.

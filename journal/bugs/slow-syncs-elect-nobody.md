@@ -28,6 +28,6 @@ After two slow votes, a replica still waited for as long as its new allowance, 1
 A replica without a leader now starts again at once if two votes in a row have outlasted its allowance by a second (`ElectionTimeouts.isOutlastedBy`). With that alone, twenty runs had a leader after 19 to 57 s.
 
 In the slowest, a node had stood in one term and voted in the next, and had counted those votes apart. It learned a round later than the rest, and its failed bid reset their long timers. A node now counts each vote that it asks for as its own too.
-Twenty runs on a busy machine then had a leader after 20 to 30 s. `SlowVotesTest` is unchanged, and `ElectionTimeoutsTest` and `RoundTripsTest` have a case each.
+Twenty runs on a busy machine then had a leader after 20 to 30 s. A tester measured 37 to 120 s with such syncs under load. `SlowVotesTest` is unchanged, and `ElectionTimeoutsTest` and `RoundTripsTest` have a case each.
 
 **Cost.** A starved node that has no leader, and has seen two votes of over a second, starts its replica again sooner than it did. No format or message changes.
