@@ -475,6 +475,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [too-many-stale-disks](too-many-stale-disks.md): Voters whose disks all go back serve the older state.
 - [translated-errors-hide-a-refusal](translated-errors-hide-a-refusal.md): In another language, a refused connection was not recognised.
 - [trap-in-an-initializer-is-silent](trap-in-an-initializer-is-silent.md): A forbidden call in a library's initializer silently changed the answer.
+- [trims-hide-a-shared-receipt](trims-hide-a-shared-receipt.md): After many equal runs, an older one's manifest lacked its receipt.
 - [tripwire-fails-a-run-that-fits](tripwire-fails-a-run-that-fits.md): A run that filled under half of the heap was stopped for lack of memory.
 - [twin-names-the-wrong-object](twin-names-the-wrong-object.md): A disagreement with a twin named an object that was only sent the difference.
 - [twin-nodes-empty-the-queue](twin-nodes-empty-the-queue.md): Idle nodes for twins let every run out of the queue.

@@ -139,6 +139,7 @@ public final class Leadership implements BlobCatalogue {
                 replicationCheck,
                 confirmations,
                 planCheck,
+                blobs,
                 new FirstWirings(term, clock, buildCalls, replicationCheck));
         this.deletions = new DeletionHandler(term, indexes, ports);
         this.access = new AccessHandler(

@@ -1,5 +1,6 @@
 package idem.cluster.leader;
 
+import idem.cluster.ledger.BlobTracker;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.Keys;
@@ -47,6 +48,7 @@ final class RunHandler {
     private final ReplicationCheck replicationCheck;
     private final SaveConfirmer confirmations;
     private final PlanCheck planCheck;
+    private final BlobTracker tracker;
     private final FirstWirings firstWirings;
     private final List<Watcher> watchers = new ArrayList<>();
 
@@ -64,10 +66,12 @@ final class RunHandler {
             ReplicationCheck replicationCheck,
             SaveConfirmer confirmations,
             PlanCheck planCheck,
+            BlobTracker tracker,
             FirstWirings firstWirings) {
         this.firstWirings = firstWirings;
         this.confirmations = confirmations;
         this.planCheck = planCheck;
+        this.tracker = tracker;
         this.rewirer = rewirer;
         this.replicationCheck = replicationCheck;
         this.term = term;
@@ -225,8 +229,8 @@ final class RunHandler {
         return new RunStatus(
                 run.id(),
                 run.identity(),
-                run.origin().withBlobs(ledger::locate),
-                ledger.locate(state.plan()),
+                run.origin().withBlobs(blob -> tracker.locate(ledger, blob)),
+                tracker.locate(ledger, state.plan()),
                 state.phase(),
                 state.results().size(),
                 run.unconfirmed(),
@@ -237,7 +241,7 @@ final class RunHandler {
                 run.isAdmitted()
                         ? rewirer.blockedReason(run).orElseGet(() -> coordinators.blockedReason(run.id()))
                         : "",
-                outcome == null ? null : ledger.locate(outcome),
+                outcome == null ? null : tracker.locate(ledger, outcome),
                 run.isRunning() ? "" : state.error(),
                 IntStream.range(0, state.execution().shards().size())
                         .mapToObj(state::ownerOf)
@@ -265,7 +269,7 @@ final class RunHandler {
         List<SavedResult> news =
                 results.subList(Math.clamp(watch.knownResults(), 0, results.size()), results.size()).stream()
                         .limit(IndexUpdate.MOST_RESULTS)
-                        .map(result -> result.withChunks(ledger::locate))
+                        .map(result -> result.withChunks(chunk -> tracker.locate(ledger, chunk)))
                         .toList();
         var reply = new Reply.Watched(status(run, ledger), news, replicas.addresses());
         var _ = confirmations.of(run).thenRun(() -> watcher.reply().complete(reply));

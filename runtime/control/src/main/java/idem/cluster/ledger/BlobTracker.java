@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlobTracker {
     private Tally tally = new Tally();
+    private volatile BlobTable latest = BlobTable.EMPTY;
 
     /** The first call goes through every result. A ledger may be older than the last one. */
     public synchronized BlobTable of(Ledger ledger) {
@@ -25,7 +26,16 @@ public final class BlobTracker {
         tally = new Tally();
         following.follow(ledger);
         tally = following;
+        latest = following.table;
         return following.table;
+    }
+
+    /**
+     * Does as {@link Ledger#locate}, and adds the holders that other runs gave the same bytes when a table was last made. Their copies
+     * may have replaced all of this run's. It never blocks.
+     */
+    public BlobRef locate(Ledger ledger, BlobRef blob) {
+        return ledger.locate(blob).alsoOn(latest.holdersOf(blob.sha256()));
     }
 
     private static final class Tally {

@@ -292,8 +292,7 @@ public final class ClusterClient implements AutoCloseable {
     /** Does the same as {@link #fetch}, but returns nothing if no disk holds the blob any more. */
     public Optional<byte[]> fetchUnlessGone(BlobRef blob) {
         try {
-            // A recovery gives no holder to a blob that it did not find.
-            return blob.holders().isEmpty() ? Optional.empty() : Optional.of(fetch(blob));
+            return Optional.of(fetch(blob));
         } catch (ClusterException e) {
             if (e.getCause() instanceof BlobGoneException) {
                 return Optional.empty();
