@@ -30,5 +30,6 @@ Both work on ledgers that already have such records.
 So `Recomputation` still reads an emptied record as a known loss. By reasoning alone, a recovery might then not start a running run over for a result whose record was emptied and whose copies were later all lost.
 
 **Test.** `SharedBlobsTest` runs one program eleven times in the simulator, and `ReceiptWithoutHoldersTest` asks a real node. Each failed without its half of the fix.
+On five node processes, six runs of `hello`, with a restart of all nodes and 38 s between them, took the receipt from the first run's manifest. On the same disks the fixed build gave it back.
 
 **Cost.** For a blob that really is lost, a question to the leader and one to each live disk.
