@@ -263,6 +263,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [old-note-in-a-read-only-folder-bars-a-disk](old-note-in-a-read-only-folder-bars-a-disk.md): A note in a folder that had become read-only kept a disk out.
 - [old-tombstone-beats-a-hold](old-tombstone-beats-a-hold.md): A tombstone that returns deletes a held run.
 - [older-disk-brings-a-released-hold-back](older-disk-brings-a-released-hold-back.md): An older disk brings a released hold back.
+- [once-stopped-neighbour-keeps-a-greedy-run](once-stopped-neighbour-keeps-a-greedy-run.md): A greedy run never failed beside a neighbour that had once been stopped.
 - [one-bad-folder-stops-results-data](one-bad-folder-stops-results-data.md): One damaged folder kept `results --data` from the others.
 - [one-bad-node-stops-cluster-up](one-bad-node-stops-cluster-up.md): `cluster up` killed every node if one could not start.
 - [one-change-leaves-for-each-sync](one-change-leaves-for-each-sync.md): The log of changes let one caller go for each sync.
@@ -441,6 +442,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [small-shared-parts-are-copied](small-shared-parts-are-copied.md): Small parts of a shared value count as each holder's own.
 - [snapshot-takes-the-logs-room](snapshot-takes-the-logs-room.md): A snapshot that had no room took what was left for the log.
 - [some-runs-fail-in-an-upgrade](some-runs-fail-in-an-upgrade.md): A run whose wiring had read over 256 MiB failed in an upgrade.
+- [sorted-sample-quantile-one-too-high](sorted-sample-quantile-one-too-high.md): A sorted sample's quantile was one value too high.
 - [spawn-rules-skipped](spawn-rules-skipped.md): The rules on a child's interface were skipped when reflection threw.
 - [spill-restart-says-null](spill-restart-says-null.md): A restart for an unreadable spill gave `null` as its reason.
 - [spilling-node-waits-for-a-commit](spilling-node-waits-for-a-commit.md): A node that spills can still stop its objects for a commit.

@@ -15,6 +15,7 @@ import idem.verifier.program.CheckedProgram;
 import idem.verifier.refusal.Refusal;
 import idem.verifier.refusal.RefusalCode;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 import org.apache.commons.math3.distribution.EnumeratedRealDistribution;
 import org.apache.commons.math3.distribution.NormalDistribution;
@@ -98,6 +99,30 @@ class LibrariesTest {
     @Test
     void aSortedSampleKeepsItsTrueQuantiles() {
         assertThat(endOf(check(SortedSample.class))).isEqualTo("[1, 2, 3, 4, 5, 6, 7, 8, 9, 10]");
+    }
+
+    public static final class OnSteps extends Scenario {
+        @Override
+        public Object compute() {
+            double[] withGap = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, Double.NaN};
+            return List.of(
+                    new EnumeratedRealDistribution(new double[] {1, 2, 3, 4}).inverseCumulativeProbability(0.75),
+                    new EnumeratedRealDistribution(withGap).inverseCumulativeProbability(0.9));
+        }
+    }
+
+    public static final class UnsortedOnAStep extends Scenario {
+        @Override
+        public Object compute() {
+            return new EnumeratedRealDistribution(new double[] {1, 2, 4, 3}).inverseCumulativeProbability(0.75);
+        }
+    }
+
+    @Test
+    void aQuantileOnAStepIsNeverTheUpperNeighbour() {
+        assertThat(endOf(check(OnSteps.class))).isEqualTo("[3.0, 11.0]");
+        assertThat(new UnsortedOnAStep().compute()).isEqualTo(4.0);
+        assertThat(endOf(check(UnsortedOnAStep.class))).contains("halted", "sort the sample first");
     }
 
     public static final class UnseededDistribution extends Scenario {

@@ -42,6 +42,9 @@ final class AdmissionPolicy {
     private static final long MOST_SETTLE_MS = 3_600_000;
     private static final int MOST_DOUBLINGS = 8;
 
+    /** A hungry neighbour excuses a run for this many more stops than it has had itself. */
+    private static final int EXCUSED_STOPS = 3;
+
     static final Comparator<Run> QUEUE_ORDER =
             Comparator.comparingInt(Run::priority).reversed().thenComparingLong(Run::id);
 
@@ -120,7 +123,9 @@ final class AdmissionPolicy {
     private static boolean isSuspect(Run run, List<Run> running) {
         return run.overflow == Overflow.WITNESSED
                 && run.ticket.attempt() > 1
-                && running.stream().noneMatch(other -> other.ticket.isHungry());
+                && running.stream()
+                        .noneMatch(other -> other.ticket.isHungry()
+                                && run.ticket.attempt() <= other.ticket.attempt() + EXCUSED_STOPS);
     }
 
     private static List<Run> next(List<Run> queued, List<Run> running, Load load) {

@@ -109,6 +109,15 @@ class AdmissionPolicyTest {
                 .isEmpty();
     }
 
+    @Test
+    void aNeighbourThatWasOnceStoppedDoesNotExcuseItForEver() {
+        Run onceStopped = run(1, new QueueTicket(false, 1, true, 6000), HOUR_MS);
+
+        assertThat(tickets(IDLE, onceStopped, witnessed(4, CLEARING_MS))).isEmpty();
+        assertThat(AdmissionPolicy.decide(List.of(onceStopped, witnessed(5, CLEARING_MS)), IDLE))
+                .isEqualTo(new Decision.Fail(2));
+    }
+
     private static Run[] some(int running, int queued) {
         List<Run> runs = new ArrayList<>();
         LongStream.rangeClosed(1, running + queued)

@@ -30,8 +30,8 @@ public final class SampleCounts {
     }
 
     /**
-     * {@return the library's quantile, if it is one of the sample} The library takes its map's order for ascending.
-     * Where that misleads it, a sorted sample gets its true quantile, and any other fails.
+     * {@return the sample's true quantile} The library takes its map's order for ascending. Where that misleads it, a sample
+     * that is not sorted fails.
      *
      * @param counts null if the program gave the values in an order of its own
      */
@@ -42,14 +42,24 @@ public final class SampleCounts {
         double below = 0;
         double above = 0;
         double all = 0;
+        double last = Double.NEGATIVE_INFINITY;
+        boolean isSorted = true;
         for (Map.Entry<Double, Integer> count : counts.entrySet()) {
-            below += count.getKey() < quantile ? count.getValue() : 0;
-            above += count.getKey() > quantile ? count.getValue() : 0;
+            below += Double.compare(count.getKey(), quantile) < 0 ? count.getValue() : 0;
+            above += Double.compare(count.getKey(), quantile) > 0 ? count.getValue() : 0;
             all += count.getValue();
+            isSorted &= Double.compare(count.getKey(), last) >= 0;
+            last = count.getKey();
         }
-        double slack = ROUNDING * counts.size();
-        boolean isWrong = below / all > probability + slack || above / all > 1 - probability + slack;
-        return isWrong ? quantileOfSorted(probability, counts, all) : quantile;
+        if (isSorted) {
+            return quantileOfSorted(probability, counts, all);
+        }
+        if ((below > 0 && below / all >= probability) || above / all > 1 - probability + ROUNDING * counts.size()) {
+            throw new Error(Unavailable.message(
+                    "EnumeratedRealDistribution.inverseCumulativeProbability",
+                    "the library would give a wrong quantile at " + probability + "; sort the sample first"));
+        }
+        return quantile;
     }
 
     /** Rounds as the library does, since that decides between two neighbours where the probability falls on a step. */
@@ -57,11 +67,6 @@ public final class SampleCounts {
         double last = Double.NEGATIVE_INFINITY;
         double total = 0;
         for (Map.Entry<Double, Integer> count : counts.entrySet()) {
-            if (Double.compare(count.getKey(), last) < 0) {
-                throw new Error(Unavailable.message(
-                        "EnumeratedRealDistribution.inverseCumulativeProbability",
-                        "the library would give a wrong quantile at " + probability + "; sort the sample first"));
-            }
             last = count.getKey();
             total += count.getValue() / all;
         }
