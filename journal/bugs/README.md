@@ -323,6 +323,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recover-skips-a-run-in-the-backup](recover-skips-a-run-in-the-backup.md): A recovery left out the later results of a run that was running in the backup.
 - [recover-takes-over-the-submitted-file](recover-takes-over-the-submitted-file.md): After root had recovered a cluster, its owner's runs were no longer noted.
 - [recovered-second-founding-loses-to-the-old-side](recovered-second-founding-loses-to-the-old-side.md): A recovery that kept a second founding did not fence the first.
+- [two-recovered-foundings-both-serve](two-recovered-foundings-both-serve.md): Two foundings that had each been recovered both went on serving.
 - [recovered-twin-asks-for-recoveries](recovered-twin-asks-for-recoveries.md): A recovered twin kept asking for another recovery.
 - [recovery-adds-results-to-a-cancelled-run](recovery-adds-results-to-a-cancelled-run.md): A recovery added results to a run that was cancelled before the backup.
 - [recovery-cannot-fence-a-cut-off-majority](recovery-cannot-fence-a-cut-off-majority.md): A majority that is cut off from a recovery goes on serving.

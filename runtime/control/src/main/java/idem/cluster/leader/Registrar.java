@@ -2,7 +2,6 @@ package idem.cluster.leader;
 
 import idem.cluster.index.IndexFollower;
 import idem.cluster.ledger.Entry;
-import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
@@ -16,7 +15,6 @@ import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
-import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.DistinctLog;
 import idem.cluster.transport.RunSerial;
 import idem.engine.ports.BlobRef;
@@ -163,10 +161,7 @@ final class Registrar {
 
     /** Only a recovery decides which of two foundings goes on. Until then clients may take this one for the other. */
     private CompletableFuture<Reply> meetOtherFounding(Address node) {
-        Ledger ledger = term.ledger();
-        boolean recovered = !calls.generation().equals(ClusterGeneration.FIRST)
-                || !ledger.roster().lineage().recovered().equals(LeaderHistory.Point.START);
-        if (recovered || admitsOtherFoundings) {
+        if (term.ledger().roster().lineage().followsRecovery(calls.generation()) || admitsOtherFoundings) {
             return term.read().thenApply(_ -> new Reply.Superseded());
         }
         ofOtherHistories.add(node);

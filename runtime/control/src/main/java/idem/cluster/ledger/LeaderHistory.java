@@ -1,6 +1,7 @@
 package idem.cluster.ledger;
 
 import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterGeneration;
 import idem.verifier.stored.Tag;
 import java.util.List;
 import java.util.Set;
@@ -60,6 +61,11 @@ public record LeaderHistory(
         return IntStream.range(1, reigns.size())
                 .anyMatch(next -> reigns.get(next - 1).draw() == other.draw()
                         && reigns.get(next).firstVersion() <= Math.min(other.version(), recovered.version()));
+    }
+
+    /** Says whether a recovery has made or kept the group that has this history in that generation. */
+    public boolean followsRecovery(ClusterGeneration generation) {
+        return !generation.equals(ClusterGeneration.FIRST) || !recovered.equals(Point.START);
     }
 
     /** Returns a lineage that knows only the latest few leaders. */

@@ -46,7 +46,7 @@ final class Gossip {
         void hint(Leader leader);
 
         /** Hears from a node of another founding of the cluster. */
-        void meet(Address node, Leader itsLeader);
+        void meet(Address node, View.Stamp theirs);
     }
 
     private final Transport transport;
@@ -105,7 +105,7 @@ final class Gossip {
 
     private void reconcile(Address with, View held, View.Stamp theirs) {
         if (theirs.history() != held.stamp().history()) {
-            holder.meet(with, theirs.leader());
+            holder.meet(with, theirs);
         } else if (held.stamp().isAfter(theirs)) {
             sendTo(List.of(with), new Update(held.after(theirs.version(), directory.records()), false));
         } else if (theirs.isAfter(held.stamp())) {

@@ -113,7 +113,7 @@ public final class Membership {
         search = new LeaderSearch(config, calls, directory, loop);
         joiner = new Joiner(calls, search, loop, events);
         gossip = new Gossip(transport, directory, events, loop, crowded);
-        otherFoundings = new OtherFoundings(calls, loop, events);
+        otherFoundings = new OtherFoundings(calls, loop, events, () -> currentLeader() == null ? null : view);
         health = new Health(transport, comingPauseMs, events);
     }
 
@@ -363,8 +363,8 @@ public final class Membership {
         }
 
         @Override
-        public void meet(Address node, Leader itsLeader) {
-            otherFoundings.meet(node, itsLeader, () -> gossip.compareWith(node));
+        public void meet(Address node, View.Stamp theirs) {
+            otherFoundings.meet(node, theirs, () -> gossip.compareWith(node));
         }
 
         @Override

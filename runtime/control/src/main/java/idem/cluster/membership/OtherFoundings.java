@@ -1,8 +1,8 @@
 package idem.cluster.membership;
 
 import idem.cluster.protocol.Calls;
-import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.View;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
@@ -10,6 +10,7 @@ import idem.cluster.transport.DistinctLog;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * join the other, and both would go on serving.
  *
  * <p>A node that hears from the other founding asks its leader to join. If that has been recovered, the node changes over. If not,
- * the request closes that group to clients, and the node answers the gossip, so that the same is done to its own. It runs on the loop.
+ * the request closes that group to clients, and the node answers the gossip, so that the same is done to its own.
+ * If both have been recovered, only the nodes of the lower history change over. It runs on the loop.
  */
 final class OtherFoundings {
     /** Two nodes would otherwise answer each other without a pause. */
@@ -26,27 +28,30 @@ final class OtherFoundings {
     private final Calls calls;
     private final Loop loop;
     private final Joiner.Candidate applicant;
+    private final Supplier<@Nullable View> ledView;
     private final Set<Address> beingMet = new HashSet<>();
     private final DistinctLog log = new DistinctLog();
 
-    OtherFoundings(Calls calls, Loop loop, Joiner.Candidate applicant) {
+    /** @param ledView gives the node's view, or null while it doubts that its own side has a leader */
+    OtherFoundings(Calls calls, Loop loop, Joiner.Candidate applicant, Supplier<@Nullable View> ledView) {
         this.calls = calls;
         this.loop = loop;
         this.applicant = applicant;
+        this.ledView = ledView;
     }
 
-    void meet(Address node, Leader itsLeader, Runnable answer) {
+    void meet(Address node, View.Stamp theirs, Runnable answer) {
         if (!beingMet.add(node)) {
             return;
         }
-        var _ = calls.send(itsLeader.address(), applicant.application(), Timeouts.ANSWER)
-                .whenCompleteAsync((reply, _) -> conclude(node, reply, answer), loop);
+        var _ = calls.send(theirs.leader().address(), applicant.application(), Timeouts.ANSWER)
+                .whenCompleteAsync((reply, _) -> conclude(node, theirs, reply, answer), loop);
     }
 
-    private void conclude(Address node, @Nullable Reply reply, Runnable answer) {
+    private void conclude(Address node, View.Stamp theirs, @Nullable Reply reply, Runnable answer) {
         loop.after(GAP, () -> beingMet.remove(node));
-        if (reply instanceof Reply.Superseded) {
-            // It gives no answer, or two foundings that have both been recovered would each give way to the other.
+        if (reply instanceof Reply.Superseded && !prevailsOver(theirs)) {
+            // It gives no answer, which could draw the other node to the side that this one is leaving.
             var _ = applicant.accepts(reply);
             return;
         }
@@ -55,5 +60,13 @@ final class OtherFoundings {
                     + " is of the other founding; run `idem cluster recover` to keep the runs of both");
         }
         answer.run();
+    }
+
+    /** Each of two recovered leaders claims the other's nodes. A side without a leader can take nobody in, so it never prevails. */
+    private boolean prevailsOver(View.Stamp theirs) {
+        View own = ledView.get();
+        return own != null
+                && own.lineage().followsRecovery(calls.generation())
+                && own.stamp().history() > theirs.history();
     }
 }
