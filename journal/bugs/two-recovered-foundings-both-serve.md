@@ -9,6 +9,6 @@
 **Fix.** The number of the history breaks the tie (`OtherFoundings`). A claimed node stays if its own side has been recovered too, has a leader, and has the higher number. It then answers the gossip, so that the caller comes over with its runs.
 A node that doubts its leader gives way as before, since a recovery must be able to take in what is left of a dead group.
 
-**Test.** `OtherFoundingsTest.ofTwoRecoveredFoundingsOnlyTheLowerGivesWay` fails without the fix.
+**Test.** `OtherFoundingsTest.ofTwoRecoveredFoundingsOnlyTheLowerGivesWay` fails without the fix. On six real processes the sides now united in five tries of five, with three or four change-overs.
 
 **Cost.** Chance decides which side goes on, not its size or its work. The other's running runs end, and its saved ones are listed again after a recovery. No message has changed.
