@@ -118,6 +118,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [growth-is-noted-too-late](growth-is-noted-too-late.md): A group that had only just grown could be revived by two old disks.
 - [growth-mark-has-a-window](growth-mark-has-a-window.md): Two disks from just before a fourth voter was proposed revived the three.
 - [gzip-cut-between-members](gzip-cut-between-members.md): A gzip file that was cut between two members was read as whole.
+- [half-done-tasks-fail-a-run](half-done-tasks-fail-a-run.md): Tasks that a checkpoint had half done filled the heap again.
 - [half-done-tasks-overflow-the-restore](half-done-tasks-overflow-the-restore.md): Half-done tasks fill a smaller heap before they can be dropped.
 - [handler-guard-names-a-hidden-class](handler-guard-names-a-hidden-class.md): A multi-catch crashed only the reference.
 - [hashmap-subclass-gains-callbacks](hashmap-subclass-gains-callbacks.md): A subclass of HashMap had callbacks that the check did not know.
@@ -292,9 +293,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [parts-pass-an-invented-failure](parts-pass-an-invented-failure.md): Every part passed an invented failure of an object with a slash in its name.
 - [parts-pass-forged-children](parts-pass-forged-children.md): Every part passed a forged line of children.
 - [passed-on-tasks-all-run-at-once](passed-on-tasks-all-run-at-once.md): Awaited tasks were all begun at once, and filled the heap.
-- [half-done-tasks-fail-a-run](half-done-tasks-fail-a-run.md): Tasks that a checkpoint had half done filled the heap again.
-- [recovery-does-not-give-up-a-replaced-disk](recovery-does-not-give-up-a-replaced-disk.md): A recovery did not give up a replaced disk until the leader changed.
-- [retry-meets-the-stopped-tasks](retry-meets-the-stopped-tasks.md): A run was tried again while its stopped tasks still held the heap.
 - [pause-ends-a-healthy-run](pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
 - [pause-fails-tasks-that-run-in-turn](pause-fails-tasks-that-run-in-turn.md): One pause failed a run whose tasks ran in turn.
 - [pauses-leave-long-timeouts](pauses-leave-long-timeouts.md): Voters that were paused again and again had no leader for a minute afterwards.
@@ -329,6 +327,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recovered-twin-asks-for-recoveries](recovered-twin-asks-for-recoveries.md): A recovered twin kept asking for another recovery.
 - [recovery-adds-results-to-a-cancelled-run](recovery-adds-results-to-a-cancelled-run.md): A recovery added results to a run that was cancelled before the backup.
 - [recovery-cannot-fence-a-cut-off-majority](recovery-cannot-fence-a-cut-off-majority.md): A majority that is cut off from a recovery goes on serving.
+- [recovery-does-not-give-up-a-replaced-disk](recovery-does-not-give-up-a-replaced-disk.md): A recovery did not give up a replaced disk until the leader changed.
 - [recovery-ends-a-run-whose-results-are-gone](recovery-ends-a-run-whose-results-are-gone.md): A recovery ended a restored run that would have computed its lost results again.
 - [recovery-fails-queued-runs](recovery-fails-queued-runs.md): A recovery failed runs that were waiting in the queue.
 - [recovery-forgets-a-damaged-seat](recovery-forgets-a-damaged-seat.md): A recovery's report left out a seat that it could not read.
@@ -392,6 +391,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [retention-deletes-an-unarchived-run](retention-deletes-an-unarchived-run.md): The retention rule deletes runs that the archive lacks.
 - [retention-deletes-the-only-receipt](retention-deletes-the-only-receipt.md): The retention rule deleted a run whose archived record lacked its receipt.
 - [retention-forgets-a-disk-that-knows-more](retention-forgets-a-disk-that-knows-more.md): After an election, the rule deleted a run of which a disk knew more.
+- [retry-meets-the-stopped-tasks](retry-meets-the-stopped-tasks.md): A run was tried again while its stopped tasks still held the heap.
 - [retry-passes-off-doubted-results](retry-passes-off-doubted-results.md): A retry, `--input-from` and `archive` took part of a run for all of it.
 - [returning-disk-halts-a-recovered-cluster](returning-disk-halts-a-recovered-cluster.md): After a restore and its recovery, a disk that returned halted the working cluster.
 - [reused-state-folder-stops-a-new-cluster](reused-state-folder-stops-a-new-cluster.md): A reused folder for state kept a new cluster from beginning.
@@ -490,7 +490,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [two-old-disks-lose-saved-run](two-old-disks-lose-saved-run.md): Two old disks of five, and a slow third node, lost a saved run.
 - [two-old-disks-of-a-regrown-cluster](two-old-disks-of-a-regrown-cluster.md): Two old disks revived a group that had grown again.
 - [two-old-founders-of-a-grown-cluster](two-old-founders-of-a-grown-cluster.md): Two old disks among the first three voters revived that group.
-- [two-recovered-foundings-both-serve](two-recovered-foundings-both-serve.md): Two foundings that have each had a recovery both go on serving.
+- [two-recovered-foundings-both-serve](two-recovered-foundings-both-serve.md): Two foundings that had each been recovered both went on serving.
 - [two-runs-restart-a-node-without-end](two-runs-restart-a-node-without-end.md): Two runs could restart a node without end.
 - [two-ups-lose-the-nodes](two-ups-lose-the-nodes.md): After two `cluster up`s at once, `down` could not stop the nodes.
 - [unacked-batches-store-large-values](unacked-batches-store-large-values.md): Small batches that were not yet acked made checkpoints store large values.
