@@ -188,6 +188,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [promises-at-a83363f7](promises-at-a83363f7.md): the same after chunks, workers and zones, and a stack trace from a client that gives up.
 - [promises-at-afab6ecf](promises-at-afab6ecf.md): the same after twins, deletion and the archive, with the recoveries and two upgrades.
 - [promises-at-517e65fb](promises-at-517e65fb.md): the same after rolling upgrades, roles and shared tasks, with five assumptions of the newest code tried.
+- [promises-at-9ef4ce10](promises-at-9ef4ce10.md): the promises after the fixes to foundings and half-done tasks, with leads.
 - [promises-at-2d2cd0aa](promises-at-2d2cd0aa.md): the promises after the fixes to notes of progress and to submitters, with two leads.
 - [promises-at-44bda499](promises-at-44bda499.md): the same before and after the fixes to restores and to changes of the voters, with three leads.
 - [newcomer-trial](newcomer-trial.md): what someone met who followed only the docs.
