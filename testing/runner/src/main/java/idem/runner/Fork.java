@@ -32,11 +32,13 @@ record Fork(Path logs, Duration limit) {
         Path verdict = logs.resolve(test.name() + ".verdict");
         Files.deleteIfExists(verdict);
         long startNs = System.nanoTime();
-        Process process = new ProcessBuilder(command(test, slot, verdict))
+        ProcessBuilder fork = new ProcessBuilder(command(test, slot, verdict))
                 .directory(test.module().toFile())
                 .redirectErrorStream(true)
-                .redirectOutput(log.toFile())
-                .start();
+                .redirectOutput(log.toFile());
+        // Whatever a test does with Amazon's SDK, it must not reach the metadata address of the machine that it runs on.
+        fork.environment().put("AWS_EC2_METADATA_DISABLED", "true");
+        Process process = fork.start();
         process.getOutputStream().close();
         boolean ended = process.waitFor(limit);
         if (!ended) {

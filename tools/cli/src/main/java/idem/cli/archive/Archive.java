@@ -17,7 +17,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.security.MessageDigest;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -37,7 +36,7 @@ import java.util.stream.Collectors;
  * runs/IDENTITY/results/NAME
  * runs/IDENTITY/results.manifest
  * runs/IDENTITY/results.json       the results in the order saved, with their chunks, by which a download is checked and resumed
- * checked/IDENTITY                 a hash of the results' names, sizes and versions, from when they were last known to be sound
+ * checked/IDENTITY                 which versions of the results are known to be sound; see {@link CheckedVersions}
  * programs/SHA256.jar
  * inputs/SHA256                    a file of any run's input
  * checked/KEY                      the same for a jar or a file of input
@@ -86,10 +85,9 @@ public record Archive(ObjectStore store) {
                         hashesByName.values().stream().distinct(),
                         sha256 -> has(inputKey(sha256), sha256) ? inputKey(sha256) : "")
                 .forEach(lacking::remove);
-        Transfers.upload(lacking, store);
-        var _ = Transfers.map(lacking.keySet().stream(), key -> {
-            store.put(CHECKED + key, fingerprintOf(List.of(require(key))));
-            return key;
+        var _ = Transfers.map(Transfers.upload(lacking, store).stream(), file -> {
+            checkedFile(file, file.key().substring(inputKey("").length())).note();
+            return file;
         });
     }
 
@@ -114,10 +112,11 @@ public record Archive(ObjectStore store) {
         }
         Map<String, FileContent> files = new TreeMap<>();
         contents.results().forEach(result -> files.put(resultKey(run, result.name()), source.open(result.name())));
-        if (jar.length > 0 && !has(programKey(Sha256.of(jar)), Sha256.of(jar))) {
-            files.put(programKey(Sha256.of(jar)), FileContent.of(jar));
+        String jarSha256 = Sha256.of(jar);
+        if (jar.length > 0 && !has(programKey(jarSha256), jarSha256)) {
+            checkedFile(store.put(programKey(jarSha256), FileContent.of(jar)), jarSha256).note();
         }
-        Transfers.upload(files, store);
+        List<ObjectStore.Item> written = Transfers.upload(files, store);
         List<Listed> listed = contents.results().stream()
                 .map(result -> Listed.of(result, contents.unconfirmed().contains(result.name())))
                 .toList();
@@ -125,7 +124,7 @@ public record Archive(ObjectStore store) {
         if (!hasFullerManifest(run, manifest)) {
             store.put(manifestKey(run), ManifestText.format(manifest));
         }
-        store.put(checkedKey(run), fingerprintOfResults(run));
+        checkedResults(run, contents.results(), written).note();
         store.put(INDEX + run.identity() + JSON, run.json().put("cluster", run.cluster()) + "\n");
     }
 
@@ -240,61 +239,24 @@ public record Archive(ObjectStore store) {
                         .toString();
     }
 
-    /** Reads them only if any has been written or removed since they were last known to be sound. */
     private boolean hasSoundResults(ArchivedRun run) throws IOException {
-        String fingerprint = fingerprintOfResults(run);
-        if (isNoted(checkedKey(run), fingerprint)) {
-            return true;
-        }
-        try {
-            var _ = Transfers.map(contentsOf(run).results().stream(), result -> {
-                Function<BlobRef, byte[]> reader = chunksOf(run, result);
-                for (BlobRef chunk : result.chunks()) {
-                    var _ = reader.apply(chunk);
-                }
-                return result;
-            });
-        } catch (DamagedArchiveException e) {
-            return false;
-        }
-        store.put(checkedKey(run), fingerprint);
-        return true;
+        return checkedResults(run, contentsOf(run).results(), store.list(resultKey(run, ""))).areSound();
     }
 
-    private String fingerprintOfResults(ArchivedRun run) throws IOException {
-        return fingerprintOf(store.list(resultKey(run, "")));
-    }
-
-    /** Says whether an object has the bytes of a hash. It reads one only if that has been written since it last did. */
+    /** Says whether an object has the bytes of a hash. */
     private boolean has(String key, String sha256) throws IOException {
-        ObjectStore.Item item = store.find(key).orElse(null);
-        if (item == null) {
-            return false;
-        }
-        String fingerprint = fingerprintOf(List.of(item));
-        if (!isNoted(CHECKED + key, fingerprint)) {
-            MessageDigest digest = Sha256.digest();
-            for (long at = 0; at < item.size(); at += Transfers.PIECE_BYTES) {
-                digest.update(store.read(key, at, (int) Math.min(Transfers.PIECE_BYTES, item.size() - at)));
-            }
-            if (!Sha256.of(digest).equals(sha256)) {
-                return false;
-            }
-            store.put(CHECKED + key, fingerprint);
-        }
-        return true;
+        Optional<ObjectStore.Item> item = store.find(key);
+        return item.isPresent() && checkedFile(item.get(), sha256).areSound();
     }
 
-    private boolean isNoted(String key, String fingerprint) throws IOException {
-        Optional<ObjectStore.Item> note = store.find(key);
-        return note.isPresent() && textOf(note.get()).equals(fingerprint);
+    private CheckedVersions checkedResults(ArchivedRun run, List<SavedResult> results, List<ObjectStore.Item> items) {
+        Map<String, String> hashes = new HashMap<>();
+        results.forEach(result -> hashes.put(resultKey(run, result.name()), result.sha256()));
+        return new CheckedVersions(store, CHECKED + run.identity(), hashes, items);
     }
 
-    private static String fingerprintOf(List<ObjectStore.Item> items) {
-        return Sha256.of(items.stream()
-                .map(item -> item.key() + " " + item.size() + " " + item.version())
-                .collect(Collectors.joining("\n"))
-                .getBytes(StandardCharsets.UTF_8));
+    private CheckedVersions checkedFile(ObjectStore.Item file, String sha256) {
+        return new CheckedVersions(store, CHECKED + file.key(), Map.of(file.key(), sha256), List.of(file));
     }
 
     /** A cluster that was restored or recovered must not take anything from what is archived. */
@@ -375,10 +337,6 @@ public record Archive(ObjectStore store) {
 
     private static String resultKey(ArchivedRun run, String name) {
         return resultsKey(run) + "/" + name;
-    }
-
-    private static String checkedKey(ArchivedRun run) {
-        return CHECKED + run.identity();
     }
 
     private static String manifestKey(ArchivedRun run) {

@@ -37,7 +37,7 @@ record FolderStore(Path root) implements ObjectStore {
     }
 
     @Override
-    public void put(String key, FileContent content) throws IOException {
+    public Item put(String key, FileContent content) throws IOException {
         Path file = fileOf(key);
         for (int slash = key.indexOf('/'); slash >= 0; slash = key.indexOf('/', slash + 1)) {
             Path folder = root.resolve(key.substring(0, slash));
@@ -46,6 +46,7 @@ record FolderStore(Path root) implements ObjectStore {
             }
         }
         DraftFile.replace(file, content);
+        return describe(key, file.toFile());
     }
 
     @Override

@@ -12,7 +12,7 @@ import java.util.Optional;
  * place. It is thread-safe, and blocks.
  */
 public interface ObjectStore {
-    /** An object, whose {@code version} changes when it is written again. */
+    /** An object, whose {@code version} changes when it is given other bytes. It is empty if the store can't tell. */
     record Item(String key, long size, String version) {}
 
     static ObjectStore at(String place) throws IOException {
@@ -37,8 +37,8 @@ public interface ObjectStore {
     /** Reads exactly these bytes. */
     byte[] read(String key, long position, int length) throws IOException;
 
-    /** Writes an object durably, and whole or not at all. */
-    void put(String key, FileContent content) throws IOException;
+    /** Writes an object durably, and whole or not at all. Returns the version that is known to have these very bytes. */
+    Item put(String key, FileContent content) throws IOException;
 
     void delete(String key) throws IOException;
 

@@ -26,17 +26,16 @@ public final class Transfers {
 
     private Transfers() {}
 
-    /** A large file goes alone, since its pieces go side by side. */
-    public static void upload(Map<String, FileContent> byKey, ObjectStore store) throws IOException {
+    /** Returns what {@link ObjectStore#put} does for each. A large file goes alone, since its pieces go side by side. */
+    public static List<ObjectStore.Item> upload(Map<String, FileContent> byKey, ObjectStore store) throws IOException {
         Predicate<Map.Entry<String, FileContent>> isSmall =
                 file -> file.getValue().size() <= PIECE_BYTES;
-        var _ = map(byKey.entrySet().stream().filter(isSmall), file -> {
-            store.put(file.getKey(), file.getValue());
-            return file;
-        });
+        List<ObjectStore.Item> written = new ArrayList<>(
+                map(byKey.entrySet().stream().filter(isSmall), file -> store.put(file.getKey(), file.getValue())));
         for (var file : byKey.entrySet().stream().filter(isSmall.negate()).toList()) {
-            store.put(file.getKey(), file.getValue());
+            written.add(store.put(file.getKey(), file.getValue()));
         }
+        return written;
     }
 
     /** Writes some objects into one file, each after the one before. */

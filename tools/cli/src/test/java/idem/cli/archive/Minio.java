@@ -2,9 +2,10 @@ package idem.cli.archive;
 
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.github.davidmoten.aws.lw.client.HttpMethod;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.FreePorts;
+import idem.s3.Bucket;
+import idem.s3.BucketException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +23,8 @@ public record Minio(Process process, Address address) implements AutoCloseable {
                 Stream.of(System.getenv("PATH").split(":")).anyMatch(bin -> Files.isExecutable(Path.of(bin, "minio")));
         assumeTrue(installed || System.getenv("CI") != null, "minio is not installed");
         Address address = FreePorts.onLoopback(1).getFirst();
+        // It takes each folder of a new disk for a bucket.
+        Files.createDirectories(folder.resolve("minio/runs"));
         var command = new ProcessBuilder(
                         "minio",
                         "server",
@@ -30,7 +33,7 @@ public record Minio(Process process, Address address) implements AutoCloseable {
                         address.toString(),
                         "--certs-dir",
                         folder.resolve("certs").toString(),
-                        Files.createDirectories(folder.resolve("minio")).toString())
+                        folder.resolve("minio").toString())
                 .redirectErrorStream(true)
                 .redirectOutput(folder.resolve("minio.log").toFile());
         command.environment()
@@ -44,12 +47,11 @@ public record Minio(Process process, Address address) implements AutoCloseable {
                         "MINIO_UPDATE",
                         "off"));
         var server = new Minio(command.start(), address);
-        var endpoint = new S3Endpoint(server.environment());
         for (int attempt = 1; ; attempt++) {
             try {
-                endpoint.send(HttpMethod.PUT, endpoint.request("runs", "").requestBody(""), "make the bucket");
+                var _ = new Bucket("runs", server.environment()).list("");
                 return server;
-            } catch (StoreException notUpYet) {
+            } catch (BucketException notUpYet) {
                 if (attempt == 10) {
                     server.close();
                     throw notUpYet;
@@ -60,7 +62,7 @@ public record Minio(Process process, Address address) implements AutoCloseable {
 
     public Map<String, String> environment() {
         return new HashMap<>(Map.of(
-                "AWS_ENDPOINT_URL", "http://" + address, "AWS_ACCESS_KEY_ID", KEY, "AWS_SECRET_ACCESS_KEY", SECRET));
+                "AWS_EC2_METADATA_DISABLED", "true", "AWS_ENDPOINT_URL", "http://" + address, "AWS_ACCESS_KEY_ID", KEY, "AWS_SECRET_ACCESS_KEY", SECRET));
     }
 
     @Override

@@ -1,0 +1,227 @@
+package idem.s3;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.HttpStatusCode;
+import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.EncodingType;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/**
+ * The objects of one bucket. It is thread-safe, and blocks. A request that fails for good throws {@link BucketException}.
+ *
+ * <p>Every write carries the SHA-256 of its bytes. It is <em>confirmed</em> if the answer has the same hash, and only then returns the
+ * object's version. Some servers ignore checksums, so the caller of an unconfirmed write must read the object to know what it holds.
+ */
+public final class Bucket {
+    private static final String BYTES = "application/octet-stream";
+
+    /** @param version its ETag, which changes with its bytes but need not be a hash of them; empty if the server gives none */
+    public record Entry(String key, long size, String version) {}
+
+    /** A part that the server has taken. */
+    public record Part(int number, String tag, byte[] sha256) {}
+
+    private final String name;
+    private final Endpoint server;
+
+    /** Sends nothing yet. It takes the server and the keys from the variables that docs/archive.md lists, and from nowhere else. */
+    public Bucket(String name, Map<String, String> environment) throws BucketException {
+        this.name = name;
+        server = new Endpoint(environment);
+    }
+
+    /** Lists the objects whose keys begin with a prefix, in the order of the keys. */
+    public List<Entry> list(String prefix) throws IOException {
+        List<Entry> entries = new ArrayList<>();
+        var request = ListObjectsV2Request.builder().bucket(name).prefix(prefix).encodingType(EncodingType.URL);
+        ListObjectsV2Response page;
+        do {
+            page = server.send("list " + nameOf(prefix), s3 -> s3.listObjectsV2(request.build()));
+            for (var object : page.contents()) {
+                if (!object.key().startsWith(prefix)) {
+                    throw new BucketException("the server lists " + object.key() + " under " + nameOf(prefix)
+                            + ", as S3 does not; check AWS_ENDPOINT_URL");
+                }
+                entries.add(new Entry(object.key(), object.size(), versionOf(object.eTag())));
+            }
+            request.continuationToken(page.nextContinuationToken());
+        } while (page.isTruncated());
+        return entries;
+    }
+
+    /** Also finds nothing if there is no such bucket. */
+    public Optional<Entry> find(String key) throws IOException {
+        return server.send("look for " + nameOf(key), s3 -> {
+            try {
+                var head = s3.headObject(request -> request.bucket(name).key(key));
+                return Optional.of(new Entry(key, head.contentLength(), versionOf(head.eTag())));
+            } catch (S3Exception e) {
+                if (e.statusCode() != HttpStatusCode.NOT_FOUND) {
+                    throw e;
+                }
+                return Optional.empty();
+            }
+        });
+    }
+
+    /** Reads exactly these bytes. */
+    public byte[] read(String key, long position, int length) throws IOException {
+        byte[] bytes = new byte[length];
+        String range = position + "-" + (position + length - 1);
+        var request = GetObjectRequest.builder().bucket(name).key(key).range("bytes=" + range);
+        boolean isThatRange = length == 0
+                || server.send(
+                        "read " + nameOf(key),
+                        s3 -> s3.getObject(request.build(), (answer, body) -> {
+                            boolean isOther = (answer.contentLength() != null && answer.contentLength() != length)
+                                    || (answer.contentRange() != null
+                                            && !answer.contentRange().contains(" " + range + "/"));
+                            if (!isOther && body.readNBytes(bytes, 0, length) < length) {
+                                throw new IOException("the answer broke off");
+                            }
+                            return !isOther && body.read() < 0;
+                        }));
+        if (!isThatRange) {
+            throw new BucketException(nameOf(key) + " has another size than it had; something else has written it");
+        }
+        return bytes;
+    }
+
+    /** Writes an object in one request, and returns its version if that is confirmed. */
+    public Optional<String> put(String key, byte[] bytes, boolean overwrites) throws IOException {
+        String sha256 = base64(sha256().digest(bytes));
+        var answer = server.send(
+                "write " + nameOf(key),
+                s3 -> s3.putObject(
+                        request -> request.bucket(name)
+                                .key(key)
+                                .checksumSHA256(sha256)
+                                .ifNoneMatch(overwrites ? null : "*"),
+                        bodyOf(bytes)));
+        return Optional.of(versionOf(answer.eTag())).filter(_ -> sha256.equals(answer.checksumSHA256()));
+    }
+
+    /** Begins to write an object in parts. */
+    public Upload upload(String key) throws IOException {
+        var begun = server.send(
+                "write " + nameOf(key),
+                s3 -> s3.createMultipartUpload(request ->
+                        request.bucket(name).key(key).contentType(BYTES).checksumAlgorithm(ChecksumAlgorithm.SHA256)));
+        return new Upload(key, begun.uploadId());
+    }
+
+    public void delete(String key) throws IOException {
+        var _ = server.send(
+                "delete " + nameOf(key),
+                s3 -> s3.deleteObject(request -> request.bucket(name).key(key)));
+    }
+
+    public String nameOf(String key) {
+        return "s3://" + name + "/" + key;
+    }
+
+    /** An object that is being written in parts, which may be sent side by side. */
+    public final class Upload implements AutoCloseable {
+        private final String key;
+        private final String id;
+        private boolean isComplete;
+
+        private Upload(String key, String id) {
+            this.key = key;
+            this.id = id;
+        }
+
+        /** Parts are numbered from 1. */
+        public Part put(int number, byte[] bytes) throws IOException {
+            byte[] sha256 = sha256().digest(bytes);
+            var answer = server.send(
+                    "write " + nameOf(key),
+                    s3 -> s3.uploadPart(
+                            request -> request.bucket(name)
+                                    .key(key)
+                                    .uploadId(id)
+                                    .partNumber(number)
+                                    .checksumSHA256(base64(sha256)),
+                            bodyOf(bytes)));
+            return new Part(number, Objects.requireNonNullElse(answer.eTag(), ""), sha256);
+        }
+
+        /** Makes the object of these parts, in their order, and returns its version if that is confirmed. */
+        public Optional<String> complete(List<Part> parts, boolean overwrites) throws IOException {
+            List<CompletedPart> listed = parts.stream()
+                    .map(part -> CompletedPart.builder()
+                            .partNumber(part.number)
+                            .eTag(part.tag)
+                            .checksumSHA256(base64(part.sha256))
+                            .build())
+                    .toList();
+            var answer = server.send(
+                    "write " + nameOf(key),
+                    s3 -> s3.completeMultipartUpload(request -> request.bucket(name)
+                            .key(key)
+                            .uploadId(id)
+                            .multipartUpload(upload -> upload.parts(listed))
+                            .ifNoneMatch(overwrites ? null : "*")));
+            isComplete = true;
+            // The checksum of such an object is the hash of its parts' hashes, and may end with their number.
+            MessageDigest ofParts = sha256();
+            parts.forEach(part -> ofParts.update(part.sha256));
+            String sha256 = base64(ofParts.digest());
+            boolean isConfirmed =
+                    sha256.equals(answer.checksumSHA256()) || (sha256 + "-" + parts.size()).equals(answer.checksumSHA256());
+            return Optional.of(versionOf(answer.eTag())).filter(_ -> isConfirmed);
+        }
+
+        /** Drops the parts of an upload that is not complete. */
+        @Override
+        public void close() {
+            try {
+                if (!isComplete) {
+                    var _ = server.send(
+                            "drop the parts of " + nameOf(key),
+                            s3 -> s3.abortMultipartUpload(
+                                    request -> request.bucket(name).key(key).uploadId(id)));
+                }
+            } catch (IOException _) {
+                // They are gone already, or stay for the bucket's rule to drop, as do those of a client that was killed.
+            }
+        }
+    }
+
+    /** {@link RequestBody#fromBytes} would copy them. */
+    private static RequestBody bodyOf(byte[] bytes) {
+        return RequestBody.fromContentProvider(() -> new ByteArrayInputStream(bytes), bytes.length, BYTES);
+    }
+
+    /** Some servers quote a tag in one answer, and not in another. */
+    private static String versionOf(@Nullable String tag) {
+        return tag == null ? "" : tag.replace("\"", "");
+    }
+
+    private static String base64(byte[] bytes) {
+        return Base64.getEncoder().encodeToString(bytes);
+    }
+
+    private static MessageDigest sha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError("every JDK has SHA-256", e);
+        }
+    }
+}
