@@ -6,6 +6,7 @@ import idem.verifier.FolderInput;
 import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
+import idem.verifier.input.InputSums;
 import idem.verifier.logs.LogLines;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
@@ -37,9 +38,11 @@ public record Rehearsal(NavigableMap<String, byte[]> results, Outcome outcome) {
         return of(program, MemoryInput.EMPTY);
     }
 
-    /** Runs a program on the files in a folder. */
+    /** Runs a program on the files in a folder, which must be as any {@code SHA256SUMS} among them says. */
     public static Rehearsal of(Class<? extends Program> program, Path input) {
-        return of(program, new FolderInput(input));
+        var files = new FolderInput(input);
+        InputSums.of(files, _ -> false).ifPresent(sums -> sums.check(file -> files.open(file).sha256()));
+        return of(program, files);
     }
 
     /**
