@@ -6,7 +6,7 @@ import idem.bench.jobs.BadNeighbour;
 import idem.bench.jobs.Job;
 import idem.bench.jobs.Workload;
 import idem.bench.trial.Meter;
-import idem.cli.LocalOptions;
+import idem.cli.cluster.LocalOptions;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.local.LocalCluster;
 import idem.cluster.protocol.RunStatus;

@@ -2,6 +2,10 @@ package idem.cli;
 
 import com.google.gson.Gson;
 import com.google.gson.JsonParseException;
+import idem.cli.command.Errors;
+import idem.cli.command.ExitCode;
+import idem.cli.command.FileTrouble;
+import idem.cli.command.Subcommand;
 import idem.cli.report.Json;
 import java.io.BufferedReader;
 import java.io.IOException;

@@ -1,2 +1,2 @@
-/** The {@code idem} command: one class for each subcommand, and the options and error reporting that they share. */
+/** The {@code idem} command's entry points. Each subcommand is one class, in the package for its job. */
 package idem.cli;

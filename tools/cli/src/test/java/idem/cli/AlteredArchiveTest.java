@@ -2,6 +2,7 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cli.archive.ArchiveOption;
 import idem.cli.archive.ArchivedRun;
 import idem.cluster.store.Folders;
 import java.io.IOException;

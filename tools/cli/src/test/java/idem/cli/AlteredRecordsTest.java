@@ -3,6 +3,8 @@ package idem.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cli.manifest.Account;
+import idem.cli.manifest.LoadedManifest;
+import idem.cli.verify.PartialAudit;
 import idem.cluster.store.Folders;
 import idem.cluster.transport.Sha256;
 import idem.verifier.outcome.Outcome;

@@ -3,6 +3,7 @@ package idem.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.cli.dashboard.DashboardRoutes;
 import idem.cli.dashboard.Lookout;
 import idem.cli.dashboard.Response;
 import idem.cluster.client.ClusterClient;

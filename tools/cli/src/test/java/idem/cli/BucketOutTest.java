@@ -3,6 +3,7 @@ package idem.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cli.archive.Minio;
+import idem.cli.manifest.LoadedManifest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

@@ -2,6 +2,8 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cli.manifest.LoadedManifest;
+import idem.cli.verify.PartialAudit;
 import idem.verifier.outcome.Outcome;
 import java.io.IOException;
 import java.nio.file.Files;

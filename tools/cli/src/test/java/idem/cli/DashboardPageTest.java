@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.example.jam.Jam;
 import com.example.quarters.Quarters;
+import idem.cli.dashboard.DashboardRoutes;
 import idem.cli.dashboard.Lookout;
 import idem.cli.dashboard.LoopbackServer;
 import idem.cluster.client.ClusterClient;

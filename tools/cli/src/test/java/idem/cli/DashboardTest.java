@@ -6,6 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.example.jam.Jam;
+import idem.cli.command.ExitCode;
+import idem.cli.dashboard.DashboardRoutes;
 import idem.cli.dashboard.Lookout;
 import idem.cli.dashboard.LoopbackServer;
 import idem.cluster.client.ClusterClient;

@@ -3,6 +3,7 @@ package idem.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.bugs.OpenBug;
+import idem.cli.command.ExitCode;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.KnownNodes;
 import idem.cluster.node.Node;

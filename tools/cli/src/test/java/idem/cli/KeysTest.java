@@ -2,6 +2,7 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cli.submit.CheckOptions;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.UploadProgress;
 import idem.cluster.ledger.Checks;

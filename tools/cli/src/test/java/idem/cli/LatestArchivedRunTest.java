@@ -3,6 +3,8 @@ package idem.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cli.archive.Archive;
+import idem.cli.archive.ArchiveOption;
+import idem.cli.connection.RunOption;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

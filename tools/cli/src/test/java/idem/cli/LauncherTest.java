@@ -3,6 +3,7 @@ package idem.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
+import idem.cli.command.ExitCode;
 import idem.verifier.OptimizingCompiler;
 import java.io.IOException;
 import java.nio.file.Files;

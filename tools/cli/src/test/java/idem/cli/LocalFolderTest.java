@@ -2,6 +2,7 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cli.command.ExitCode;
 import idem.cluster.local.LocalRoll;
 import idem.cluster.store.Folders;
 import idem.cluster.transport.Address;

@@ -2,6 +2,7 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cli.command.ExitCode;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Request;
 import idem.cluster.transport.Address;

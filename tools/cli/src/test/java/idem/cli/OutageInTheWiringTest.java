@@ -3,6 +3,8 @@ package idem.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchException;
 
+import idem.cli.command.Errors;
+import idem.cli.command.ExitCode;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ResultsInput;
 import idem.cluster.transport.ClusterConfig;

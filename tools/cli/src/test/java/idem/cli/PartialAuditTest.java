@@ -2,7 +2,10 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cli.command.ExitCode;
+import idem.cli.manifest.LoadedManifest;
 import idem.cli.manifest.Manifest;
+import idem.cli.verify.PartialAudit;
 import idem.cluster.transport.Sha256;
 import idem.verifier.outcome.History;
 import idem.verifier.outcome.TapeFormat;

@@ -2,13 +2,16 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cli.cluster.UnfinishedRecovery;
+import idem.cli.command.ExitCode;
+import idem.cli.manifest.ManifestOption;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.RunListing;
-import idem.cluster.node.DiskReader;
 import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
+import idem.cluster.node.disk.DiskReader;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.IndexSummary;

@@ -3,6 +3,7 @@ package idem.cli;
 import static idem.cli.JammedCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cli.command.ExitCode;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.protocol.RunStatus;

@@ -2,6 +2,9 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cli.command.ExitCode;
+import idem.cli.connection.SubmissionLog;
+import idem.cli.dashboard.DashboardRoutes;
 import idem.cli.dashboard.Lookout;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.node.Node;

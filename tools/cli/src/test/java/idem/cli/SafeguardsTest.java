@@ -2,6 +2,7 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cli.archive.ArchiveOption;
 import idem.cli.manifest.Manifest;
 import idem.cli.manifest.ManifestText;
 import idem.cluster.client.ClusterClient;

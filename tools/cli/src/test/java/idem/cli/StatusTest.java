@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.example.jam.Jam;
 import com.example.jam.Wedge;
+import idem.cli.command.ExitCode;
 import idem.cluster.local.LocalNode;
 import idem.cluster.transport.Address;
 import org.junit.jupiter.api.Test;

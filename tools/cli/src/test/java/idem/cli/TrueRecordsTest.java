@@ -2,6 +2,8 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cli.command.ExitCode;
+import idem.cli.manifest.ManifestOption;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.URI;

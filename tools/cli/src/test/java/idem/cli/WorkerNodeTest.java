@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.bugs.OpenBug;
+import idem.cli.command.ExitCode;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.NodeState;

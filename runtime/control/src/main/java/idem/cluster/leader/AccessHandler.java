@@ -3,6 +3,7 @@ package idem.cluster.leader;
 import idem.cluster.access.Change;
 import idem.cluster.access.Permissions;
 import idem.cluster.access.RevocationLease;
+import idem.cluster.leader.voters.VoterIndexes;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.transport.Principal;

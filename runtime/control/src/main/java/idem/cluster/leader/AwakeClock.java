@@ -6,13 +6,13 @@ import java.util.concurrent.TimeUnit;
  * A clock that runs only while its owner does. Time that the leader spent paused or starved says nothing about the
  * nodes that it did not hear meanwhile.
  */
-final class AwakeClock {
+public final class AwakeClock {
     private static final long LONGEST_STEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private long lastNs;
     private long awakeNs;
 
-    AwakeClock(long nowNs) {
+    public AwakeClock(long nowNs) {
         lastNs = nowNs;
     }
 
@@ -21,7 +21,7 @@ final class AwakeClock {
         lastNs = nowNs;
     }
 
-    long millis() {
+    public long millis() {
         return TimeUnit.NANOSECONDS.toMillis(awakeNs);
     }
 }

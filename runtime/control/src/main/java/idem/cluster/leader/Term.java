@@ -17,22 +17,22 @@ import java.util.concurrent.CompletableFuture;
  * @param draw see {@link idem.cluster.ledger.LeaderHistory}
  * @param loop the node's control thread
  */
-record Term(Leader leader, long draw, Replica voter, RoundBatcher reads, Loop loop) {
-    Ledger ledger() {
+public record Term(Leader leader, long draw, Replica voter, RoundBatcher reads, Loop loop) {
+    public Ledger ledger() {
         return voter.ledger();
     }
 
-    CommitWatermark mark() {
+    public CommitWatermark mark() {
         return CommitWatermark.of(voter.applied(), ledger());
     }
 
     /** Completes on the control thread, once the entry has been applied. */
-    CompletableFuture<Ledger> commit(Entry entry) {
+    public CompletableFuture<Ledger> commit(Entry entry) {
         return onThread(voter.propose(leader.term(), entry));
     }
 
     /** Commits an entry whose size grows with a run's: whole if the log can take it, and otherwise piece by piece. */
-    CompletableFuture<Ledger> commitLarge(Entry entry) {
+    public CompletableFuture<Ledger> commitLarge(Entry entry) {
         return commit(entry)
                 .exceptionallyCompose(failure -> failure.getCause() instanceof OversizedEntryException
                         ? commitPieces(entry)
@@ -40,7 +40,7 @@ record Term(Leader leader, long draw, Replica voter, RoundBatcher reads, Loop lo
     }
 
     /** Completes on the control thread, with a ledger that holds everything committed before the call. */
-    CompletableFuture<Ledger> read() {
+    public CompletableFuture<Ledger> read() {
         return onThread(reads.next());
     }
 

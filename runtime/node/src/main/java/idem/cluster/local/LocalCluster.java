@@ -5,7 +5,7 @@ import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.NodeState;
-import idem.cluster.node.FolderFormat;
+import idem.cluster.node.disk.FolderFormat;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.transport.Address;

@@ -1,8 +1,8 @@
 package idem.cluster.local;
 
-import idem.cluster.node.DiskReader;
-import idem.cluster.node.SmallHeapMode;
 import idem.cluster.node.TwinJvm;
+import idem.cluster.node.disk.DiskReader;
+import idem.cluster.node.memory.SmallHeapMode;
 import idem.cluster.protocol.VoterId;
 import idem.cluster.store.Folders;
 import idem.cluster.transport.Address;

@@ -1,7 +1,7 @@
 package idem.cluster.local;
 
-import idem.cluster.node.OwnOutput;
-import idem.cluster.node.SmallHeapMode;
+import idem.cluster.node.memory.SmallHeapMode;
+import idem.cluster.node.subprocess.OwnOutput;
 import idem.verifier.JvmSettings;
 import idem.verifier.OptimizingCompiler;
 import java.io.IOException;

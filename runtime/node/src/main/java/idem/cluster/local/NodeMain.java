@@ -1,8 +1,8 @@
 package idem.cluster.local;
 
-import idem.cluster.node.LogBuffer;
 import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
+import idem.cluster.node.watchdog.LogBuffer;
 import idem.cluster.transport.ClusterConfig;
 import idem.verifier.UnsuitableJvmException;
 import java.io.IOException;

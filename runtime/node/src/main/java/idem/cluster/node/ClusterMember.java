@@ -7,7 +7,7 @@ import idem.cluster.access.RoleAuthorizer;
 import idem.cluster.consensus.LocalVoters;
 import idem.cluster.index.IndexFollower;
 import idem.cluster.leader.Leadership;
-import idem.cluster.leader.RunPorts;
+import idem.cluster.leader.runs.RunPorts;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.RunListing;
@@ -149,7 +149,7 @@ public final class ClusterMember implements AutoCloseable {
         return now != null && now.isUnwritable();
     }
 
-    LocalVoters replicas() {
+    public LocalVoters replicas() {
         return control.replicas();
     }
 
@@ -166,7 +166,7 @@ public final class ClusterMember implements AutoCloseable {
                 .toList();
     }
 
-    Optional<Hosts> hosts() {
+    public Optional<Hosts> hosts() {
         return Optional.ofNullable(hosts);
     }
 

@@ -4,7 +4,7 @@ import idem.cluster.consensus.LocalVoters;
 import idem.cluster.consensus.Replica;
 import idem.cluster.consensus.VoterDisk;
 import idem.cluster.leader.Leadership;
-import idem.cluster.leader.RunPorts;
+import idem.cluster.leader.runs.RunPorts;
 import idem.cluster.membership.Membership;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;

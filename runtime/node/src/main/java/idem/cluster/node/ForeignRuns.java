@@ -1,6 +1,6 @@
 package idem.cluster.node;
 
-import idem.cluster.leader.RunPorts;
+import idem.cluster.leader.runs.RunPorts;
 import idem.engine.protocol.Direction;
 import idem.engine.wire.PacketKind;
 import java.util.HashMap;

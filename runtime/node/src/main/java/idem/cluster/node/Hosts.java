@@ -1,6 +1,6 @@
 package idem.cluster.node;
 
-import idem.cluster.leader.RunPorts;
+import idem.cluster.leader.runs.RunPorts;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.membership.Membership;
 import idem.cluster.node.Machine.Hosted;
@@ -30,7 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The runs that a node hosts under one number: every run of its build that has left the queue, whether or not it has shards here. */
-final class Hosts implements AutoCloseable {
+public final class Hosts implements AutoCloseable {
     /** Bounds the packets kept for runs that this node has not heard of yet. */
     private static final long MOST_EARLY_BYTES = 8 << 20;
 
@@ -73,7 +73,7 @@ final class Hosts implements AutoCloseable {
     }
 
     /** Tells the leader how fast this node is, as {@link idem.engine.ports.Member#speed} has it. */
-    synchronized void reportSpeed(int measured) {
+    public synchronized void reportSpeed(int measured) {
         speed = measured;
         speedMeasuredNs = transport.loop().nanoTime();
         sendSpeed(membership.lastLeader());

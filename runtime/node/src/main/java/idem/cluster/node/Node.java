@@ -12,6 +12,19 @@ import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.logs.NodeLogs;
 import idem.cluster.membership.Membership;
 import idem.cluster.node.Machine.Hosted;
+import idem.cluster.node.disk.ClusterNotes;
+import idem.cluster.node.disk.DataFolder;
+import idem.cluster.node.disk.DiskReader;
+import idem.cluster.node.disk.SpillFolder;
+import idem.cluster.node.jit.WarmUp;
+import idem.cluster.node.memory.MemoryGuard;
+import idem.cluster.node.memory.SmallHeapMode;
+import idem.cluster.node.subprocess.CheckQueue;
+import idem.cluster.node.subprocess.ReplayProcess;
+import idem.cluster.node.subprocess.RewireProcess;
+import idem.cluster.node.threads.RunWorkers;
+import idem.cluster.node.threads.Workers;
+import idem.cluster.node.watchdog.Watchdog;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.DiskContents;
 import idem.cluster.protocol.InventoryPart;
@@ -255,7 +268,7 @@ public final class Node implements AutoCloseable {
     }
 
     /** See {@link WarmUp#start}. */
-    CompletableFuture<Integer> warmUp(Duration length) {
+    public CompletableFuture<Integer> warmUp(Duration length) {
         return warmUp.start(length);
     }
 

@@ -1,6 +1,7 @@
 package idem.cluster.node;
 
 import idem.cluster.consensus.ratis.RestartMarkerFile;
+import idem.cluster.node.disk.DataFolder;
 import idem.cluster.protocol.ProcessMetrics;
 import idem.cluster.transport.ClusterGeneration;
 import java.io.IOException;

@@ -100,18 +100,17 @@ public record NodeSettings(
                 config, address, machine, data, cores, allowFaults, ownsProcess, memory, local, worker, zone, folder);
     }
 
-    ReconfigurationMarkerFile notesIn(ClusterGeneration generation) {
+    public ReconfigurationMarkerFile notesIn(ClusterGeneration generation) {
         return new ReconfigurationMarkerFile(stateFolder(), spareFolder(), address, generation);
     }
 
     /** Returns where the node keeps its notes if the cluster's folder is read-only. */
-    @Nullable
-    Path spareFolder() {
+    public @Nullable Path spareFolder() {
         return state == null ? HomeNotes.pathOf("state", config) : null;
     }
 
     /** Returns where the node keeps what must not go back with its data. A cluster that has no folder uses the one above. */
-    Path stateFolder() {
+    public Path stateFolder() {
         return state != null ? state : Objects.requireNonNullElse(config.folder(), data.resolve(".."));
     }
 }

@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One run's packets, from one node. They go straight to the transport, with a label beside them. */
-final class RunNetwork implements Network {
+public final class RunNetwork implements Network {
     private final long runTag;
     private final int self;
 
@@ -24,7 +24,8 @@ final class RunNetwork implements Network {
     private final Directory directory;
     private final Supplier<@Nullable Leader> lastLeader;
 
-    RunNetwork(long runTag, int self, Transport transport, Directory directory, Supplier<@Nullable Leader> lastLeader) {
+    public RunNetwork(
+            long runTag, int self, Transport transport, Directory directory, Supplier<@Nullable Leader> lastLeader) {
         this.runTag = runTag;
         this.self = self;
 

@@ -1,2 +1,2 @@
-/** A node: its data folder, and the assembly of transport, store, control group and engine into one process. */
+/** A node: the assembly of transport, store, control group and engine into one process. */
 package idem.cluster.node;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.api.Program;
 import idem.api.Wiring;
+import idem.cluster.node.subprocess.CheckProcess;
+import idem.cluster.node.subprocess.CheckQueue;
 import idem.cluster.warmup.Exercise;
 import idem.engine.plan.Submission;
 import idem.verifier.MemoryInput;

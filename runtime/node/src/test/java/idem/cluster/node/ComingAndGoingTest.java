@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.NumberRanges;
+import idem.cluster.node.disk.DataFolder;
 import java.io.File;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.bugs.OpenBug;
 import idem.cluster.index.IndexFollower;
 import idem.cluster.index.ResultIndex;
+import idem.cluster.node.disk.DataFolder;
 import idem.cluster.store.Folders;
 import idem.cluster.transport.Address;
 import java.io.IOException;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.index.IndexFollower;
 import idem.cluster.index.ResultIndex;
+import idem.cluster.node.disk.DataFolder;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.transport.Address;
 import idem.engine.run.Phase;

@@ -11,6 +11,8 @@ import idem.cluster.ledger.Lifecycle;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.Safeguards;
 import idem.cluster.ledger.Tombstones;
+import idem.cluster.node.disk.DataFolder;
+import idem.cluster.node.disk.DiskReader;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;

@@ -7,6 +7,7 @@ import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
 import idem.cluster.index.ResultIndex;
+import idem.cluster.node.disk.DiskReader;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.DiskContents;

@@ -2,6 +2,7 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.node.disk.DataFolder;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;

@@ -2,6 +2,8 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.node.subprocess.CheckProcess;
+import idem.cluster.node.subprocess.ReplayProcess;
 import idem.cluster.warmup.Exercise;
 import idem.engine.plan.Submission;
 import idem.engine.replay.Sample;

@@ -13,6 +13,7 @@ import idem.cluster.client.ResultsInput;
 import idem.cluster.client.UploadProgress;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.RunOptions;
+import idem.cluster.node.disk.DataFolder;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.store.DurableFiles;
 import idem.cluster.transport.Address;

@@ -3,6 +3,8 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.RunListing;
+import idem.cluster.node.disk.DataFolder;
+import idem.cluster.node.disk.DiskReader;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;

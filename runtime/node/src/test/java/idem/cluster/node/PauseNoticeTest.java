@@ -2,6 +2,7 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.node.memory.Heap;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.bugs.OpenBug;
 import idem.cluster.consensus.ratis.MirroredFile;
+import idem.cluster.node.disk.DataFolder;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.Reply;

@@ -3,6 +3,9 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import idem.cluster.node.subprocess.CheckProcess;
+import idem.cluster.node.subprocess.RewireProcess;
+import idem.cluster.node.subprocess.Rewirer;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.transport.Build;

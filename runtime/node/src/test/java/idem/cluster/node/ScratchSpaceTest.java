@@ -3,6 +3,8 @@ package idem.cluster.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.node.subprocess.CheckProcess;
+import idem.cluster.node.subprocess.OwnOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,6 +3,7 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.client.KnownNodes;
+import idem.cluster.node.disk.DiskReader;
 import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.InventoryPart;
 import idem.cluster.protocol.Leader;

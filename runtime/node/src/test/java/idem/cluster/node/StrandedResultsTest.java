@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.cluster.consensus.ratis.MirroredFile;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.NodeIdentity;
+import idem.cluster.node.disk.DataFolder;
+import idem.cluster.node.disk.DiskReader;
 import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;

@@ -6,6 +6,7 @@ import idem.api.Program;
 import idem.api.Wiring;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.node.disk.DataFolder;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;

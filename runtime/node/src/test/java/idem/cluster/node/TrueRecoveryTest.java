@@ -9,6 +9,8 @@ import idem.cluster.ledger.NodeState;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunOptions;
+import idem.cluster.node.disk.DataFolder;
+import idem.cluster.node.disk.DiskReader;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.cluster.index.ResultIndex;
+import idem.cluster.node.disk.DataFolder;
 import idem.cluster.store.ResultLabel;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;

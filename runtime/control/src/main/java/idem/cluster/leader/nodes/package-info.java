@@ -1,0 +1,2 @@
+/** Admits, drains, removes and forgets nodes. */
+package idem.cluster.leader.nodes;

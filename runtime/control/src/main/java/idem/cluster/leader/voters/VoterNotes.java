@@ -1,0 +1,119 @@
+package idem.cluster.leader.voters;
+
+import idem.cluster.consensus.Quorum;
+import idem.cluster.leader.Term;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.protocol.VoterId;
+import idem.cluster.time.RoundBatcher;
+import idem.cluster.time.Timeouts;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's dealings with the voters' {@link idem.cluster.consensus.ProgressNote}s. A majority has noted whatever a client is told,
+ * and each leader first reads the notes of a majority. So it notices if the data folders have lost anything that a client knows.
+ * Unless it says otherwise, a method must be called on the control thread.
+ */
+public final class VoterNotes {
+    /** A round that takes longer holds up no other, so that a reply waits for two slow notes at most. */
+    private static final Duration LATE = Duration.ofMillis(500);
+
+    private final Term term;
+    private final Calls calls;
+    private final RecoveryHandler recovery;
+    private final RoundBatcher rounds;
+    private volatile @Nullable CompletableFuture<?> reading;
+    private volatile CompletableFuture<?> latestRound = CompletableFuture.completedFuture(null);
+    private volatile boolean late;
+    private long notedVersion = -1;
+
+    public VoterNotes(Term term, Calls calls, RecoveryHandler recovery) {
+        this.term = term;
+        this.calls = calls;
+        this.recovery = recovery;
+        rounds = new RoundBatcher(this::raise);
+    }
+
+    /** Completes on the control thread, once the ledger has been compared with a majority's notes. A try that failed is made again. */
+    public CompletableFuture<?> read() {
+        CompletableFuture<?> latest = reading;
+        if (latest == null || latest.isCompletedExceptionally()) {
+            latest = Quorum.among(term.voter().configuration(), this::read);
+            reading = latest;
+        }
+        return latest;
+    }
+
+    /** May be called from any thread. */
+    public boolean areRead() {
+        CompletableFuture<?> latest = reading;
+        return latest != null && latest.state() == Future.State.SUCCESS;
+    }
+
+    /** Says whether replies are being held up by notes that are slow, or fail. May be called from any thread. */
+    public boolean areLate() {
+        return late && latestRound.state() != Future.State.SUCCESS;
+    }
+
+    /** Holds a reply to a client back until a majority has noted all that it may show. */
+    public CompletableFuture<Reply> cover(Request.ForLeader request, CompletableFuture<Reply> answer) {
+        return switch (request) {
+            case Request.Join _,
+                    Request.HoldsReplica _,
+                    Request.Leave _,
+                    Request.UpdateIndex _,
+                    Request.Locate _,
+                    Request.GiveUp _,
+                    Request.ListRevoked _,
+                    Request.Revoke _,
+                    Request.NoteIssued _,
+                    Request.Unanswered _,
+                    Request.ConfirmGroup _,
+                    Request.AdmitOtherFoundings _,
+                    Request.Restore _,
+                    Request.Listing _ -> answer;
+            default -> answer.thenComposeAsync(this::onceNoted, term.loop());
+        };
+    }
+
+    private CompletableFuture<Reply> onceNoted(Reply reply) {
+        if (reply instanceof Reply.NotYet
+                || reply instanceof Reply.Redirect
+                || term.ledger().version() <= notedVersion) {
+            return CompletableFuture.completedFuture(reply);
+        }
+        return rounds.next()
+                .thenCompose(_ -> latestRound)
+                .thenApply(_ -> reply)
+                .exceptionallyCompose(_ -> term.read().thenApply(_ -> Reply.NotYet.UNNOTED));
+    }
+
+    private CompletableFuture<Boolean> read(VoterId voter) {
+        return calls.send(voter.address(), new Request.ReadProgress(), Timeouts.ANSWER)
+                .thenApply(Reply.Inherited.class::cast)
+                .thenApplyAsync(
+                        found -> {
+                            if (found.accepted() || found.note().isLostBy(term.ledger())) {
+                                var _ = recovery.wentBack();
+                            }
+                            return true;
+                        },
+                        term.loop());
+    }
+
+    private CompletableFuture<?> raise() {
+        var note = new Request.NoteProgress(term.mark());
+        CompletableFuture<?> round = Quorum.among(
+                        term.voter().configuration(),
+                        voter -> calls.send(voter.address(), note, Timeouts.NOTE)
+                                .thenApply(Reply.Done.class::isInstance))
+                .thenRunAsync(
+                        () -> notedVersion = Math.max(notedVersion, note.mark().version()), term.loop());
+        latestRound = round;
+        return term.loop().limit(round.copy(), LATE).handle((_, failure) -> late = failure != null);
+    }
+}

@@ -1,0 +1,551 @@
+package idem.cluster.leader.voters;
+
+import idem.cluster.consensus.Quorum;
+import idem.cluster.consensus.VoterDisk;
+import idem.cluster.leader.AwakeClock;
+import idem.cluster.leader.Term;
+import idem.cluster.leader.copies.CurrentPolicy;
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.Roster;
+import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.cluster.protocol.VoterConfiguration;
+import idem.cluster.protocol.VoterId;
+import idem.cluster.time.Tasks;
+import idem.cluster.time.Timeouts;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.DistinctLog;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the control group at five serving replicas on five machines, or as near as the cluster allows, one change at a time.
+ * Each waits for the {@link ChangeAudit}.
+ *
+ * <p>A dead replica with no spare to take over is dropped from a group of odd size. The majority is then as large as before, but
+ * a replica that restarts need no longer hear from the dead one. A group of even size keeps it, or would commit on fewer disks.
+ */
+public final class VoterReconfigurer {
+    /** How long a new leader waits for the node of a founding replica to join, before it counts that replica as lost. */
+    private static final long TIME_TO_JOIN_MS = 2_200;
+
+    /** Longer than the offer of a replica may take, since one that gets no answer fails by itself. */
+    private static final long ABANDON_AFTER_MS =
+            Timeouts.SLOW_ANSWER.plus(Timeouts.ANSWER).toMillis();
+
+    /** A replica catches up in about a second. One whose disk hangs would still say that it serves. */
+    private static final long MOST_CATCH_UP_MS = 60_000;
+
+    /** A node that is only silent may be paused or cut off, and could still help the group if it woke. */
+    private static final long DEAD_AFTER_MS = 60_000;
+
+    private static final long FIRST_BACK_OFF_MS = 20_000;
+    private static final int MOST_DOUBLINGS = 5;
+    private static final int FAILURES_BY_CHANCE = 1;
+
+    private static final Logger LOG = LoggerFactory.getLogger(VoterReconfigurer.class);
+
+    private final Term term;
+    private final CurrentPolicy policy;
+    private final ChangeAudit audit;
+    private final VoterDisk disk;
+    private final Calls calls;
+    private final AwakeClock clock;
+    /** What each replica's node last said of it. */
+    private final Map<VoterId, Boolean> serves = new HashMap<>();
+
+    private final Map<VoterId, Long> absentSinceMs = new HashMap<>();
+    /** The nodes that have refused a connection, and have not been heard from since. */
+    private final Set<Address> refusing = ConcurrentHashMap.newKeySet();
+    /** The replicas whose folders have turned up at other addresses. */
+    private final Set<VoterId> moved = new HashSet<>();
+
+    /** The replicas that are not on their nodes' disks. */
+    private final Set<VoterId> gone = new HashSet<>();
+
+    /** How many times in a row each node has failed to take a replica, or to catch up with it. */
+    private final Map<Address, Integer> failedOffers = new HashMap<>();
+
+    private final DistinctLog log = new DistinctLog();
+    private final Set<Address> leaving = new HashSet<>();
+    private List<VoterId> replicas;
+    private boolean changing;
+    private @Nullable VoterId offered;
+
+    /** The node that is to get a replica in the latest change to have been prepared. */
+    private @Nullable Address nominee;
+    /** Completes when the node has answered the latest offer. */
+    private volatile CompletableFuture<?> offerAnswered = CompletableFuture.completedFuture(null);
+
+    private long offeredAtMs;
+    private long offeredServedAtMs;
+    private long retryAtMs;
+
+    public VoterReconfigurer(
+            Term term, CurrentPolicy policy, ChangeAudit audit, VoterDisk disk, Calls calls, AwakeClock clock) {
+        this.policy = policy;
+        this.audit = audit;
+        this.disk = disk;
+        this.term = term;
+        this.calls = calls;
+        this.clock = clock;
+        this.replicas = term.voter().configuration().all();
+    }
+
+    public List<Address> addresses() {
+        return replicas.stream().map(VoterId::address).distinct().toList();
+    }
+
+    /** See {@link idem.cluster.protocol.View#nextVoters}. */
+    public List<Address> nextAddresses() {
+        return policy.expected();
+    }
+
+    /** See {@link ChangeAudit#awaitsCopies}. */
+    public boolean awaitsCopies() {
+        return audit.awaitsCopies();
+    }
+
+    /** Says whether a node has a replica in a pair, which bears no loss, and neither does a change from or to one. */
+    public boolean isNeededAt(Address node) {
+        VoterConfiguration configuration = term.voter().configuration();
+        return Stream.of(configuration.replicas(), configuration.outgoing())
+                .anyMatch(list -> list.size() == 2
+                        && list.stream().anyMatch(replica -> replica.address().equals(node)));
+    }
+
+    /** Says whether an address has a replica that is about to be dropped, since no node has joined there. */
+    public boolean isToBeDroppedAt(Address node, Roster roster) {
+        return roster.serverAt(node).isEmpty()
+                && replicas.stream().anyMatch(replica -> replica.address().equals(node) && hasLeft(replica, roster));
+    }
+
+    /** Says whether this voter, which is alone, would wait for a node's answer if it restarted now. */
+    public boolean isPartner(Address node) {
+        // The note of an offer may still be on its way to the disk.
+        boolean beingNoted = offered != null && offered.address().equals(node);
+        return term.voter().configuration().all().size() == 1
+                && (beingNoted || disk.partner().filter(node::equals).isPresent());
+    }
+
+    public Reply hear(Request.HoldsReplica report) {
+        heard(report.node(), report.serving());
+        refusing.remove(report.node());
+        replicas.stream()
+                .filter(replica -> report.held().contains(replica.id())
+                        && !replica.address().equals(report.node()))
+                .forEach(moved::add);
+        gone.removeIf(replica -> replica.address().equals(report.node()));
+        replicas.stream()
+                .filter(replica -> replica.address().equals(report.node())
+                        && !report.held().contains(replica.id()))
+                .forEach(gone::add);
+        List<String> retired = retired(report.held());
+        return new Reply.Retired(retired, term.mark());
+    }
+
+    /** May be called from any thread. */
+    public void refused(Address node) {
+        refusing.add(node);
+    }
+
+    private void heard(Address node, List<String> servingReplicas) {
+        if (offered != null
+                && servingReplicas.contains(offered.id())
+                && clock.millis() - offeredAtMs < MOST_CATCH_UP_MS - ABANDON_AFTER_MS) {
+            offeredServedAtMs = clock.millis();
+        }
+        for (VoterId replica : replicas) {
+            if (replica.address().equals(node)) {
+                serves.put(replica, servingReplicas.contains(replica.id()));
+            }
+        }
+    }
+
+    /** Gives up the replica at an address even if no spare can take it. That lapses once a node there is live and not draining. */
+    public void release(Address address) {
+        leaving.add(address);
+    }
+
+    /** Says whether a draining node still leads, or has a replica, though another node could take that over. */
+    public boolean isYetToRelieve(Address node, Roster roster) {
+        List<VoterId> serving =
+                replicas.stream().filter(replica -> !isLost(replica, roster)).toList();
+        boolean hasHeir = node.equals(term.leader().address())
+                && serving.stream().anyMatch(replica -> !isDraining(replica, roster));
+        return hasHeir
+                || (addresses().contains(node)
+                        && (changing
+                                || spares(serving, roster, this::hasWaited)
+                                        .findAny()
+                                        .isPresent()));
+    }
+
+    public boolean isSettled(Roster roster) {
+        return !changing
+                && term.voter().committedConfiguration().isPresent()
+                && replicas.stream().allMatch(replica -> serves.containsKey(replica) && !isLost(replica, roster))
+                && replicas.stream()
+                        .noneMatch(replica -> isSurplus(replica, replicas, roster)
+                                || isInCrowdedZone(replica, replicas, roster, _ -> true))
+                && (replicas.size() >= VoterId.MOST
+                        || spares(replicas, roster, _ -> true).findAny().isEmpty());
+    }
+
+    /**
+     * Picks out the replicas that can never vote again. One made in a later term is unknown here, not retired: this leader
+     * may have been deposed without knowing it.
+     */
+    private List<String> retired(List<String> held) {
+        return term.voter()
+                .committedConfiguration()
+                .map(configuration -> held.stream()
+                        .filter(id -> VoterId.termOf(id) <= term.leader().term())
+                        .filter(id -> offered == null || !offered.id().equals(id))
+                        .filter(id -> configuration.replicas().stream()
+                                .noneMatch(replica -> replica.id().equals(id)))
+                        .toList())
+                .orElse(List.of());
+    }
+
+    public void tick(Roster roster) {
+        replicas = term.voter().configuration().all();
+        abandonDeadOffer(roster);
+        leaving.removeIf(address -> roster.at(address).filter(NodeRecord::stays).isPresent());
+        absentSinceMs.keySet().removeIf(replica -> !replicas.contains(replica) || isLive(replica, roster));
+        replicas.stream()
+                .filter(replica -> !isLive(replica, roster))
+                .forEach(replica -> absentSinceMs.putIfAbsent(replica, clock.millis()));
+        if (changing
+                || roster.lineage().forkedAt() != null
+                || clock.millis() < retryAtMs
+                || term.voter().committedConfiguration().isEmpty()) {
+            return;
+        }
+        if (!mend(roster)) {
+            audit.end();
+        }
+    }
+
+    /** Works towards the next change of the replicas, and says whether there is one. */
+    private boolean mend(Roster roster) {
+        List<VoterId> lost =
+                replicas.stream().filter(replica -> isLost(replica, roster)).toList();
+        List<VoterId> serving =
+                replicas.stream().filter(replica -> !lost.contains(replica)).toList();
+        VoterId own = term.voter().replica();
+        Optional<VoterId> heir = othersOf(serving)
+                .filter(replica -> serves.containsKey(replica) && !isDraining(replica, roster))
+                .findAny();
+        if (isDraining(own, roster) && heir.isPresent()) {
+            changing = true;
+            var _ = term.voter().handOver(heir.get()).whenCompleteAsync((_, _) -> pause(), term.loop());
+            return false;
+        }
+        // A node that keeps failing to take a replica is asked only when nothing else can be done.
+        Optional<Boolean> change = seat(lost, serving, roster, FAILURES_BY_CHANCE)
+                .or(() -> Optional.of(drop(lost, serving, roster)).filter(drops -> drops))
+                .or(() -> failedOffers.values().stream()
+                        .distinct()
+                        .sorted()
+                        .flatMap(failures -> seat(lost, serving, roster, failures).stream())
+                        .findFirst());
+        if (change.isEmpty() && replicas.size() == 1) {
+            forgetPartner();
+        }
+        return change.orElse(false);
+    }
+
+    /** Works towards a new replica on a node that has failed at most so often. It says whether that can be, if there is such a node. */
+    private Optional<Boolean> seat(List<VoterId> lost, List<VoterId> serving, Roster roster, int mostFailures) {
+        Predicate<NodeRecord> fit =
+                node -> hasWaited(node) && failedOffers.getOrDefault(node.address(), 0) <= mostFailures;
+        VoterId out = Stream.concat(
+                        lost.stream(), othersOf(serving).filter(replica -> isMisplaced(replica, serving, roster, fit)))
+                .findFirst()
+                .orElse(null);
+        Optional<NodeRecord> spare =
+                out != null || replicas.size() < VoterId.MOST ? spare(serving, roster, fit) : Optional.empty();
+        // With no spare, a draining node has a new replica in place of one that has closed.
+        Optional<NodeRecord> taker = spare.or(() -> lost.stream()
+                .filter(replica -> !isLeaving(replica, roster) && !isSurplus(replica, serving, roster))
+                .flatMap(replica -> roster.serverAt(replica.address()).stream())
+                .filter(fit.and(NodeRecord::isLive))
+                .findFirst());
+        // An even group is the better for one more replica, and a silent one may yet wake.
+        boolean grows = replicas.size() % 2 == 0 && out != null && lost.contains(out) && !isLeaving(out, roster);
+        return taker.map(NodeRecord::address).map(address -> {
+            // A node that has lost a replica takes the new one in that replica's place, not beside it.
+            VoterId replaced = lost.stream()
+                    .filter(replica -> replica.address().equals(address))
+                    .findAny()
+                    .orElse(grows ? null : out);
+            return change(replaced, address, serving, roster);
+        });
+    }
+
+    private boolean drop(List<VoterId> lost, List<VoterId> serving, Roster roster) {
+        return Stream.concat(lost.stream(), othersOf(serving))
+                .filter(replica -> isLeaving(replica, roster)
+                        || isSurplus(replica, serving, roster)
+                        || (replicas.size() % 2 == 1 && isDead(replica)))
+                .findFirst()
+                .map(replica -> change(replica, null, serving, roster))
+                .orElse(false);
+    }
+
+    private Stream<VoterId> othersOf(List<VoterId> serving) {
+        return serving.stream().filter(replica -> !replica.equals(term.voter().replica()));
+    }
+
+    /**
+     * Ratis gives up on a new replica that has died only when it is idle, and allows no other change until then. Stepping
+     * down is the one way to call the change off. The ledger tells the next leader whose fault that was.
+     */
+    private void abandonDeadOffer(Roster roster) {
+        if (offered != null && !isLive(offered, roster)) {
+            // Until the node has answered, nothing is logged, and the offer can simply be given up.
+            offerAnswered.completeExceptionally(new IOException(offered.address() + " is suspected"));
+        }
+        if (offered != null && clock.millis() - offeredServedAtMs > stretched(ABANDON_AFTER_MS, offered)) {
+            LOG.info("the new replica at {} does not serve, so this leader steps down", offered.address());
+            offeredServedAtMs = clock.millis();
+            var _ = term.loop()
+                    .limit(countForfeits(offered, roster, forfeits -> forfeits + 1), Timeouts.ANSWER)
+                    .whenComplete((_, _) -> {
+                        var _ = term.voter().handOver(null);
+                    });
+        }
+    }
+
+    private CompletableFuture<?> countForfeits(VoterId replica, Roster roster, IntUnaryOperator count) {
+        NodeRecord node = roster.serverAt(replica.address()).orElse(null);
+        return node == null || count.applyAsInt(node.forfeits()) == node.forfeits()
+                ? CompletableFuture.completedFuture(null)
+                : term.commit(new Entry.Forfeit(node.disk(), count.applyAsInt(node.forfeits())));
+    }
+
+    private static boolean isDraining(VoterId replica, Roster roster) {
+        return roster.serverAt(replica.address()).filter(NodeRecord::draining).isPresent();
+    }
+
+    private static boolean isLive(VoterId replica, Roster roster) {
+        return roster.serverAt(replica.address()).filter(NodeRecord::isLive).isPresent();
+    }
+
+    private boolean isLost(VoterId replica, Roster roster) {
+        boolean absent = roster.serverAt(replica.address())
+                .map(node -> !node.isLive())
+                .orElseGet(() -> clock.millis() > stretched(TIME_TO_JOIN_MS, replica) || hasLeft(replica, roster));
+        return !replica.equals(term.voter().replica()) && (absent || !serves.getOrDefault(replica, true));
+    }
+
+    private boolean isDead(VoterId replica) {
+        Long sinceMs = absentSinceMs.get(replica);
+        return sinceMs != null && (refusing.contains(replica.address()) || clock.millis() - sinceMs > DEAD_AFTER_MS);
+    }
+
+    private boolean isMisplaced(VoterId replica, List<VoterId> serving, Roster roster, Predicate<NodeRecord> fit) {
+        return isDraining(replica, roster)
+                || isSurplus(replica, serving, roster)
+                || isInCrowdedZone(replica, serving, roster, fit);
+    }
+
+    private boolean isInCrowdedZone(VoterId replica, List<VoterId> serving, Roster roster, Predicate<NodeRecord> fit) {
+        return roster.serverAt(replica.address())
+                .filter(node ->
+                        policy.of(roster).isInCrowdedZone(node.disk(), disksOf(serving, roster), byDisk(fit, roster)))
+                .isPresent();
+    }
+
+    private boolean isSurplus(VoterId replica, List<VoterId> serving, Roster roster) {
+        List<VoterId> others =
+                serving.stream().filter(other -> !other.equals(replica)).toList();
+        return roster.serverAt(replica.address())
+                .filter(node -> policy.of(roster).isSurplusReplica(node.disk(), disksOf(others, roster)))
+                .isPresent();
+    }
+
+    private boolean isLeaving(VoterId replica, Roster roster) {
+        return roster.serverAt(replica.address())
+                .map(node -> (node.draining() || !node.isLive()) && leaving.contains(replica.address()))
+                .orElseGet(() -> hasLeft(replica, roster));
+    }
+
+    /**
+     * Says, of a replica with no node at its address, whether that was removed or has moved. If not, it has yet to join, as a
+     * founder may, and one of a pair that took its replica on moving there.
+     */
+    private boolean hasLeft(VoterId replica, Roster roster) {
+        return (VoterId.termOf(replica.id()) > 0 && replicas.size() > 2)
+                || moved.contains(replica)
+                || roster.disks().stream().anyMatch(node -> node.address().equals(replica.address()));
+    }
+
+    /** Draws at random, but keeps to one that is getting its copies. */
+    private Optional<NodeRecord> spare(List<VoterId> serving, Roster roster, Predicate<NodeRecord> fit) {
+        List<NodeRecord> spares = spares(serving, roster, fit).toList();
+        Optional<NodeRecord> drawn = spares.stream()
+                .filter(node -> audit.isAdvancing() && node.address().equals(nominee))
+                .findAny();
+        return drawn.isPresent() || spares.isEmpty()
+                ? drawn
+                : Optional.of(spares.get(term.loop().random().nextInt(spares.size())));
+    }
+
+    private Stream<NodeRecord> spares(List<VoterId> serving, Roster roster, Predicate<NodeRecord> fit) {
+        return policy.of(roster)
+                .spares(disksOf(serving, roster), replicas.size(), byDisk(fit, roster))
+                .map(spare -> roster.disk(spare.id()).orElseThrow());
+    }
+
+    private static IntPredicate byDisk(Predicate<NodeRecord> fit, Roster roster) {
+        return disk -> roster.disk(disk).filter(fit).isPresent();
+    }
+
+    /** A forfeit ends a term, so the wait is counted from the start of this one. */
+    private boolean hasWaited(NodeRecord spare) {
+        return spare.forfeits() == 0
+                || clock.millis() >= FIRST_BACK_OFF_MS << Math.min(spare.forfeits() - 1, MOST_DOUBLINGS);
+    }
+
+    private static List<Integer> disksOf(List<VoterId> replicas, Roster roster) {
+        return replicas.stream()
+                .flatMap(replica -> roster.serverAt(replica.address()).stream())
+                .map(NodeRecord::disk)
+                .toList();
+    }
+
+    /** A configuration counts as soon as it is logged, so one that lacks a working majority would end the group. Says whether this one has that. */
+    private boolean change(@Nullable VoterId out, @Nullable Address taker, List<VoterId> serving, Roster roster) {
+        List<VoterId> next = new ArrayList<>(replicas);
+        next.remove(out);
+        int added = taker == null ? 0 : 1;
+        long working = next.stream()
+                .filter(replica -> replica.equals(term.voter().replica())
+                        || (serving.contains(replica) && serves.containsKey(replica)))
+                .count();
+        if (working + added <= (next.size() + added) / 2) {
+            return false;
+        }
+        nominee = taker;
+        List<Address> nodes = Stream.concat(next.stream().map(VoterId::address), Stream.ofNullable(taker))
+                .distinct()
+                .toList();
+        Set<Address> emptied =
+                next.stream().filter(gone::contains).map(VoterId::address).collect(Collectors.toSet());
+        if (audit.allows(nodes, emptied, roster)) {
+            VoterId in = taker == null
+                    ? null
+                    : VoterId.create(term.leader().term(), taker, term.loop().random());
+            Optional.ofNullable(in).ifPresent(next::add);
+            begin(next, in);
+        }
+        return true;
+    }
+
+    private void begin(List<VoterId> next, @Nullable VoterId in) {
+        // The roster may not know yet of a node that has just died.
+        CompletableFuture<?> taken = in == null
+                ? Quorum.backs(term.voter(), term.leader().term(), new VoterConfiguration(next, List.of()), calls)
+                : offer(in);
+        changing = true;
+        offered = in;
+        offeredAtMs = clock.millis();
+        offeredServedAtMs = offeredAtMs;
+        var _ = taken.thenComposeAsync(
+                        _ -> term.voter().reconfigure(term.leader().term(), next), term.loop())
+                .whenCompleteAsync((_, failure) -> changed(next, failure), term.loop());
+    }
+
+    private CompletableFuture<?> offer(VoterId replica) {
+        CompletableFuture<?> noted =
+                replicas.size() == 1 ? keepPartner(replica.address()) : CompletableFuture.completedFuture(null);
+        CompletableFuture<?> taken = noted.thenCompose(_ -> sendOffer(replica));
+        // A pair that has lost one meanwhile could not end the change, and in a change no moved folder answers for a
+        // replica.
+        return replicas.size() == 2
+                ? taken.thenComposeAsync(
+                        _ -> Quorum.confirmsLeader(term.voter(), term.leader().term(), calls), term.loop())
+                : taken;
+    }
+
+    private CompletableFuture<Reply> sendOffer(VoterId replica) {
+        CompletableFuture<Reply> answer = calls.send(
+                        replica.address(), new Request.TakeReplica(replica), Timeouts.SLOW_ANSWER)
+                .copy();
+        offerAnswered = answer;
+        return answer;
+    }
+
+    private void forgetPartner() {
+        if (disk.partner().isPresent()) {
+            changing = true;
+            var _ = keepPartner(null).whenCompleteAsync((_, _) -> pause(), term.loop());
+        }
+    }
+
+    private CompletableFuture<?> keepPartner(@Nullable Address partner) {
+        return Tasks.call(
+                () -> {
+                    try {
+                        disk.keepPartner(partner);
+                    } catch (IOException e) {
+                        throw new IOException(
+                                "a lone voter notes its partner in the cluster's folder, so let it write there: " + e,
+                                e);
+                    }
+                    return true;
+                },
+                disk.io());
+    }
+
+    private void changed(List<VoterId> next, @Nullable Throwable failure) {
+        if (failure == null && offered != null) {
+            var _ = countForfeits(offered, term.ledger().roster(), _ -> 0);
+            failedOffers.remove(offered.address());
+        }
+        if (failure == null) {
+            audit.end();
+        } else {
+            // A lone voter that could not note its partner would do no better with another.
+            if (replicas.size() > 1 || disk.partner().isPresent()) {
+                nominee = null;
+                Optional.ofNullable(offered)
+                        .ifPresent(replica -> failedOffers.merge(replica.address(), 1, Integer::sum));
+            }
+            pause();
+            List<Address> addresses = next.stream().map(VoterId::address).toList();
+            log.report("could not make " + addresses + " the voters: " + failure);
+        }
+        changing = false;
+        offered = null;
+    }
+
+    private long stretched(long usualMs, VoterId awaited) {
+        return usualMs + calls.allowance(awaited.address()).toMillis();
+    }
+
+    private void pause() {
+        changing = false;
+        retryAtMs = clock.millis() + Timeouts.RETRY.toMillis();
+    }
+}

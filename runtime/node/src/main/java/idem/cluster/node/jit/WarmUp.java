@@ -1,0 +1,164 @@
+package idem.cluster.node.jit;
+
+import idem.cluster.node.ClusterMember;
+import idem.cluster.node.NodeSettings;
+import idem.cluster.node.subprocess.CheckQueue;
+import idem.cluster.warmup.Exercise;
+import idem.engine.plan.ProgramCache;
+import idem.engine.plan.Submission;
+import idem.verifier.MemoryInput;
+import idem.verifier.ProgramSource;
+import idem.verifier.Verifier;
+import java.io.IOException;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Has the JIT compile the runtime while a new node has nothing to do. On one core that takes many seconds, which the
+ * first run would otherwise pay for, at the pace of its slowest node. Nothing depends on it, and it ends as soon as a
+ * real run comes.
+ */
+public final class WarmUp implements AutoCloseable {
+    /** So many rehearsals load the program's classes anew, so that the JIT learns not to count on any one program's. */
+    private static final int LOADINGS = 4;
+
+    /** Those are brief, since what is compiled before the last of them has learnt less. */
+    private static final Duration FIRST_REHEARSAL = Duration.ofMillis(750);
+
+    private static final Duration REHEARSAL = Duration.ofMillis(2_500);
+
+    /** On a slow machine, the first few run too little code to show how much there is to compile. */
+    private static final int LEAST_REHEARSALS = 10;
+
+    /** A later rehearsal that gives the compilers less to do than this is the last. */
+    private static final long LEAST_COMPILING_MS = 1_000;
+
+    /** On a busy machine the last may be over before its hosts have started, and so have exercised nothing. */
+    private static final Duration LAST_CHANCE = Duration.ofSeconds(40);
+
+    private static final int RATING_PER_ROUND = 16;
+    private static final int SHARDS = 72;
+    private static final Duration POLL = Duration.ofMillis(250);
+
+    /** A node that takes longer to join is waiting for a cluster that is still forming, and has nothing else to do. */
+    private static final Duration USUAL_JOIN = Duration.ofSeconds(3);
+
+    /** A voter has joins to serve, so it waits until there has been none for this long. */
+    private static final Duration VOTERS_CALM = Duration.ofSeconds(2);
+
+    private final NodeSettings settings;
+    private final ProgramCache programs = new ProgramCache();
+    private final ClusterMember member;
+    private final CheckQueue checks;
+    private final WarmUpRun.HostFactory hosts;
+    private final CompletableFuture<Integer> done = new CompletableFuture<>();
+    private int speed;
+
+    public WarmUp(NodeSettings settings, ClusterMember member, CheckQueue checks, WarmUpRun.HostFactory hosts) {
+        this.settings = settings;
+        this.member = member;
+        this.checks = checks;
+        this.hosts = hosts;
+    }
+
+    /** Begins once the node is idle. The future counts the results that were saved, or is cancelled by a run. */
+    public CompletableFuture<Integer> start(Duration length) {
+        Thread thread = Thread.ofPlatform().name("warm-up").daemon().start(() -> run(length));
+        var _ = done.whenComplete((_, _) -> thread.interrupt());
+        return done;
+    }
+
+    /** Ends it for good, and does not wait. */
+    @Override
+    public void close() {
+        done.cancel(false);
+    }
+
+    private void run(Duration length) {
+        try {
+            awaitCalm();
+            prepareChecksIfLeading();
+            var submission = Submission.inShards(
+                    Verifier.check(ProgramSource.ofClass(Exercise.class), MemoryInput.EMPTY), SHARDS);
+            int results;
+            try (var stage = new WarmUpNetwork(settings.config());
+                    var compilation = new EagerCompilation(settings)) {
+                results = rehearse(stage, submission, compilation, length);
+            }
+            programs.setAsideLatest();
+            done.complete(results);
+        } catch (InterruptedException | CancellationException _) {
+            close();
+        } catch (IOException | RuntimeException e) {
+            done.completeExceptionally(e);
+        }
+    }
+
+    private int rehearse(WarmUpNetwork stage, Submission submission, EagerCompilation compilation, Duration length)
+            throws InterruptedException {
+        CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
+        long deadlineNs = System.nanoTime() + length.toNanos();
+        int results = 0;
+        int number = 0;
+        for (boolean learns = compilers != null; learns && System.nanoTime() - deadlineNs < 0; number++) {
+            long compiledMs = compilers.getTotalCompilationTime();
+            var run = new WarmUpRun(stage, hosts, programs, submission, number);
+            if (number < LOADINGS - 1) {
+                results += run.run(FIRST_REHEARSAL, REHEARSAL);
+                programs.setAsideLatest();
+            } else {
+                int rounds = run.run(REHEARSAL, Duration.ZERO);
+                results += rounds;
+                rate(rounds);
+                // Its garbage has grown old, and now is the time at which a pause holds nobody up.
+                System.gc();
+                compilation.awaitIdle(deadlineNs);
+                learns = number < LEAST_REHEARSALS
+                        || compilers.getTotalCompilationTime() - compiledMs >= LEAST_COMPILING_MS;
+            }
+        }
+        return results > 0
+                ? results
+                : new WarmUpRun(stage, hosts, programs, submission, number).run(Duration.ZERO, LAST_CHANCE);
+    }
+
+    /** Later rehearsals count for more, since less of them goes on compiling. */
+    private void rate(int rounds) {
+        speed = speed / 2 + RATING_PER_ROUND * rounds;
+        member.hosts().ifPresent(hosted -> hosted.reportSpeed(speed));
+    }
+
+    private void awaitCalm() throws InterruptedException {
+        long startNs = System.nanoTime();
+        while (member.hosts().isEmpty() && (isVoter() || System.nanoTime() - startNs < USUAL_JOIN.toNanos())) {
+            // A run may come as soon as the nodes have joined. A leader with one core needs that for the joins.
+            if (settings.cores() > 1) {
+                prepareChecksIfLeading();
+            }
+            Thread.sleep(POLL);
+        }
+        // A run that is under way is heard of just after joining.
+        Thread.sleep(POLL);
+        for (int before = 0; isVoter() && before < liveNodes(); ) {
+            before = liveNodes();
+            Thread.sleep(VOTERS_CALM);
+        }
+    }
+
+    private void prepareChecksIfLeading() {
+        if (member.replicas().leading().isPresent()) {
+            checks.prepare();
+        }
+    }
+
+    private boolean isVoter() {
+        return !member.replicas().held().isEmpty();
+    }
+
+    private int liveNodes() {
+        return member.membership().directory().live().size();
+    }
+}

@@ -1,0 +1,162 @@
+package idem.cluster.node.threads;
+
+import com.sun.management.ThreadMXBean;
+import idem.engine.ports.Threads;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+
+/** One run's share of the node's pool. It counts what the run allocates, and can keep the run off the cores. */
+public final class RunWorkers implements Threads {
+    private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    private final FairPool pool;
+    private final Executor account;
+    /** For each thread that is running a task, how much it had allocated when it began. */
+    private final Map<Thread, Long> running = new ConcurrentHashMap<>();
+
+    private final LongAdder allocated = new LongAdder();
+    private final List<Runnable> heldBack = new ArrayList<>();
+    private final AtomicInteger unfinished = new AtomicInteger();
+    private boolean free;
+    private volatile boolean held;
+    private volatile boolean starved;
+
+    public RunWorkers(FairPool pool) {
+        this.pool = pool;
+        account = pool.newAccount();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        unfinished.incrementAndGet();
+        account.execute(() -> run(task));
+    }
+
+    @Override
+    public boolean areWanted() {
+        return held || pool.hasWaitingTasks();
+    }
+
+    @Override
+    public boolean areWantedByOthers() {
+        return held || pool.waitingTasks() > unfinished.get() - running.size();
+    }
+
+    @Override
+    public boolean mayServeOthers() {
+        return held || pool.runningTasks() > running.size();
+    }
+
+    @Override
+    public boolean areUrgentlyWanted() {
+        return pool.hasWaitingLightRun();
+    }
+
+    @Override
+    public long allocatedByThisThread() {
+        return THREADS.getCurrentThreadAllocatedBytes();
+    }
+
+    /** Says whether a task is on a core, or waiting for one. */
+    public boolean hasWork() {
+        return unfinished.get() > 0;
+    }
+
+    @Override
+    public boolean isResting() {
+        return running.isEmpty();
+    }
+
+    /** Counts the bytes that the run's tasks have allocated so far. */
+    public long allocatedBytes() {
+        long inProgress = running.entrySet().stream()
+                .mapToLong(task -> THREADS.getThreadAllocatedBytes(task.getKey().threadId()) - task.getValue())
+                .sum();
+        return allocated.sum() + inProgress;
+    }
+
+    /** Unlike {@link #allocatedBytes}, it allocates nothing itself. */
+    public long allocatedByEndedTasks() {
+        return allocated.sum();
+    }
+
+    @Override
+    public boolean areStarved() {
+        return starved;
+    }
+
+    /** Acts as if one of the run's tasks had ended for lack of memory, and left its work half done. It allocates nothing. */
+    public void starve() {
+        starved = true;
+    }
+
+    /** Starts no more of the run's tasks until {@link #release}. */
+    public synchronized void hold() {
+        held = !free;
+    }
+
+    /** Lets a run that has stopped clear up, whatever the guard was in the middle of. */
+    public synchronized void releaseForGood() {
+        free = true;
+        release();
+    }
+
+    public synchronized void release() {
+        held = false;
+        heldBack.forEach(this::execute);
+        heldBack.clear();
+    }
+
+    private synchronized boolean holdBack(Runnable task) {
+        return held && heldBack.add(task);
+    }
+
+    private void run(Runnable task) {
+        long before = THREADS.getCurrentThreadAllocatedBytes();
+        try {
+            running.put(Thread.currentThread(), before);
+            if (!(held && holdBack(task))) {
+                task.run();
+            }
+        } catch (OutOfMemoryError e) {
+            starve();
+        } finally {
+            running.remove(Thread.currentThread());
+            unfinished.decrementAndGet();
+            allocated.add(THREADS.getCurrentThreadAllocatedBytes() - before);
+        }
+    }
+
+    /** The threads that were running the run's tasks when this was made, and have not been seen to leave them. */
+    final class Stragglers {
+        private final Map<Thread, Long> cpuNsThen = new HashMap<>();
+
+        Stragglers() {
+            running.keySet().forEach(thread -> cpuNsThen.put(thread, cpuNs(thread)));
+        }
+
+        boolean haveLeft() {
+            cpuNsThen.keySet().retainAll(running.keySet());
+            return cpuNsThen.isEmpty();
+        }
+
+        /** Returns the most time that one of them has spent on a core since. */
+        long mostCpuNs() {
+            return cpuNsThen.entrySet().stream()
+                    .mapToLong(then -> cpuNs(then.getKey()) - then.getValue())
+                    .max()
+                    .orElse(0);
+        }
+
+        private static long cpuNs(Thread thread) {
+            return THREADS.getThreadCpuTime(thread.threadId());
+        }
+    }
+}

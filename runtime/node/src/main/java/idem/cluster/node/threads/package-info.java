@@ -1,0 +1,2 @@
+/** The threads that run programs, and each run's share of them. */
+package idem.cluster.node.threads;

@@ -1,0 +1,79 @@
+package idem.cluster.node.threads;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class FairPoolTest {
+    @Test
+    void aLightRunGoesAheadOfABusyOneWhoseTasksKeepTheirOrder() {
+        try (var pool = new FairPool(Workers.threads(1), System::nanoTime)) {
+            Executor busy = pool.newAccount();
+            Executor light = pool.newAccount();
+            List<String> order = new CopyOnWriteArrayList<>();
+            var holding = new CompletableFuture<Void>();
+            var release = new CompletableFuture<Void>();
+            busy.execute(() -> LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5)));
+            busy.execute(() -> {
+                holding.complete(null);
+                release.join();
+            });
+            holding.join();
+
+            busy.execute(() -> order.add("first"));
+            CompletableFuture<Void> last = CompletableFuture.runAsync(() -> order.add("second"), busy);
+            light.execute(() -> order.add("light"));
+            release.complete(null);
+            last.join();
+            assertThat(order).containsExactly("light", "first", "second");
+        }
+    }
+
+    @Test
+    @Timeout(60)
+    void aSpareThreadTakesThePlaceOfOneThatIsBlocked() throws Exception {
+        ThreadPoolExecutor threads = Workers.threads(1);
+        try (var pool = new FairPool(threads, System::nanoTime)) {
+            Executor run = pool.newAccount();
+            var arrival = new CompletableFuture<Void>();
+            CompletableFuture<Void> waiter = CompletableFuture.runAsync(() -> pool.block(arrival::join), run);
+            run.execute(() -> arrival.complete(null));
+
+            waiter.get();
+            assertThat(threads.getMaximumPoolSize()).isOne();
+        }
+    }
+
+    @Test
+    void onlyALightRunIsWorthCuttingASliceShortFor() {
+        try (var pool = new FairPool(Workers.threads(1), System::nanoTime)) {
+            Executor busy = pool.newAccount();
+            CompletableFuture.runAsync(() -> LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(30)), busy)
+                    .join();
+            CompletableFuture.runAsync(() -> {}, busy).join();
+            var holding = new CompletableFuture<Void>();
+            var release = new CompletableFuture<Void>();
+            busy.execute(() -> {
+                holding.complete(null);
+                release.join();
+            });
+            holding.join();
+
+            CompletableFuture<Void> last = CompletableFuture.runAsync(() -> {}, busy);
+            assertThat(pool.hasWaitingLightRun()).isFalse();
+            pool.newAccount().execute(() -> {});
+            assertThat(pool.hasWaitingLightRun()).isTrue();
+            release.complete(null);
+            last.join();
+            assertThat(pool.hasWaitingLightRun()).isFalse();
+        }
+    }
+}

@@ -1,0 +1,220 @@
+package idem.cli.cluster;
+
+import idem.cli.archive.ArchiveWitness;
+import idem.cli.command.CommandException;
+import idem.cli.command.Errors;
+import idem.cli.command.ExitCode;
+import idem.cli.command.JsonOption;
+import idem.cli.command.Setup;
+import idem.cli.command.Subcommand;
+import idem.cli.connection.ClusterOption;
+import idem.cli.connection.ClusterSafeguards;
+import idem.cli.connection.SubmissionLog;
+import idem.cli.report.RecoveryReport;
+import idem.cluster.client.KnownNodes;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.RunListing;
+import idem.cluster.local.FoundingMark;
+import idem.cluster.local.LocalCluster;
+import idem.cluster.local.LocalRoll;
+import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.RunStatus;
+import idem.cluster.recovery.FoundRun;
+import idem.cluster.recovery.Recovery;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.ClusterGeneration;
+import idem.cluster.transport.ConnectivityCheck;
+import idem.cluster.transport.Role;
+import idem.cluster.transport.Transport;
+import idem.cluster.transport.TurnedAwayException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code idem cluster recover}. */
+@Command(
+        name = "recover",
+        description = {
+            "Rebuild the control group from the disks that survive, or give it back the runs that it has forgotten.",
+            "First start `idem node` on each of those disks; a local cluster's nodes are started for you. If there is no"
+                    + " leader, the old group ends for good, and so do runs that were running. No saved result changes."
+        })
+final class ClusterRecoverCommand extends Subcommand {
+    private interface Note {
+        void write() throws IOException;
+    }
+
+    @Mixin
+    private ClusterOption cluster = new ClusterOption();
+
+    @Mixin
+    private JsonOption json = new JsonOption();
+
+    @Parameters(
+            paramLabel = "HOST:PORT",
+            description = "Nodes to ask besides those that the cluster's folder and its nodes know of.")
+    private List<String> others = new ArrayList<>();
+
+    @Option(names = "--dry-run", description = "Only say what the running nodes hold, and what would be done.")
+    private boolean dryRun;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        ClusterConfig config = cluster.load();
+        cluster.require(Role.NODE);
+        List<Address> nodes = Setup.attempt(() -> nodesToAsk(config));
+        try {
+            SubmissionLog submitted = new SubmissionLog(cluster.folder());
+            try (Recovery recovery = Recovery.survey(config, nodes)) {
+                return dryRun ? foretell(recovery) : carryOut(recovery, config, submitted);
+            }
+        } catch (TurnedAwayException e) {
+            throw CommandException.badUsage(String.valueOf(e.getMessage()));
+        } catch (IOException e) {
+            throw CommandException.runFailed(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private List<Address> nodesToAsk(ClusterConfig config) throws IOException, InterruptedException {
+        List<Address> nodes =
+                new ArrayList<>(others.stream().map(Address::parse).toList());
+        nodes.addAll(new UnfinishedRecovery(cluster.folder()).nodes());
+        if (FoundingMark.hasBeenUp(cluster.folder())) {
+            nodes.addAll(LocalRoll.members(cluster.folder()));
+            if (!dryRun) {
+                try (Transport transport = Transport.client(config.in(ClusterGeneration.FIRST))) {
+                    ConnectivityCheck.requireThisProtocol(transport, nodes);
+                }
+                var options = new LocalOptions();
+                options.recallSizeFrom(cluster.folder());
+                LocalCluster.startSurvivors(
+                                cluster.folder(),
+                                options.forEachOf(config.founders().size()))
+                        .forEach(stderr()::println);
+            }
+        } else {
+            nodes.addAll(KnownNodes.forCommand(cluster.folder(), config).all());
+        }
+        return nodes;
+    }
+
+    private int foretell(Recovery recovery) {
+        return print(
+                new RecoveryReport(recovery.survivors(), List.of()),
+                recovery,
+                List.of("nothing was changed; without --dry-run, "
+                        + (recovery.needsNewGroup()
+                                ? "these nodes would leave the old control group for good, and make a new one"
+                                : "the control group would be kept, and be given any of these runs that it lacks")));
+    }
+
+    private int carryOut(Recovery recovery, ClusterConfig config, SubmissionLog submitted)
+            throws IOException, InterruptedException {
+        ClusterSafeguards safeguards = cluster.safeguards();
+        var unfinished = new UnfinishedRecovery(cluster.folder());
+        unfinished.begin(recovery.survivors().nodes(), stderr());
+        Recovery.Report done =
+                recovery.carryOut(Math.max(submitted.lastNumber(), ClusterConfig.lastRunIn(cluster.folder())));
+        note(unfinished::end, "delete its file `recovering`");
+        ClusterStatus status = done.status();
+        tellWitness(safeguards, status);
+        List<String> deeds = new ArrayList<>();
+        for (RunStatus run : status.runs()) {
+            if (done.found().runs().stream()
+                    .map(FoundRun::listing)
+                    .anyMatch(old -> old.identity().equals(run.identity())
+                            && old.number() != run.id()
+                            && old.number() != RunListing.NO_NUMBER)) {
+                deeds.add("run " + run.identity() + " is now run " + run.id() + ", since another has its number");
+            }
+            String key = run.origin().booking().key();
+            status.runs().stream()
+                    .filter(other -> other.origin().booking().hasKey(key))
+                    .findFirst()
+                    .filter(first -> first.id() != run.id())
+                    .ifPresent(first -> deeds.add("run " + run.id() + " has the same key as run " + first.id()
+                            + ", which that key now names"));
+        }
+        status.nodes().stream()
+                .filter(NodeRecord::vanishedAhead)
+                .forEach(disk -> deeds.add("did without the disk that was at " + disk.address()
+                        + ", so the key of a run that only it knows may start another"));
+        deeds.add((recovery.needsNewGroup() ? "made a new control group" : "kept the control group, which works")
+                + " (voters: " + status.voters().size() + ", runs: "
+                + status.runs().size() + "); the next run is number "
+                + (status.lastRun() + 1));
+        note(
+                () -> ClusterConfig.enter(cluster.folder(), status.generation()),
+                "add the line era=" + status.generation() + " to its cluster.properties");
+        note(
+                () -> ClusterConfig.noteLastRun(cluster.folder(), status.lastRun()),
+                "add the line last-run=" + status.lastRun() + " to its cluster.properties");
+        // A local cluster finds each node's folder by its place among the founders.
+        if (!FoundingMark.hasBeenUp(cluster.folder())
+                && Collections.disjoint(config.founders(), done.found().nodes())
+                && note(
+                        () -> ClusterConfig.addFounders(cluster.folder(), status.voters()),
+                        "none of the first nodes is left, so every client and node needs the line founders="
+                                + Stream.concat(status.voters().stream(), config.founders().stream())
+                                        .distinct()
+                                        .map(Address::toString)
+                                        .collect(Collectors.joining(","))
+                                + " at the end of its cluster.properties")) {
+            deeds.add("none of the first nodes is left, so " + cluster.folder() + " now names the new voters too;"
+                    + " copy it to every client and node");
+        }
+        List<SubmissionLog.Submission> lost = submitted.forgottenBy(status);
+        note(() -> submitted.strikeOut(lost), "commands will go on warning of the lost runs");
+        return print(
+                new RecoveryReport(
+                        done.kept(),
+                        lost.stream()
+                                .map(run -> run.number() + " (" + run.identity() + ")")
+                                .toList()),
+                recovery,
+                deeds);
+    }
+
+    private void tellWitness(ClusterSafeguards safeguards, ClusterStatus status) {
+        try {
+            for (ArchiveWitness witness : safeguards.choiceFor(status).witnesses()) {
+                witness.recovered(status);
+            }
+        } catch (IOException | CommandException e) {
+            Errors.warn(
+                    stderr(),
+                    "the archive does not know of this recovery, so recover again once it can be reached: "
+                            + Errors.describe(e));
+        }
+    }
+
+    /** The recovery is over, and its report is made only once, so nothing may come in the way of that. */
+    private boolean note(Note note, String remedy) {
+        try {
+            note.write();
+            return true;
+        } catch (IOException e) {
+            stderr().println("warning: could not note the recovery in " + cluster.folder() + "; " + remedy);
+            return false;
+        }
+    }
+
+    private int print(RecoveryReport report, Recovery recovery, List<String> deeds) {
+        json.print(
+                Stream.concat(report.lines().stream(), deeds.stream())
+                        .collect(Collectors.joining(System.lineSeparator())),
+                report.json()
+                        .put("new_group", recovery.needsNewGroup())
+                        .put("dry_run", dryRun)
+                        .put("done", deeds));
+        return ExitCode.DONE;
+    }
+}

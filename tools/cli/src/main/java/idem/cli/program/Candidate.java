@@ -1,0 +1,130 @@
+package idem.cli.program;
+
+import static java.util.Objects.requireNonNull;
+
+import idem.cli.command.CommandException;
+import idem.cli.manifest.Provenance;
+import idem.cli.report.ProgressLine;
+import idem.cli.report.Units;
+import idem.cli.submit.SubmittedRun;
+import idem.cli.verify.PartialAudit;
+import idem.cluster.client.ClusterClient;
+import idem.cluster.client.UploadProgress;
+import idem.cluster.ledger.InputHashes;
+import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.RunOptions;
+import idem.cluster.transport.Build;
+import idem.cluster.transport.Sha256;
+import idem.engine.ports.ChunkedBlob;
+import idem.verifier.program.CheckedProgram;
+import java.io.PrintWriter;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * A program that has passed the check, with what a cluster records of its origin.
+ *
+ * @param jar empty for a bundled example, which its name identifies
+ * @param inputHashes blocks until the files have been hashed
+ * @param checkNs how long it took to get this far, which counts as part of the submission
+ */
+public record Candidate(
+        String name, CheckedProgram program, byte[] jar, Supplier<InputHashes> inputHashes, long checkNs) {
+    /** Also hashes the input, and so refuses a file that can't be read before anything runs. */
+    public static Candidate of(ProgramOptions options) {
+        try (var _ = progressOf(options)) {
+            return check(options, options::inputHashes);
+        }
+    }
+
+    /** Returns while the input is still being hashed, so that its upload can begin. */
+    public static Candidate toSubmit(ProgramOptions options) {
+        try (var _ = progressOf(options)) {
+            return check(options, () -> {});
+        }
+    }
+
+    private static ProgressLine progressOf(ProgramOptions options) {
+        return new ProgressLine(options.stderr(), () -> "checking " + options.name() + ", and reading its input");
+    }
+
+    private static Candidate check(ProgramOptions options, Runnable lastStep) {
+        long startNs = System.nanoTime();
+        byte[] jar = options.jarBytes();
+        var _ = options.startHashing();
+        CheckedProgram program = options.check();
+        if (!Arrays.equals(jar, options.jarBytes())) {
+            throw CommandException.badUsage(
+                    options.name() + " changed while it was checked; try again once it is built");
+        }
+        lastStep.run();
+        return new Candidate(options.name(), program, jar, options::inputHashes, System.nanoTime() - startNs);
+    }
+
+    /** Says what a run of this program in this process is made from. */
+    public Provenance provenance() {
+        return new Provenance(
+                name,
+                Sha256.of(jar),
+                Origin.codeSha256Of(program),
+                Runtime.version().toString(),
+                Build.describe(),
+                inputHashes.get().byName(),
+                inputHashes.get().settings(),
+                inputHashes.get().entry());
+    }
+
+    /**
+     * Wires the program, and returns once the cluster has accepted the run.
+     *
+     * @param onStage is told of each stage that has ended, on any thread
+     */
+    public SubmittedRun submitTo(
+            ClusterClient client, UUID identity, RunOptions booking, PrintWriter err, Consumer<String> onStage) {
+        if (booking.checks().audit()) {
+            PartialAudit.requireAuditable(program);
+        }
+        long startNs = System.nanoTime() - checkNs;
+        long id;
+        var upload = new AtomicReference<>(UploadProgress.NONE);
+        try (var _ = new ProgressLine(
+                err, () -> "handing " + name + " to the cluster" + describe(requireNonNull(upload.get())))) {
+            id = client.submit(identity, booking, name, program, jar, inputHashes, progress -> {
+                upload.set(progress);
+                if (progress.totalBytes() > 0 && progress.storedBytes() == progress.totalBytes()) {
+                    onStage.accept(Units.bytes(progress.totalBytes()) + " of input are stored");
+                }
+            });
+        }
+        onStage.accept("the run is accepted");
+        UploadProgress stored = requireNonNull(upload.get());
+        if (stored.totalBytes() > ChunkedBlob.CHUNK_BYTES) {
+            err.println("sent " + Units.bytes(stored.sentBytes()) + " of input"
+                    + (stored.skippedBytes() == 0
+                            ? ""
+                            : "; the cluster had the other " + Units.bytes(stored.skippedBytes())));
+        }
+        String known = booking.key().isEmpty()
+                ? identity.toString()
+                : client.numbered(id).identity();
+        return new SubmittedRun(
+                client,
+                id,
+                known,
+                name,
+                () -> Optional.of(inputHashes.get()),
+                startNs,
+                known.equals(identity.toString()));
+    }
+
+    private static String describe(UploadProgress upload) {
+        return upload.totalBytes() == 0
+                ? ""
+                : "; it has " + Units.bytes(upload.storedBytes()) + " of " + Units.bytes(upload.totalBytes())
+                        + " of input";
+    }
+}

@@ -1,0 +1,152 @@
+package idem.cli.program;
+
+import idem.api.Csv;
+import idem.api.InputFile;
+import idem.api.InvalidInputException;
+import idem.cli.command.CommandException;
+import idem.cluster.transport.Sha256;
+import idem.verifier.input.FileContent;
+import idem.verifier.input.RandomAccessInput;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * An input whose {@code settings.csv} has the values of {@code --set} in place of its own. Its other rows and columns stay, and
+ * so does its separator, which says how its numbers are written.
+ */
+public final class SettingsOverlay implements RandomAccessInput {
+    private static final String FILE = "settings.csv";
+    private static final String KEY = "key";
+    private static final String VALUE = "value";
+
+    private final RandomAccessInput base;
+    private final boolean takesKeysLiterally;
+    private final List<String> files;
+    private final byte[] table;
+
+    public SettingsOverlay(RandomAccessInput base, Map<String, String> settings) {
+        this(base, settings, false);
+    }
+
+    private SettingsOverlay(RandomAccessInput base, Map<String, String> settings, boolean takesKeysLiterally) {
+        this.base = base;
+        this.takesKeysLiterally = takesKeysLiterally;
+        Optional<InputFile> own = base.has(FILE) ? Optional.of(base.file(FILE)) : Optional.empty();
+        files = Stream.concat(
+                        base.files().stream().filter(file -> own.isEmpty() || !isSpellingOfSettings(file)),
+                        Stream.of(FILE))
+                .sorted()
+                .toList();
+        table = merge(own, settings).getBytes(StandardCharsets.UTF_8);
+    }
+
+    /**
+     * Merges as version 0.2.0 did, which gave a key a row of its own unless it was spelled just as in the file. Returns nothing unless
+     * that makes the very file that a run's record has.
+     */
+    static Optional<SettingsOverlay> literal(
+            RandomAccessInput base, Map<String, String> settings, Map<String, String> recordedHashes) {
+        return Optional.of(new SettingsOverlay(base, settings, true))
+                .filter(overlay -> Sha256.of(overlay.table).equals(recordedHashes.get(FILE)));
+    }
+
+    @Override
+    public List<String> files() {
+        return files;
+    }
+
+    @Override
+    public FileContent open(String file) {
+        return file.equals(FILE) ? FileContent.of(table) : base.open(file);
+    }
+
+    /** Turns the hashes of the base's files into those of what a program sees. */
+    SortedMap<String, String> hashes(Map<String, String> ofBase) {
+        SortedMap<String, String> hashes = new TreeMap<>(ofBase);
+        hashes.keySet().retainAll(files);
+        hashes.put(FILE, Sha256.of(table));
+        return hashes;
+    }
+
+    private static boolean isSpellingOfSettings(String file) {
+        return file.equalsIgnoreCase(FILE) || file.equalsIgnoreCase(FILE + ".gz");
+    }
+
+    private String merge(Optional<InputFile> own, Map<String, String> settings) {
+        List<String> columns = List.of(KEY, VALUE);
+        List<Map<String, String>> rows = new ArrayList<>();
+        Map<String, Map<String, String>> wanted = new LinkedHashMap<>();
+        settings.forEach((key, value) -> {
+            if (wanted.put(takesKeysLiterally ? key : key.strip(), Map.of(KEY, key, VALUE, value)) != null) {
+                throw CommandException.badUsage("--set names " + key.strip() + " twice; give it once");
+            }
+        });
+        Map<String, Map<String, String>> unused = new LinkedHashMap<>(wanted);
+        Map<String, InvalidInputException> misspelt = new HashMap<>();
+        char separator = ',';
+        if (own.isPresent()) {
+            Csv csv = Csv.open(base, FILE, KEY, VALUE);
+            separator = csv.separator();
+            columns = Stream.concat(
+                            columns.stream(),
+                            csv.columns().stream()
+                                    .filter(column -> !column.strip().matches("(?i)key|value|")))
+                    .toList();
+            while (csv.next()) {
+                Map<String, String> row = columns.stream().collect(Collectors.toMap(column -> column, csv::text));
+                String key = csv.trimmed(KEY);
+                wanted.forEach((given, setting) -> {
+                    if (given.equals(key)) {
+                        row.put(VALUE, setting.getOrDefault(VALUE, ""));
+                        unused.remove(key);
+                    } else if (takesKeysLiterally) {
+                        // An archive's file has the added row already.
+                        unused.remove(given, Map.of(KEY, csv.text(KEY), VALUE, csv.text(VALUE)));
+                    } else if (letters(given).equalsIgnoreCase(letters(key))) {
+                        misspelt.put(
+                                given,
+                                csv.invalid("this row's key is " + key + ", but --set has " + given
+                                        + "; spell them alike, or give each a row"));
+                    }
+                });
+                rows.add(row);
+            }
+        }
+        for (String key : unused.keySet()) {
+            // With a second row, a program might silently go on with the first.
+            if (misspelt.containsKey(key)) {
+                throw misspelt.get(key);
+            }
+        }
+        rows.addAll(unused.values());
+        StringBuilder text = new StringBuilder(line(columns, separator));
+        for (Map<String, String> row : rows) {
+            text.append(line(
+                    columns.stream().map(column -> row.getOrDefault(column, "")).toList(), separator));
+        }
+        return text.toString();
+    }
+
+    private static String letters(String key) {
+        return key.replaceAll("[-_\\h]", "");
+    }
+
+    private static String line(List<String> cells, char separator) {
+        // Without quotes, a row of empty cells would be no row.
+        boolean empty = cells.stream().allMatch(String::isBlank);
+        return cells.stream()
+                .map(cell -> empty || cell.chars().anyMatch(c -> c == separator || c == '"' || c == '\n' || c == '\r')
+                        ? '"' + cell.replace("\"", "\"\"") + '"'
+                        : cell)
+                .collect(Collectors.joining(String.valueOf(separator), "", "\n"));
+    }
+}

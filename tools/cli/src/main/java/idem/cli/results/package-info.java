@@ -1,0 +1,2 @@
+/** Fetches a run's results into a folder or a bucket. */
+package idem.cli.results;

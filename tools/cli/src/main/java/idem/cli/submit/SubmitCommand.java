@@ -1,0 +1,273 @@
+package idem.cli.submit;
+
+import idem.cli.archive.ArchiveOption;
+import idem.cli.archive.Archiver;
+import idem.cli.command.Background;
+import idem.cli.command.CommandException;
+import idem.cli.command.Errors;
+import idem.cli.command.ExitCode;
+import idem.cli.command.JsonOption;
+import idem.cli.command.LastWords;
+import idem.cli.command.Setup;
+import idem.cli.command.Subcommand;
+import idem.cli.connection.ClusterOption;
+import idem.cli.connection.RunOption;
+import idem.cli.connection.SubmissionLog;
+import idem.cli.manifest.ManifestOption;
+import idem.cli.program.Candidate;
+import idem.cli.program.ProgramOptions;
+import idem.cli.report.Json;
+import idem.cli.results.OutOption;
+import idem.cluster.client.ClusterClient;
+import idem.cluster.client.HashCache;
+import idem.cluster.ledger.Checks;
+import idem.cluster.ledger.RunOptions;
+import idem.cluster.ledger.StoredBlobs;
+import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.RunStatus;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Role;
+import idem.engine.run.Phase;
+import idem.engine.run.SavedResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code idem submit}. */
+@Command(name = "submit", description = "Run a program on a cluster that is up. Ctrl-C stops the waiting, not the run.")
+public final class SubmitCommand extends Subcommand {
+    private static final int MOST_CORES = 100_000;
+
+    @Mixin
+    private ClusterOption cluster = new ClusterOption();
+
+    @Mixin
+    private JsonOption json = new JsonOption();
+
+    @Mixin
+    private ProgramOptions program = new ProgramOptions();
+
+    @ArgGroup(exclusive = false)
+    private @Nullable OutOption out;
+
+    @Mixin
+    private ManifestOption manifest = new ManifestOption();
+
+    @Mixin
+    private ArchiveOption archive = new ArchiveOption();
+
+    @Mixin
+    private BookingOptions options = new BookingOptions();
+
+    @Mixin
+    private CheckOptions checks = new CheckOptions();
+
+    @Mixin
+    private TimingsOption timings = new TimingsOption();
+
+    @Option(
+            names = "--twin-elsewhere",
+            description = "Confirm the run, and leave its twin to be wired on another machine, with --twin-of.")
+    private boolean twinElsewhere;
+
+    @Option(
+            names = "--twin-of",
+            paramLabel = "RUN",
+            description = "Submit only the twin of a run that waits for one, and don't wait.")
+    private @Nullable String twinOf;
+
+    @Option(
+            names = "--input-from",
+            paramLabel = "RUN",
+            description = "Adds the results of a run that is done to the input. They are read where they lie.")
+    private @Nullable String inputFrom;
+
+    @Option(
+            names = "--cores",
+            paramLabel = "N",
+            description =
+                    "Cut the program for so many cores, if more nodes are yet to come (default: those that are live).")
+    private int cores;
+
+    @Option(names = "--detach", description = "Print the run's number once it is accepted, and don't wait.")
+    private boolean detach;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        detach |= twinOf != null;
+        if (detach && (out != null || manifest.isNamed())) {
+            throw CommandException.badUsage(
+                    "--detach does not wait for results; fetch them later with `idem wait` and its --out and --manifest");
+        }
+        if (cores < 0 || cores > MOST_CORES) {
+            throw CommandException.badUsage("--cores must be from 0 to " + MOST_CORES + ", not " + cores);
+        }
+        try (var _ = twinOf == null ? null : promiseTwinOf(RunOption.naming(twinOf))) {
+            return checkAndSubmit();
+        }
+    }
+
+    /** A run whose twin no node can wire waits only for a client that is still at work. */
+    private Background<Boolean> promiseTwinOf(RunOption run) {
+        return new Background<>("promise-twin", () -> {
+            try (ClusterClient client = cluster.connect(ClusterClient.USUAL_PATIENCE)) {
+                client.promiseTwin(run.find(client.status()).id());
+                return true;
+            }
+        });
+    }
+
+    private int checkAndSubmit() throws IOException, InterruptedException {
+        RunOptions booking = options.booking();
+        HashCache hashes = new HashCache(cluster.folder().resolve("input-hashes"));
+        program.use(hashes);
+        timings.reached("the options are read");
+        var _ = program.passedCode().thenRun(() -> timings.reached("the code is checked"));
+        boolean mayRepeatSettings = program.hasSeveralSettings()
+                && (twinOf != null || !booking.key().isEmpty());
+        if (inputFrom != null || mayRepeatSettings) {
+            try (ClusterClient client = cluster.connect(ClusterClient.USUAL_PATIENCE)) {
+                if (inputFrom != null) {
+                    program.addResults(client, resultsOf(RunOption.naming(inputFrom), client));
+                }
+                if (mayRepeatSettings) {
+                    orderSettingsAsBefore(booking, client);
+                }
+                return submit(Candidate.toSubmit(program), booking, client, hashes);
+            }
+        }
+        // The check takes a second or more, and so do finding the leader of a large cluster and the leader's own check.
+        try (var check = new Background<>("check", () -> Candidate.toSubmit(program));
+                ClusterClient client = cluster.connect(ClusterClient.USUAL_PATIENCE);
+                var _ = new Background<>("send-ahead", () -> {
+                    client.sendAhead(program.passedCode(), program.keptFiles());
+                    return true;
+                })) {
+            return submit(check.join(), booking, client, hashes);
+        } finally {
+            program.passedCode().cancel(false);
+        }
+    }
+
+    private void orderSettingsAsBefore(RunOptions booking, ClusterClient client) {
+        Optional<RunStatus> earlier = twinOf == null
+                ? runWithKey(booking, client)
+                : Optional.of(RunOption.naming(twinOf).find(client.status()));
+        earlier.flatMap(run -> client.fetchUnlessGone(run.origin().inputs()))
+                .ifPresent(recorded -> program.orderSettingsAs(
+                        StoredBlobs.inputHashes(recorded).settings()));
+    }
+
+    private static Optional<RunStatus> runWithKey(RunOptions booking, ClusterClient client) {
+        return client.status().runs().stream()
+                .filter(run -> run.origin().booking().hasKey(booking.key()))
+                .findFirst();
+    }
+
+    /** The results of a run that has stopped short depend on when it did, so they are no input. */
+    private List<SavedResult> resultsOf(RunOption earlier, ClusterClient client) throws IOException {
+        ClusterStatus status = client.status();
+        earlier.checkAgainst(new SubmissionLog(cluster.folder()), status);
+        RunStatus run = earlier.find(status);
+        RunOption.requireAllKnown(run, status);
+        if (run.origin().checks().isTwin()) {
+            throw CommandException.badUsage(
+                    "run " + run.id() + " is a twin, which has no results; give --input-from the run that it confirms");
+        }
+        if (run.verdict() != Phase.FINISHED) {
+            throw CommandException.badUsage(
+                    "--input-from needs a run that is done, but run " + run.id()
+                            + (run.phase() == Phase.RUNNING
+                                    ? " is not yet; see `idem wait`"
+                                    : " failed or was cancelled; to use what it saved, fetch that with `idem results`, and give it to --input"));
+        }
+        return client.results(run.id());
+    }
+
+    private Checks checksOn(RunOptions asked, ClusterClient client) {
+        if (twinOf != null) {
+            RunStatus confirmed = RunOption.naming(twinOf).find(client.status());
+            return confirmed.origin().checks().ofTwin(confirmed.identity());
+        }
+        Checks chosen = checks.checks(twinElsewhere
+                || Setup.attempt(() -> ClusterConfig.confirmsByDefault(cluster.folder()))
+                || client.status().safeguards().confirms());
+        if (chosen.confirm() && runWithKey(asked, client).isEmpty()) {
+            TwinSubmitter.requireNodes(client.status());
+        }
+        return chosen;
+    }
+
+    private List<String> argumentsOfTwin() {
+        String place = "--cluster=" + cluster.folder();
+        return inputFrom == null ? program.asArguments(place) : program.asArguments(place, "--input-from=" + inputFrom);
+    }
+
+    private int submit(Candidate candidate, RunOptions asked, ClusterClient client, HashCache hashes)
+            throws IOException, InterruptedException {
+        cluster.require(Role.SUBMITTER);
+        RunOptions booking = (twinOf == null ? asked : RunOptions.NONE).with(checksOn(asked, client));
+        timings.reached("the objects are wired");
+        client.expectCores(cores);
+        program.requireOutsideInput("--cluster", cluster.folder());
+        if (out != null && !booking.key().isEmpty()) {
+            runWithKey(booking, client).map(run -> client.results(run.id())).ifPresent(out::mayHold);
+        }
+        manifest.prepare(out, program);
+        SubmissionLog submitted = new SubmissionLog(cluster.folder());
+        submitted.passOverForgottenNumbers(client, stderr());
+        Optional<Archiver> archiver = twinOf == null ? archive.orThatOf(cluster, client) : Optional.empty();
+        if (archiver.isPresent()) {
+            archiver.get().addInput(program);
+        }
+        UUID identity = client.drawIdentity();
+        try (var lastWords = new LastWords(stderr(), "interrupted; the submission may yet run, as " + identity)) {
+            SubmittedRun run = candidate.submitTo(client, identity, booking, stderr(), timings::reached);
+            String goesOn = "run " + run.id() + " goes on; see `idem wait`, `idem results` and `idem cancel`";
+            lastWords.replace(goesOn);
+            if (twinOf == null) {
+                submitted.add(new SubmissionLog.Submission(run.id(), run.identity(), client.latestSerial()), stderr());
+            }
+            save(hashes);
+            json.nameRun(run.id(), run.identity());
+            boolean isRetry = !run.identity().equals(identity.toString());
+            String news = candidate.name() + " is run " + run.id()
+                    + (isRetry && twinOf == null ? ", which had that key already" : "");
+            if (booking.checks().confirm() && !twinElsewhere) {
+                lastWords.replace(
+                        "interrupted; run " + run.id() + " may lack its twin, so " + TwinSubmitter.remedy(run.id()));
+                TwinSubmitter.submitIfLacking(client, run.id(), argumentsOfTwin(), stderr());
+                lastWords.replace(goesOn);
+            }
+            if (detach) {
+                json.print(Long.toString(run.id()), new Json());
+                if (isRetry || stdout().checkError()) {
+                    stderr().println(news);
+                }
+                return ExitCode.DONE;
+            }
+            stderr().println(news);
+            archiver.ifPresent(run::archiveWith);
+            run.onStage(timings::reached);
+            return run.followAndReport(out, manifest, json, stderr());
+        }
+    }
+
+    /** A folder that can't be written is no reason to fail a run. */
+    private void save(HashCache hashes) {
+        try {
+            if (Files.isWritable(cluster.folder())) {
+                hashes.save();
+            }
+        } catch (IOException e) {
+            Errors.warn(stderr(), Errors.describe(e) + ", so the next submission will hash this input again");
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package idem.cli.verify;
+
+import idem.cli.archive.DraftFile;
+import idem.cli.command.CommandException;
+import idem.cli.command.ExitCode;
+import idem.cli.command.FileTrouble;
+import idem.cli.command.Subcommand;
+import idem.cli.manifest.LoadedManifest;
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code idem sign}. */
+@Command(
+        name = "sign",
+        description = "Sign a run's manifest, so that `idem verify --signer` can tell who vouches for it.")
+public final class SignCommand extends Subcommand {
+    @Option(names = "--manifest", required = true, paramLabel = "FILE", description = "The signature goes to FILE.sig.")
+    private Path manifest = Path.of("");
+
+    @Option(names = "--key", required = true, paramLabel = "FILE", description = "An Ed25519 private key, in PEM.")
+    private Path key = Path.of("");
+
+    @Override
+    public Integer call() {
+        LoadedManifest file = LoadedManifest.read(manifest);
+        byte[] signature = Signatures.sign(file, key);
+        try {
+            DraftFile.replace(file.signature(), signature);
+        } catch (IOException e) {
+            throw CommandException.badUsage("can't write " + file.signature() + " (" + FileTrouble.reason(e) + ")");
+        }
+        stdout().println("wrote " + file.signature());
+        return ExitCode.DONE;
+    }
+}
