@@ -38,7 +38,9 @@ class FolderFormatTest {
                 "8 8.mirror 9",
                 "8.mirror 9 9.mirror",
                 "9 9.mirror 10",
-                "9.mirror 10 10.mirror"
+                "9.mirror 10 10.mirror",
+                "10 10.mirror 11",
+                "10.mirror 11 11.mirror"
             })
     void aChangeOfMarksThatWasCutOffIsFinished(String marks) throws IOException {
         folderMarked(marks);
@@ -46,7 +48,7 @@ class FolderFormatTest {
 
         new DataFolder(root, CONFIG).close();
 
-        assertThat(marks()).containsExactly("format-10", "format-10.mirror");
+        assertThat(marks()).containsExactly("format-11", "format-11.mirror");
         assertThat(Importer.isUnfinished(root)).isFalse();
     }
 
@@ -98,10 +100,10 @@ class FolderFormatTest {
 
     @Test
     void aFolderThatALaterBuildBeganToTakeOverIsRefused() throws IOException {
-        folderMarked("10 10.mirror 11");
+        folderMarked("11 11.mirror 12");
 
-        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("in format 11");
-        assertThat(marks()).containsExactly("format-10", "format-10.mirror", "format-11");
+        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("in format 12");
+        assertThat(marks()).containsExactly("format-11", "format-11.mirror", "format-12");
     }
 
     @Test
