@@ -61,8 +61,21 @@
             <goals><goal>copy-dependencies</goal></goals>
             <configuration>
               <includeScope>runtime</includeScope>
+              <excludeGroupIds>software.amazon</excludeGroupIds>
               <outputDirectory>${idem.lib}</outputDirectory>
               <overWriteReleases>true</overWriteReleases>
+            </configuration>
+          </execution>
+          <!-- With their group in their names, these thirty jars sort last, so the search for no other class goes through them. -->
+          <execution>
+            <id>amazons-sdk</id>
+            <phase>package</phase>
+            <goals><goal>copy-dependencies</goal></goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <includeGroupIds>software.amazon</includeGroupIds>
+              <prependGroupId>true</prependGroupId>
+              <outputDirectory>${idem.lib}</outputDirectory>
             </configuration>
           </execution>
         </executions>

@@ -41,7 +41,8 @@ public record Rehearsal(NavigableMap<String, byte[]> results, Outcome outcome) {
     /** Runs a program on the files in a folder, which must be as any {@code SHA256SUMS} among them says. */
     public static Rehearsal of(Class<? extends Program> program, Path input) {
         var files = new FolderInput(input);
-        InputSums.of(files, _ -> false).ifPresent(sums -> sums.check(file -> files.open(file).sha256()));
+        InputSums.of(files, _ -> false)
+                .ifPresent(sums -> sums.check(file -> files.open(file).sha256()));
         return of(program, files);
     }
 

@@ -30,7 +30,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 public final class Bucket {
     private static final String BYTES = "application/octet-stream";
 
-    /** @param version its ETag, which changes with its bytes but need not be a hash of them; empty if the server gives none */
+    /** An object. Its {@code version} is its ETag, which changes with its bytes but need not be a hash of them, or empty if it has none. */
     public record Entry(String key, long size, String version) {}
 
     /** A part that the server has taken. */
@@ -182,8 +182,8 @@ public final class Bucket {
             MessageDigest ofParts = sha256();
             parts.forEach(part -> ofParts.update(part.sha256));
             String sha256 = base64(ofParts.digest());
-            boolean isConfirmed =
-                    sha256.equals(answer.checksumSHA256()) || (sha256 + "-" + parts.size()).equals(answer.checksumSHA256());
+            boolean isConfirmed = sha256.equals(answer.checksumSHA256())
+                    || (sha256 + "-" + parts.size()).equals(answer.checksumSHA256());
             return Optional.of(versionOf(answer.eTag())).filter(_ -> isConfirmed);
         }
 
@@ -198,7 +198,8 @@ public final class Bucket {
                                     request -> request.bucket(name).key(key).uploadId(id)));
                 }
             } catch (IOException _) {
-                // They are gone already, or stay for the bucket's rule to drop, as do those of a client that was killed.
+                // They are gone already, or stay for the bucket's rule to drop, as do those of a client that was
+                // killed.
             }
         }
     }

@@ -56,15 +56,16 @@ final class Endpoint {
                 .defaultsMode(DefaultsMode.STANDARD)
                 .fipsEnabled(false)
                 .dualstackEnabled(false)
-                // Bucket sends its own checksums, as headers. The SDK's would come in trailers, or be compared with ETags.
+                // Bucket sends its own checksums, as headers. The SDK's would come in trailers, or be compared with
+                // ETags.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                 .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false).expectContinueEnabled(false))
                 .httpClient(new Connections())
-                .overrideConfiguration(sdk -> sdk.defaultProfileFile(
-                                ProfileFile.aggregator().build())
-                        .retryStrategy(retries())
-                        .addExecutionInterceptor(new WholeAnswers()))
+                .overrideConfiguration(
+                        sdk -> sdk.defaultProfileFile(ProfileFile.aggregator().build())
+                                .retryStrategy(retries())
+                                .addExecutionInterceptor(new WholeAnswers()))
                 .build();
     }
 
@@ -120,12 +121,14 @@ final class Endpoint {
             return codeOf(answer).isEmpty()
                     ? status
                     : codeOf(answer) + ": "
-                            + Objects.requireNonNullElse(answer.awsErrorDetails().errorMessage(), status);
+                            + Objects.requireNonNullElse(
+                                    answer.awsErrorDetails().errorMessage(), status);
         }
         Throwable root = rootOf(failure);
         return root instanceof SdkException own
                 ? own.rawMessage()
-                : root.getClass().getSimpleName() + ": " + String.valueOf(root.getMessage()).replaceAll("\\s+", " ");
+                : root.getClass().getSimpleName() + ": "
+                        + String.valueOf(root.getMessage()).replaceAll("\\s+", " ");
     }
 
     private static String codeOf(AwsServiceException answer) {

@@ -16,14 +16,13 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 final class WholeAnswers implements ExecutionInterceptor {
     @Override
     public void afterUnmarshalling(Context.AfterUnmarshalling context, ExecutionAttributes attributes) {
-        boolean isWhole =
-                switch (context.response()) {
-                    case ListObjectsV2Response page -> isWhole(page);
-                    case HeadObjectResponse head -> head.contentLength() != null;
-                    case CreateMultipartUploadResponse begun -> begun.uploadId() != null;
-                    case CompleteMultipartUploadResponse completed -> completed.eTag() != null;
-                    default -> true;
-                };
+        boolean isWhole = switch (context.response()) {
+            case ListObjectsV2Response page -> isWhole(page);
+            case HeadObjectResponse head -> head.contentLength() != null;
+            case CreateMultipartUploadResponse begun -> begun.uploadId() != null;
+            case CompleteMultipartUploadResponse completed -> completed.eTag() != null;
+            default -> true;
+        };
         if (!isWhole) {
             throw SdkClientException.create("the server does not answer as S3 does; check AWS_ENDPOINT_URL");
         }

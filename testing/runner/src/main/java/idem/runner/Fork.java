@@ -36,7 +36,8 @@ record Fork(Path logs, Duration limit) {
                 .directory(test.module().toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile());
-        // Whatever a test does with Amazon's SDK, it must not reach the metadata address of the machine that it runs on.
+        // Whatever a test does with Amazon's SDK, it must not reach the metadata address of the machine that it runs
+        // on.
         fork.environment().put("AWS_EC2_METADATA_DISABLED", "true");
         Process process = fork.start();
         process.getOutputStream().close();

@@ -6,6 +6,7 @@ import idem.cli.archive.ArchiveOption;
 import idem.cli.archive.Minio;
 import idem.cluster.store.Folders;
 import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Sha256;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -72,6 +73,21 @@ class ArchiveTest extends ArchivedClusterFixture {
                 .contains("has been altered");
         assertThat(hashes("now")).hasSize(hashes("then").size() - 1);
         assertThat(Invocation.of("verify", 1, "--archive", archive()).out()).contains("different");
+    }
+
+    /** Before 0.3.0, a result that the server had dropped was left out of the note, which then vouched for the run. */
+    @Test
+    void aNoteOfAListingThatLacksAResultVouchesForNothing() throws IOException {
+        found(1, archive());
+        idem(0, "submit", "hello");
+        String identity =
+                ArchiveOption.open(archive().toString()).runs().getFirst().identity();
+        Path result = archive().resolve("runs/" + identity + "/results/hello.txt");
+        Files.delete(result);
+        Files.writeString(archive().resolve("checked/" + identity), Sha256.of(new byte[0]));
+
+        assertThat(idem(0, "archive")).contains("added to " + archive() + ": 1");
+        assertThat(result).isNotEmptyFile();
     }
 
     @Test

@@ -39,6 +39,7 @@ class ModuleRulesTest {
         seesOnly("api");
         seesOnly("client");
         seesOnly("workloads");
+        seesOnly("s3");
         seesOnly("codecs", "api");
         seesOnly("verifier", "api");
         seesOnly("testkit", "api", "verifier", "reference", "engine", "cluster");
@@ -61,6 +62,17 @@ class ModuleRulesTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("idem.api.spi..")
+                .check(IDEM);
+    }
+
+    @Test
+    void oneModuleSeesAmazonsSdk() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("idem.s3")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("software.amazon..")
                 .check(IDEM);
     }
 

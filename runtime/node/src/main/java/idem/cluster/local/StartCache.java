@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -87,7 +88,7 @@ public final class StartCache {
         List<Path> jars;
         try (Stream<Path> files = Files.list(folder)) {
             jars = files.filter(path -> path.toString().endsWith(".jar"))
-                    .sorted()
+                    .sorted(Comparator.comparing((Path jar) -> !isOwn(jar)).thenComparing(Comparator.naturalOrder()))
                     .toList();
         }
         CRC32 build = new CRC32();
@@ -95,9 +96,13 @@ public final class StartCache {
         for (Path jar : jars) {
             // A library's name includes its version.
             String name = String.valueOf(jar.getFileName());
-            build.update(name.startsWith("idem-") ? Files.readAllBytes(jar) : name.getBytes(StandardCharsets.UTF_8));
+            build.update(isOwn(jar) ? Files.readAllBytes(jar) : name.getBytes(StandardCharsets.UTF_8));
         }
         return new StartCache(jars, folder.resolve("node-" + Long.toHexString(build.getValue()) + ".aot"));
+    }
+
+    private static boolean isOwn(Path jar) {
+        return String.valueOf(jar.getFileName()).startsWith("idem-");
     }
 
     private List<String> portable(List<String> profiles, String option) {

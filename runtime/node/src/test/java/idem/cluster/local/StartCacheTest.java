@@ -30,6 +30,17 @@ class StartCacheTest {
                 .isNotEqualTo(jars("new", "coda", 1000).file().getFileName());
     }
 
+    /** The launcher has the same order, or the JVM would pass over the cache. */
+    @Test
+    void idemsOwnJarsComeFirst() throws IOException {
+        for (String jar : new String[] {"z.jar", "idem-b.jar", "a.jar", "idem-a.jar", "H.jar"}) {
+            Files.createFile(root.resolve(jar));
+        }
+
+        assertThat(StartCache.in(root).classPath().replace(root + "/", ""))
+                .isEqualTo("idem-a.jar:idem-b.jar:H.jar:a.jar:z.jar");
+    }
+
     private StartCache jars(String name, String content, long timeMs) throws IOException {
         Path folder = Files.createDirectory(root.resolve(name));
         Files.setLastModifiedTime(

@@ -41,8 +41,8 @@ final class SumsText {
             .toList();
 
     /** Comments, blank lines, and what certutil and PowerShell put around their entries. */
-    private static final Pattern NO_ENTRY =
-            wholeLines("#.*|[- \\t]*|CertUtil: -hashfile command completed successfully\\.|\\W*Algorithm\\W+Hash\\W+Path[\" ]*");
+    private static final Pattern NO_ENTRY = wholeLines(
+            "#.*|[- \\t]*|CertUtil: -hashfile command completed successfully\\.|\\W*Algorithm\\W+Hash\\W+Path[\" ]*");
 
     private static final Pattern ESCAPE = Pattern.compile("\\\\([\\\\nr])");
 
@@ -60,13 +60,16 @@ final class SumsText {
             Matcher found = firstAt(at, kinds, text.length(), file, line);
             if (!found.pattern().equals(NO_ENTRY)) {
                 entries.add(new Entry(
-                        line, nameIn(found), found.group("hash").replace(" ", "").toLowerCase(Locale.ROOT)));
+                        line,
+                        nameIn(found),
+                        found.group("hash").replace(" ", "").toLowerCase(Locale.ROOT)));
             }
             line += (int) found.group().chars().filter(c -> c == '\n' || c == 0).count();
             at = found.end();
         }
         if (entries.isEmpty()) {
-            throw new InvalidInputException(file, "lists no file, so it may have been cut short; write it again, or remove it");
+            throw new InvalidInputException(
+                    file, "lists no file, so it may have been cut short; write it again, or remove it");
         }
         return entries;
     }

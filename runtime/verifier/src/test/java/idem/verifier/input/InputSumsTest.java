@@ -76,7 +76,8 @@ class InputSumsTest {
 
     @Test
     void everyLineMustBeReadable() {
-        for (String line : List.of("@", "@  ", "0@  other", "900150983cd24fb0d6963f7d28e17f72  other", "ba78", "\u0001")) {
+        for (String line :
+                List.of("@", "@  ", "0@  other", "900150983cd24fb0d6963f7d28e17f72  other", "ba78", "\u0001")) {
             assertRefused("@  other\r\n\r\n" + line, "SHA256SUMS:3: ");
         }
         assertRefused("@  other\nCertUtil: -hashfile command FAILED: 0x80070002\n", "SHA256SUMS:2: this is not");
@@ -107,10 +108,14 @@ class InputSumsTest {
         all.put("other", bytesOf("abc", UTF_8));
         all.put("t.csv.gz", bytesOf("unlisted", UTF_8));
         var input = new MemoryInput(all);
-        InputSums.of(input, _ -> false).orElseThrow().check(file -> input.open(file).sha256());
+        InputSums.of(input, _ -> false)
+                .orElseThrow()
+                .check(file -> input.open(file).sha256());
     }
 
     private static byte[] bytesOf(String text, Charset charset) {
-        return text.replace("@", HASH).replace("%", HASH.toUpperCase(Locale.ROOT)).getBytes(charset);
+        return text.replace("@", HASH)
+                .replace("%", HASH.toUpperCase(Locale.ROOT))
+                .getBytes(charset);
     }
 }

@@ -114,7 +114,8 @@ public record Archive(ObjectStore store) {
         contents.results().forEach(result -> files.put(resultKey(run, result.name()), source.open(result.name())));
         String jarSha256 = Sha256.of(jar);
         if (jar.length > 0 && !has(programKey(jarSha256), jarSha256)) {
-            checkedFile(store.put(programKey(jarSha256), FileContent.of(jar)), jarSha256).note();
+            checkedFile(store.put(programKey(jarSha256), FileContent.of(jar)), jarSha256)
+                    .note();
         }
         List<ObjectStore.Item> written = Transfers.upload(files, store);
         List<Listed> listed = contents.results().stream()
@@ -240,7 +241,8 @@ public record Archive(ObjectStore store) {
     }
 
     private boolean hasSoundResults(ArchivedRun run) throws IOException {
-        return checkedResults(run, contentsOf(run).results(), store.list(resultKey(run, ""))).areSound();
+        return checkedResults(run, contentsOf(run).results(), store.list(resultKey(run, "")))
+                .areSound();
     }
 
     /** Says whether an object has the bytes of a hash. */

@@ -35,7 +35,10 @@ final class CheckedVersions {
 
     /** Reads the objects, unless these very versions are noted. */
     boolean areSound() throws IOException {
-        if (!items.stream().map(ObjectStore.Item::key).collect(Collectors.toSet()).equals(hashes.keySet())) {
+        if (!items.stream()
+                .map(ObjectStore.Item::key)
+                .collect(Collectors.toSet())
+                .equals(hashes.keySet())) {
             return false;
         }
         if (areNoted()) {
@@ -57,7 +60,9 @@ final class CheckedVersions {
     private boolean areNoted() throws IOException {
         String text = text();
         return items.stream().noneMatch(item -> item.version().isEmpty())
-                && store.find(noteKey).filter(note -> note.size() == text.length()).isPresent()
+                && store.find(noteKey)
+                        .filter(note -> note.size() == text.length())
+                        .isPresent()
                 && text.equals(new String(store.read(noteKey, 0, text.length()), StandardCharsets.UTF_8));
     }
 

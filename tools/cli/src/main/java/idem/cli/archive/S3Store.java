@@ -71,7 +71,8 @@ final class S3Store implements ObjectStore {
         long partBytes = Math.max(Transfers.PIECE_BYTES, Math.ceilDiv(content.size(), MOST_PARTS));
         try (Bucket.Upload upload = bucket.upload(prefix + key)) {
             List<Bucket.Part> parts = Transfers.map(
-                    piecesOf(content, partBytes), piece -> upload.put((int) (piece.start / partBytes) + 1, piece.bytes));
+                    piecesOf(content, partBytes),
+                    piece -> upload.put((int) (piece.start / partBytes) + 1, piece.bytes));
             return confirm(key, content, () -> upload.complete(parts, overwrites));
         }
     }
@@ -126,13 +127,15 @@ final class S3Store implements ObjectStore {
         Transfers.Step<Piece, Boolean> isStored =
                 piece -> Arrays.equals(piece.bytes, read(stored.key(), piece.start, piece.bytes.length));
         return stored.size() == content.size()
-                && !Transfers.map(piecesOf(content, Transfers.PIECE_BYTES), isStored).contains(false);
+                && !Transfers.map(piecesOf(content, Transfers.PIECE_BYTES), isStored)
+                        .contains(false);
     }
 
     /** Reads them one by one and in order, as a result's chunks come from the cluster. */
     private static Stream<Piece> piecesOf(FileContent content, long pieceBytes) {
         return Stream.iterate(0L, start -> start < content.size(), start -> start + pieceBytes)
-                .map(start -> new Piece(start, content.read(start, (int) Math.min(pieceBytes, content.size() - start))));
+                .map(start ->
+                        new Piece(start, content.read(start, (int) Math.min(pieceBytes, content.size() - start))));
     }
 
     private Item itemOf(Bucket.Entry entry) {

@@ -10,6 +10,7 @@ import idem.cluster.client.KeyTakenException;
 import idem.cluster.client.NoSuchObjectException;
 import idem.cluster.client.UnconfirmedSubmissionException;
 import idem.reference.RunAbortedException;
+import idem.s3.BucketException;
 import idem.verifier.BadProgramException;
 import idem.verifier.UnsuitableJvmException;
 import idem.verifier.input.UnreadableInputError;
@@ -145,7 +146,7 @@ public final class Errors {
                     KeyTakenException _ -> CommandException.badUsage(String.valueOf(cause.getMessage()));
             case RunAbortedException aborted
             when aborted.getCause() instanceof UnreadableInputError unreadable -> explain(unreadable.asRefusal());
-            case ClusterException _, StoreException _, RunAbortedException _ ->
+            case ClusterException _, StoreException _, BucketException _, RunAbortedException _ ->
                 CommandException.runFailed(String.valueOf(cause.getMessage()));
             case FileSystemException failure ->
                 CommandException.runFailed("can't use " + failure.getFile() + " (" + FileTrouble.reason(failure) + ")");

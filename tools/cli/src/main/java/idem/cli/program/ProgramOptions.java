@@ -1,5 +1,6 @@
 package idem.cli.program;
 
+import idem.api.InvalidInputException;
 import idem.cli.archive.DownloadedInput;
 import idem.cli.archive.ObjectStore;
 import idem.cli.command.CommandException;
@@ -15,6 +16,7 @@ import idem.verifier.FolderInput;
 import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
+import idem.verifier.input.InputSums;
 import idem.verifier.input.RandomAccessInput;
 import idem.verifier.input.RunInput;
 import idem.verifier.program.CheckedProgram;
@@ -30,6 +32,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
@@ -89,6 +92,7 @@ public final class ProgramOptions {
 
     private @Nullable CompletableFuture<Map<String, String>> hashes;
     private @Nullable SettingsOverlay overlay;
+    private boolean areSumsJudged;
 
     /** The full name for {@code --program}, once a check has found it. */
     private volatile String chosenClass = "";
@@ -139,11 +143,41 @@ public final class ProgramOptions {
         chosenClass = entry == null ? "" : source.entryClass();
         var _ = source.passedCode().thenAccept(passedCode::complete);
         source.whenFileIsKept(keptFiles::add);
-        CheckedProgram checked = Verifier.check(source, inputAsSeen());
+        Optional<InputSums> sums = areSumsJudged ? Optional.empty() : InputSums.of(files(), _ -> false);
+        if (sums.isPresent()) {
+            var _ = startHashing();
+        }
+        CheckedProgram checked;
+        try {
+            checked = Verifier.check(source, inputAsSeen());
+        } catch (RuntimeException e) {
+            // A damaged file explains whatever the wiring has made of it.
+            sums.ifPresent(this::check);
+            throw e;
+        }
+        sums.ifPresent(this::check);
         if (!checked.warnings().isEmpty() && !hasWarned.getAndSet(true)) {
             RefusalReport.printWarnings(checked.warnings(), stderr());
         }
         return checked;
+    }
+
+    /**
+     * Says how the input departs from its {@code SHA256SUMS}, for which a later {@link #check} then does not refuse it. The hashes are those of
+     * a run's record. An archive has that run's settings as they were merged, and not as they were stored.
+     */
+    public Optional<String> judgeSums(Map<String, String> recordedHashes) {
+        areSumsJudged = true;
+        String ofSettings = startHashing().join().get("settings.csv");
+        boolean isMerged =
+                !settings.isEmpty() && ofSettings != null && ofSettings.equals(recordedHashes.get("settings.csv"));
+        try {
+            InputSums.of(files(), file -> isMerged && file.matches("(?i)settings\\.csv(\\.gz)?"))
+                    .ifPresent(this::check);
+            return Optional.empty();
+        } catch (InvalidInputException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
+        }
     }
 
     /** Returns the input with its settings, as the program sees it. */
@@ -241,6 +275,12 @@ public final class ProgramOptions {
             throw CommandException.badUsage(
                     place + " would become part of the input in " + input + "; give " + option + " a place outside it");
         }
+    }
+
+    /** The manifest needs these hashes anyway, so no file is read for this. */
+    private void check(InputSums sums) {
+        Map<String, String> stored = startHashing().join();
+        sums.check(file -> stored.getOrDefault(file, ""));
     }
 
     private ProgramSource source() {

@@ -67,7 +67,10 @@ public final class RemoteOut {
             Transfers.upload(taken, store);
             byKey.keySet().removeAll(taken.keySet());
             Transfers.upload(byKey, store);
-            var _ = requireOnly(own);
+            if (!requireOnly(own).equals(own)) {
+                throw CommandException.runFailed(
+                        "some results have gone from " + parent + "/" + name + " since they were written; try again");
+            }
         }
     }
 

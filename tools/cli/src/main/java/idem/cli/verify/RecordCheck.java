@@ -85,6 +85,12 @@ record RecordCheck(CheckedProgram program, ProgramMatch match, List<String> note
                     "the run had the settings " + String.join(" ", made.settings()) + ", and not those of --set"));
         }
         onDifferences.accept(Hashes.differences("input file", made.inputs(), given.byName(), "the input"));
+        // A build before 0.3.0 ran whatever the sums said, and such a run's record may be true.
+        List<String> againstSums = program.judgeSums(made.inputs()).stream()
+                .map(fault -> HOW_TO_EDIT.matcher(fault).replaceFirst(""))
+                .toList();
+        boolean isRunsInput = made.inputs().equals(given.byName());
+        onDifferences.accept(isRunsInput ? List.of() : againstSums);
         if (results != null) {
             onDifferences.accept(
                     Hashes.differences("result", recorded.results(), hashesIn(results), results.toString()));
@@ -101,6 +107,9 @@ record RecordCheck(CheckedProgram program, ProgramMatch match, List<String> note
                     List.of("no run is checked as the manifest says: " + String.join(" ", recorded.checks())));
         }
         List<String> notes = new ArrayList<>(match.notes());
+        if (isRunsInput) {
+            againstSums.forEach(fault -> notes.add("the run's own input may have been damaged: " + fault));
+        }
         if (recorded.isConfirmed()) {
             notes.add("the manifest says that a twin confirmed the run, which repeating it can't show");
         }

@@ -62,7 +62,14 @@ public record Minio(Process process, Address address) implements AutoCloseable {
 
     public Map<String, String> environment() {
         return new HashMap<>(Map.of(
-                "AWS_EC2_METADATA_DISABLED", "true", "AWS_ENDPOINT_URL", "http://" + address, "AWS_ACCESS_KEY_ID", KEY, "AWS_SECRET_ACCESS_KEY", SECRET));
+                "AWS_EC2_METADATA_DISABLED",
+                "true",
+                "AWS_ENDPOINT_URL",
+                "http://" + address,
+                "AWS_ACCESS_KEY_ID",
+                KEY,
+                "AWS_SECRET_ACCESS_KEY",
+                SECRET));
     }
 
     @Override

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.cluster.transport.Sha256;
+import idem.s3.Bucket;
 import idem.verifier.input.FileContent;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
@@ -84,6 +86,25 @@ class S3StoreTest {
         assertThatThrownBy(() -> store.put("total", FileContent.of(other)))
                 .hasMessageContaining("something else has written");
         assertThat(store.read("total", size - 1, 1)).containsExactly(0);
+    }
+
+    /** Otherwise each object would be read back, at once or by the archive's next check. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, Transfers.PIECE_BYTES + 1})
+    void theServerConfirmsTheVersionThatItThenLists(int size) throws IOException {
+        var bucket = new Bucket("runs", minio.environment());
+        String key = "confirmed-" + size + "/total";
+        Optional<String> version;
+        if (size <= Transfers.PIECE_BYTES) {
+            version = bucket.put(key, new byte[size], true);
+        } else {
+            try (Bucket.Upload upload = bucket.upload(key)) {
+                version = upload.complete(List.of(upload.put(1, new byte[size - 1]), upload.put(2, new byte[1])), true);
+            }
+        }
+
+        assertThat(bucket.list(key)).containsExactly(new Bucket.Entry(key, size, version.orElseThrow()));
+        assertThat(bucket.find(key)).contains(bucket.list(key).getFirst());
     }
 
     /** A server that refuses a long body closes the connection before it has all been sent. */
