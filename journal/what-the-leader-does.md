@@ -1,0 +1,61 @@
+# What the leader's core goes on
+
+The remedies here are a design, and are not built yet. [The plan](night-and-sharing.md) has their steps. The tables were measured at `505b6631`, and **the rest is reasoning.**
+
+**Problem.** On 499 one-core machines the leader was out of CPU in four of the long waits for a result. The simulator charged it only for packets, and showed it 5% busy.
+
+## Method
+A throwaway patch wrapped each of the simulated leader's loops, and read the real thread's CPU time around every task. So this is the production code's own cost, on a busy 32-core host, from cold, with the JIT's work left out. It has no Ratis, TLS or Netty in it, and the readings themselves add a little.
+The job had hubs and rounds, nine shards for each node, and five results a second. Each row is one run of 10 s. The cut took a tenth of the nodes for 5 s.
+
+The last column is **computed** for a rented core: twice those times, 85 µs for each packet, and 12.5 ns for each byte. The last two are half of what such machines paid at both ends. The factor of two is a guess.
+
+| nodes, runs | | coordinators, ms/s | control, ms/s | repair, ms/s | packets/s in and out | share of a rented core |
+| --- | --- | --- | --- | --- | --- | --- |
+| 125, 1 | calm | 65 | 52 | 3 | 1,140 | 0.35 |
+| 500, 1 | calm | 85 | 57 | 4 | 1,170 | 0.41 |
+| 1,000, 1 | calm | 85 | 61 | 6 | 1,130 | 0.42 |
+| 250, 4 | calm | 112 | 50 | 5 | 2,890 | 0.60 |
+| 125, 1 | cut | 48 | 41 | 4 | 1,580 | 0.33 |
+| 500, 1 | cut | 63 | 47 | 15 | 2,370 | 0.47 |
+| 1,000, 1 | cut | 107 | 59 | 27 | 3,560 | 0.73 |
+
+- **A calm leader's work is flat, but only because hosts report ever more seldom.** `Views` allows each run 1,000 reports a second, so on 1,000 nodes any news waits up to a second. That is what slows [the gate](a-local-gate.md), and the finding of the end.
+- **Each run costs about a quarter of a rented core** on 1,000 nodes: 0.17 for its coordinator, and the rest for its packets. Four runs and a cut would need about 1.6 cores. A report takes 15 to 50 µs to handle, so its packet costs more than it does.
+- **For each node and run,** that is 0.25 ms a second. One core would so serve about 3,000 pairs of a node and a run, with nothing to spare.
+- **Half of a coordinator's time is `update`,** which copies the members and searches for moves. Its longest task was 77 ms on 125 nodes and 260 ms on 1,000, for the first placement, and up to 95 ms later. A result waits behind each.
+- **The control loop takes 20 ms a second with no run at all,** and 50 to 60 with one, on any number of nodes. We did not look into why. Its tick calls a dozen handlers every 20 ms.
+- **A cut costs 2.2 times as much on 1,000 nodes as on 125.** The leader then takes in 1,940 frames a second about health, against 300, and repair takes seven times as long.
+- **At a run's start the leader sends 30 MB** of blobs on 1,000 nodes, and 2 MB on 125, since it holds the plan and the shards' first states, as all voters do. On a rented core that is 0.4 s.
+
+We then charged the simulated core four times the measured CPU time. One run on 500 nodes kept the leader 54% busy, and a kill's gap went from 0.56 s to 0.65. Four runs on 250 nodes kept it 70 to 80% busy, and a cut's gap went from 0.9 s to 2.5.
+**So this explains a leader that is near its limit, and not the stalls of 12 s.** Those also had Ratis, the JIT and results at 13 a second on the same core.
+
+## Decision
+**The coordinators stay on the leader, and what they hear is cut.** The budget is half of a rented core for 1,000 nodes and any number of runs, in the second after a cut.
+
+| change | what it should give |
+| --- | --- |
+| 1. Routine reports linger for 0.27 s at each hop, so that a corner passes on its whole row's in one write. Agreements, checkpoints, results and troubles go at once. | Measured alone on 500 nodes: 407 packets a second in, not 879, and 1,307 in a cut, not 1,761. The coordinator's time did not change. |
+| 2. `Coordinators` has three queues: changes of members and of the ledger; then results and agreements; then routine reports, of which only each host's latest is kept. A status's loads are added to those of the one that it replaces. | A backlog is at most one report for each host, and a loss or a result waits for one task. |
+| 3. `update` does nothing unless the state, the members or a timer has changed. The members are one shared, numbered list. The search for moves is cut into tasks of 5 ms, and gets a twentieth of the time. | About 35 of its 45 ms a second, and no long task. |
+| 4. A routine report goes every 2 s on any cluster of over 100 nodes, and has only the loads that have changed by a fifth. A stored checkpoint is reported once, and again only if the coordinator asks. | A third of the bytes. The reports grow with the nodes, but at 20 µs each. |
+| 5. The part of a view that all hosts share goes along the leader's row and column, and from there to all, as `Gossip` does. Only hosts that start shards get a packet of their own, and each is told what its disk must keep in answer to its next report. | 62 frames for each view, not 1,000. |
+| 6. A judge names all its silent nodes in one accusation, which lingers for 30 ms, and repeats it only if no challenge or verdict has followed. | Most of the 1,940 frames. |
+| 7. For 15 s after a node falls silent, nothing of its is repaired and its replica is not replaced, unless it refuses connections, or one more loss would leave a result short of a majority, a layer with no copy, or the group without a quorum. | The repair of a cut that heals, and the change of voters that made results be stored again. |
+| 8. Concurrent runs get [disjoint nodes](one-scheduler.md), and have hosts only there. | The pairs of a node and a run are at most the nodes, however many runs there are. |
+
+With 1 to 6, a run on 1,000 nodes should cost about 0.1 of a rented core, and the leader 0.3 in all, which is within 1.5 times its cost on 125 nodes. What is left grows with the shards, once in each epoch: the commit's entry, and the lists of what disks must keep.
+
+**Charging in the simulator** must not read a real clock, or no seed would replay. So give `Loop` a method by which code declares its work, which does nothing on a real loop, and charge these measured prices:
+20 µs for a report and 1 µs for each shard in it, 2.5 µs for each member in an update, 25 µs for each shard in a placement and 5 µs in a search or a commit, and 200 µs for a tick of the control loop.
+All but the first are our division of the totals above. Keep the wrapped loops as a benchmark, so that the prices can be checked. Charge only in tests that ask for it, so that other seeds stay as they are.
+
+## When to take the coordinators off the leader
+Do it if a real leader of 1,000 nodes is still over half busy after these changes. A coordinator needs only a network, the store, a way to propose, and the run's state, so it could run on a spare node.
+The ledger would name that node with a number that each proposal carries, and that number would take the term's place in the gate's promises. The price is a further hop for each result, a second kind of failover, and sending each run's state to its coordinator.
+
+## Rejected
+- **Corners that add reports up.** The placer needs each shard's load, and the commit each shard's layers, so little could be summed. A corner would also keep state, and its loss would lose reports. Sharing a write takes the larger cost away without that.
+- **Fewer reports still.** That is today's remedy, and it delays everything that a report carries.
+- **Charging the measured CPU time.** It was good enough for this entry, but two runs of one seed then differ.
