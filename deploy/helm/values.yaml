@@ -2,11 +2,14 @@
 image: ""
 imagePullSecrets: []
 
-# The Secret that holds the folder which `idem cluster issue --role node` wrote.
+# The servers' Secret, which holds the folder that `idem cluster issue --role node` wrote.
 credentials: idem-cluster
 
-# Set this only for the very first install, and unset it once `idem status` answers. While it is set, servers take an empty
-# volume for a new cluster, and not for a lost disk. Changing it restarts nothing.
+# The workers' Secret, which holds the folder that `idem cluster issue --role worker` wrote.
+workerCredentials: idem-workers
+
+# Set this for the first install. It lets servers with empty volumes begin the cluster, but only while the permit in their Secret
+# lasts, which is an hour from `idem cluster init` or `idem cluster permit`. Changing it restarts nothing.
 found: false
 
 # Values of the label topology.kubernetes.io/zone. Each gets servers and workers of its own. With none, pods go anywhere.
@@ -21,6 +24,8 @@ servers:
   cores: 4
   memory: 8Gi
   storage: 100Gi
+  # A second volume, for the notes that show if the first has been restored. Never restore this one.
+  stateStorage: 1Gi
   storageClassName: ""
   nodeSelector: {}
   tolerations: []

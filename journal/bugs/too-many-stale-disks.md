@@ -47,3 +47,5 @@ The tests of the other defences need a cluster that serves an older state, so th
 
 **Cost.** A reply that follows a change waits for one more round trip and two small syncs, which replies share. Clients depend on most voters' folders for notes. A server that can write nowhere outside its data folder needs `--state`.
 A cluster that is restored and not recovered does not answer, and a recovery after a restore takes about 8 s longer. The note has a new file, and the protocol one more request.
+
+**Later,** [clients came to remember](../clients-remember.md) what they have seen, and local nodes and the Helm chart moved their notes away from the data. That ended this entry for any client that has seen the later state.

@@ -27,3 +27,5 @@ A node with a seat now shows its mark when it asks for the leader, and no seat r
 The second could be ruled out by letting a group change only when every old voter has logged the change. But then a dead voter could never be replaced. Without the fourth, every power cut would need a recovery, and an operator who could tell no more than the nodes can. Neither was built.
 
 **A read-only cluster folder** once counted as one that went back, which the proof does not cover. Such a server now [notes its progress elsewhere](too-many-stale-disks.md), or does not start.
+
+**Later,** [clients came to remember](../clients-remember.md) what they have seen, which ended this entry for any client that has seen the later state.

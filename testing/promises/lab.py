@@ -116,6 +116,7 @@ class Lab:
         self.lock, self.events, self.serial = threading.RLock(), [], 0
         self.file = open(f"{scratch}/record.jsonl", "w")
         self.spaces, self.nodes, self.rules, self.client_jvm = {}, {}, {}, CLIENT_JVM
+        os.environ["XDG_STATE_HOME"] = f"{scratch}/state"  # For commands that belong to no client.
         self.jdk = sh("scripts/find-jdk").strip()
         self.app = app or install(f"{scratch}/app")
         self.idem, self.conf = f"{self.app}/idem", f"{scratch}/conf"
@@ -359,7 +360,8 @@ class Lab:
     def launch(self, words, client, at, **pipes):
         jvm = f"-Xmx{self.reference_heap} {QUIET}" if words[0] in ("reference", "verify") else self.client_jvm
         process = subprocess.Popen([*self.inside(at), self.builds.get(client, self.idem), *words], stdout=subprocess.PIPE, **pipes,
-                                   text=True, env={**os.environ, "IDEM_JAVA_OPTS": jvm, "IDEM_CLUSTER": self.folder_of(client)},
+                                   text=True, env={**os.environ, "IDEM_JAVA_OPTS": jvm, "IDEM_CLUSTER": self.folder_of(client),
+                                                   "XDG_STATE_HOME": f"{self.dir}/state-{client}"},
                                    start_new_session=True)  # Linux shares CPU out by session, and each node has one.
         if self.favours_clients:  # Beside dozens of busy nodes, an equal share is too little to start a JVM in time.
             favour(process, -15)

@@ -13,6 +13,12 @@ idem.dev/zone: {{ quote . }}
 {{- end }}
 {{- end }}
 
+{{- define "idem.confined" -}}
+allowPrivilegeEscalation: false
+readOnlyRootFilesystem: true
+capabilities: {drop: [ALL]}
+{{- end }}
+
 {{- define "idem.pod" -}}
 {{- $values := .root.Values }}
 {{- $release := .root.Release }}
@@ -45,6 +51,22 @@ spec:
     fsGroup: 10001
     fsGroupChangePolicy: OnRootMismatch
     seccompProfile: {type: RuntimeDefault}
+  {{- if $isServer }}
+  initContainers:
+    # Charts before 0.3.0 kept the notes on the volume that has the data.
+    - name: move-notes
+      image: {{ quote $values.image }}
+      command:
+        - sh
+        - -ec
+        - |
+          old=/var/lib/idem/state new=/var/lib/idem-state/notes
+          if [ -d $old ] && [ ! -d $new ]; then rm -rf $new.draft; cp -R $old $new.draft; sync; mv $new.draft $new; fi
+      securityContext: {{- include "idem.confined" . | nindent 8 }}
+      volumeMounts:
+        - {name: data, mountPath: /var/lib/idem}
+        - {name: state, mountPath: /var/lib/idem-state}
+  {{- end }}
   containers:
     - name: node
       image: {{ required "set image to the one that you built from deploy/Containerfile" $values.image | quote }}
@@ -53,7 +75,7 @@ spec:
         - --role={{ .role }}
         - --cluster=/etc/idem/cluster
         - --data=/var/lib/idem/data
-        - --state=/var/lib/idem/state
+        - --state=/var/lib/idem-state/notes
         - --bind=0.0.0.0
         - --http=0.0.0.0:7780
         - --machine=$(MACHINE)
@@ -69,6 +91,8 @@ spec:
         - --address=$(POD_IP):7700
         {{- end }}
       env:
+        # A command that is run in the pod remembers there what it has seen.
+        - {name: XDG_STATE_HOME, value: /var/lib/idem-state/commands}
         - {name: MACHINE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
         {{- if $isServer }}
         - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
@@ -86,18 +110,17 @@ spec:
       startupProbe: {httpGet: {path: /healthz, port: http}, periodSeconds: 2, failureThreshold: 900}
       livenessProbe: {httpGet: {path: /healthz, port: http}, timeoutSeconds: 10, failureThreshold: 12}
       readinessProbe: {httpGet: {path: /readyz, port: http}, periodSeconds: 2, timeoutSeconds: 5}
-      securityContext:
-        allowPrivilegeEscalation: false
-        readOnlyRootFilesystem: true
-        capabilities: {drop: [ALL]}
+      securityContext: {{- include "idem.confined" . | nindent 8 }}
       volumeMounts:
         - {name: credentials, mountPath: /etc/idem/cluster, readOnly: true}
         - {name: data, mountPath: /var/lib/idem}
+        - {name: state, mountPath: /var/lib/idem-state}
         - {name: tmp, mountPath: /tmp}
   volumes:
-    - {name: credentials, secret: {secretName: {{ quote $values.credentials }}, defaultMode: 0440}}
+    - {name: credentials, secret: {secretName: {{ ternary $values.credentials ($values.workerCredentials | default "idem-workers") $isServer | quote }}, defaultMode: 0440}}
     - {name: tmp, emptyDir: {}}
     {{- if not $isServer }}
     - {name: data, emptyDir: {sizeLimit: {{ quote $group.storage }}}}
+    - {name: state, emptyDir: {}}
     {{- end }}
 {{- end }}

@@ -47,11 +47,14 @@ spec:
     matchLabels: {{- include "idem.labels" $group | nindent 6 }}
   template: {{- include "idem.pod" $group | nindent 4 }}
   volumeClaimTemplates:
-    - metadata: {name: data}
+    # The notes in `state` show if `data` has gone back, so they must not be in its snapshots.
+    {{- range $name, $size := dict "data" $.Values.servers.storage "state" ($.Values.servers.stateStorage | default "1Gi") }}
+    - metadata: {name: {{ $name }}}
       spec:
         accessModes: [ReadWriteOnce]
         {{- with $.Values.servers.storageClassName }}
         storageClassName: {{ quote . }}
         {{- end }}
-        resources: {requests: {storage: {{ quote $.Values.servers.storage }}}}
+        resources: {requests: {storage: {{ quote $size }}}}
+    {{- end }}
 {{- end }}

@@ -39,6 +39,9 @@ record Fork(Path logs, Duration limit) {
         // Whatever a test does with Amazon's SDK, it must not reach the metadata address of the machine that it runs
         // on.
         fork.environment().put("AWS_EC2_METADATA_DISABLED", "true");
+        // What clients and local nodes remember stays out of the user's home, and out of other classes' way.
+        Path state = logs.toAbsolutePath().resolve("state").resolve(test.name());
+        fork.environment().put("XDG_STATE_HOME", state.toString());
         Process process = fork.start();
         process.getOutputStream().close();
         boolean ended = process.waitFor(limit);

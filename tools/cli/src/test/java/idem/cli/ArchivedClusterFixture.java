@@ -61,6 +61,10 @@ abstract class ArchivedClusterFixture {
 
     void found(int nodes, Object archive) throws IOException {
         idem(0, "cluster", "init", "--nodes", nodes, "--archive", archive);
+        startTheFounders(nodes);
+    }
+
+    void startTheFounders(int nodes) throws IOException {
         ClusterConfig config = ClusterConfig.load(cluster());
         for (int node = 0; node < nodes; node++) {
             Node.format(config, config.founders().get(node), machines().resolve("data" + node));
@@ -87,7 +91,13 @@ abstract class ArchivedClusterFixture {
         Folders.copy(machines(), folder.resolve("backup"));
     }
 
+    /** Leaves only the archive to notice. */
     void restore() throws IOException {
+        restoreTheMachines();
+        Backups.becomeANewClient(cluster());
+    }
+
+    void restoreTheMachines() throws IOException {
         stopNodes();
         Folders.delete(machines());
         Files.move(folder.resolve("backup"), machines());

@@ -1,9 +1,12 @@
 package idem.cli;
 
 import idem.cluster.store.Folders;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.UserState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 
 /** Restores the data folders of a local cluster. */
 final class Backups {
@@ -14,13 +17,28 @@ final class Backups {
         Folders.copy(backup, data);
     }
 
-    /** The voters' notes of their progress go too, so they can't tell, and serve the older state. */
+    /** The voters' notes of their progress go too, and so does the client's memory. So nobody can tell, and the older state is served. */
     static void restoreUnnoticed(Path backup, Path data) throws IOException {
         restore(backup, data);
-        try (var notes = Files.newDirectoryStream(data.resolve("../.."), "progress-*")) {
-            for (Path note : notes) {
+        Path cluster = data.resolve("../..");
+        try (Stream<Path> files = Files.walk(stateOf(cluster))) {
+            for (Path note : files.filter(file -> file.getFileName().toString().startsWith("progress-"))
+                    .toList()) {
                 Files.delete(note);
             }
         }
+        becomeANewClient(cluster);
+    }
+
+    static void becomeANewClient(Path cluster) throws IOException {
+        Folders.delete(memoryOf(cluster));
+    }
+
+    static Path memoryOf(Path cluster) throws IOException {
+        return stateOf(cluster).resolve("seen");
+    }
+
+    static Path stateOf(Path cluster) throws IOException {
+        return UserState.folderFor(ClusterConfig.load(cluster)).orElseThrow();
     }
 }

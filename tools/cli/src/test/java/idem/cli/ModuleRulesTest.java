@@ -112,6 +112,7 @@ class ModuleRulesTest {
                         "Sockets",
                         "Secrets",
                         "Authority",
+                        "FoundingPermit",
                         "Authenticator",
                         "VoterFolders",
                         "RestartMarkerFile",

@@ -1,6 +1,7 @@
 package idem.cli;
 
 import idem.cluster.node.Node;
+import idem.cluster.store.Folders;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.FreePorts;
@@ -41,6 +42,8 @@ record OldCluster(Path folder, Path shown) {
                 }
             }
         }
+        // Every copy has the same id, and would pass for a restore of the last.
+        Folders.delete(Backups.stateOf(into.resolve("cluster")));
         return new OldCluster(into.resolve("cluster"), into.resolve("shown"));
     }
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +48,22 @@ class RestoredClusterTest {
         idem(0, "cluster", "down");
         assertThat(idem(0, "cluster", "up").err()).doesNotContain("restore");
         assertThat(idem(0, "submit", "hello").err()).contains("is run 1003");
+    }
+
+    @Test
+    void soDoTheyIfTheWholeFolderIsRestoredAndTheClientIsNew() throws IOException {
+        Path cluster = folder.resolve("cluster");
+        idem(0, "cluster", "up", "--nodes", 1, "--heap", "256m", "--cores", 1);
+        idem(0, "cluster", "down");
+        Folders.copy(cluster, folder.resolve("backup"));
+        idem(0, "cluster", "up");
+        idem(0, "submit", "hello");
+        idem(0, "cluster", "down");
+
+        Backups.restore(folder.resolve("backup"), cluster);
+        Backups.becomeANewClient(cluster);
+
+        assertThat(idem(0, "cluster", "up").err()).contains("after a restore", "idem cluster recover");
     }
 
     private Path data(int node) {

@@ -3,6 +3,7 @@ package idem.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.client.ClusterClient;
+import idem.cluster.ledger.NodeRecord;
 import idem.cluster.node.Node;
 import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
@@ -107,6 +108,38 @@ class RolesTest {
                         "otto",
                         "set retention to 3600s");
         assertThat(as("otto", 0, "changes", "--by", "bob").lines()).hasSize(3);
+    }
+
+    @Test
+    void aWorkersFolderMakesAWorkerThatRunsShardsAndMayOnlyRead() throws Exception {
+        found(1);
+        issue("worker", "w");
+        String[] options = {"--address=" + addresses.get(1), "--data=" + root.resolve("data-w"), "--cores=1"};
+        assertThat(as("w", 2, "node", "--role=server", options[0], options[1])).contains("is a worker's");
+        Process worker = NodeProcess.start(
+                ":", root.resolve("log-w"), "--cluster=" + root.resolve("w"), options[0], options[1], options[2]);
+        try {
+            await(() -> status().live().size() == 2);
+            NodeRecord joined = status().live().getLast();
+            assertThat(joined.isServer()).isFalse();
+            as("owner", 0, "submit", "stencil", "--set=steps=100000000", "--set=report_every=100", "--detach");
+            await(() -> status().runs().stream()
+                    .anyMatch(run -> run.results() > 0 && run.owners().contains(joined.node())));
+
+            assertThat(as("w", 0, "runs")).contains("stencil");
+            assertThat(List.of(
+                            as("w", 1, "cluster", "recover"),
+                            as("w", 1, "cluster", "revoke", serialOf("node-0")),
+                            as("w", 1, "submit", "hello"),
+                            as("w", 1, "cancel", 1)))
+                    .allMatch(error -> error.contains("w has the role worker"));
+
+            worker.destroy();
+            worker.waitFor();
+            assertThat(root.resolve("log-w")).content().contains("nothing more to hand over");
+        } finally {
+            worker.destroyForcibly().waitFor();
+        }
     }
 
     @Test

@@ -4,7 +4,6 @@ import static idem.cli.JammedCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import idem.bugs.OpenBug;
 import idem.cli.command.ExitCode;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.NodeRecord;
@@ -12,11 +11,13 @@ import idem.cluster.ledger.NodeState;
 import idem.cluster.store.Folders;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.FoundingPermit;
 import idem.cluster.transport.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -135,40 +136,60 @@ class WorkerNodeTest {
         assertThat(folder.resolve("log-0")).content().contains("--found is passed over");
     }
 
-    /** The Helm chart keeps a server's state on the volume that has its data. */
     @Test
-    void aClientThatKnewTheClusterNoticesIfTheFolderForStateIsLostToo() throws Exception {
-        foundTwice();
+    void aClientThatKnewTheClusterNoticesASecondFoundingWhileThePermitLasts() throws Exception {
+        loseTheFounderWithItsState();
+        startAgainWithFound();
+        // Any sooner, a command might fail only because the node is slow to start.
+        eventually(() -> assertThat(folder.resolve("log-0")).content().contains("joined as node"));
 
-        Invocation status = Invocation.of("status", "--cluster=" + cluster);
-        assertThat(status.exitCode()).isNotZero();
-        assertThat(status.err()).contains("--found again");
-        assertThat(Invocation.of("submit", "hello", "--detach", "--cluster=" + cluster)
-                        .err())
-                .contains("--found again");
+        Invocation submit = Invocation.of("submit", "hello", "--detach", "--cluster=" + cluster);
+        assertThat(submit.exitCode()).isNotZero();
+        assertThat(submit.err()).contains("is behind what this client has seen");
+        assertThat(Invocation.of("cluster", "permit", "--cluster=" + cluster).err())
+                .contains("has already begun");
 
         assertThat(Invocation.of("cluster", "recover", "--cluster=" + cluster).exitCode())
                 .isZero();
-        assertThat(Invocation.of("status", "--cluster=" + cluster).exitCode()).isZero();
+        assertThat(Invocation.of("runs", "--cluster=" + cluster).exitCode()).isZero();
     }
 
     @Test
-    @OpenBug(name = "found-left-on-begins-a-second-cluster", symptom = "the exit code of status")
-    void soDoesOneThatNeverReachedIt() throws Exception {
-        foundTwice();
-        try (var notes = Files.newDirectoryStream(cluster, "begun-*")) {
-            for (Path note : notes) {
-                Files.delete(note);
-            }
-        }
+    void onceThePermitHasEndedThereIsNoSecondFoundingForAnyClient() throws Exception {
+        loseTheFounderWithItsState();
+        Backups.becomeANewClient(cluster);
+        letThePermitEnd();
+        startAgainWithFound();
 
         Invocation status = Invocation.of("status", "--cluster=" + cluster);
         assertThat(status.exitCode())
                 .as("the exit code of status, which said %s", status.out())
                 .isNotZero();
+        assertThat(status.err()).contains("no leader answered", "is up");
     }
 
-    private void foundTwice() throws Exception {
+    @Test
+    void aClusterThatHasNeverRunBeginsOnceItsPermitIsRenewed() throws Exception {
+        letThePermitEnd();
+        Process late = start(0, "--found");
+        eventually(() -> assertThat(folder.resolve("log-0")).content().contains("idem cluster permit", "listening on"));
+        late.destroyForcibly().waitFor();
+
+        assertThat(Invocation.of("cluster", "permit", "--cluster=" + cluster).exitCode())
+                .isZero();
+        start(0, "--found");
+
+        try (ClusterClient client = ClusterClient.connect(config, Duration.ofMinutes(2))) {
+            eventually(() -> assertThat(client.status().live()).hasSize(1));
+        }
+    }
+
+    private void letThePermitEnd() throws IOException {
+        FoundingPermit.grant(
+                cluster, Instant.now().minus(FoundingPermit.LIFETIME).minusSeconds(1));
+    }
+
+    private void loseTheFounderWithItsState() throws Exception {
         Path state = folder.resolve("state");
         Process founder = start(0, "--found", "--state=" + state);
         try (ClusterClient client = ClusterClient.connect(config, Duration.ofMinutes(2))) {
@@ -183,12 +204,11 @@ class WorkerNodeTest {
         // Only the submitter's copy of the cluster's folder has this file.
         Files.delete(cluster.resolve("submitted"));
         Files.delete(folder.resolve("log-0"));
+    }
 
-        start(0, "--found", "--state=" + state);
-
-        eventually(() -> assertThat(folder.resolve("data-0/index")).exists());
-        // Any sooner, a command might fail only because the node is slow to start.
-        eventually(() -> assertThat(folder.resolve("log-0")).content().contains("joined as node"));
+    private void startAgainWithFound() throws Exception {
+        start(0, "--found", "--state=" + folder.resolve("state"));
+        eventually(() -> assertThat(folder.resolve("log-0")).content().contains("listening on"));
     }
 
     @Test

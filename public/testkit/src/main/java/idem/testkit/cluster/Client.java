@@ -125,7 +125,7 @@ final class Client {
     }
 
     /** Puts a request to whichever node leads, until one gives the kind of reply that is wanted. */
-    <R extends Reply> CompletableFuture<R> ask(Request.ForLeader request, Class<R> wanted) {
+    <R extends Reply> CompletableFuture<R> ask(Request request, Class<R> wanted) {
         var answer = new CompletableFuture<R>();
         core.execute(() -> attempt(request, wanted, answer));
         return answer;

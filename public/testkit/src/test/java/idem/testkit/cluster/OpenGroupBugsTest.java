@@ -9,6 +9,7 @@ import idem.cluster.consensus.CachedHardState;
 import idem.cluster.consensus.ReconfigurationMarker;
 import idem.cluster.consensus.RestartMarker;
 import idem.cluster.protocol.CommitWatermark;
+import idem.cluster.protocol.LedgerPosition;
 import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.NotedProgress;
 import idem.cluster.protocol.Reply;
@@ -141,19 +142,21 @@ class OpenGroupBugsTest {
 
     /** The machines hold just what they would if the power had failed when the backups were made. */
     @Test
-    @OpenBug(name = "too-many-stale-disks", symptom = "was committed, and the leader of term")
-    void votersThatAllGoBackWholeDoNotServeTheOlderState() {
-        restoreEveryVoter(3, OpenGroupBugsTest::takeBackTheClustersFolder);
+    void votersThatAllGoBackWholeServeNoClientThatHasSeenTheLaterState() {
+        Scene scene = idle(3);
+        LedgerPosition seen = restoreEveryVoter(scene, 3, OpenGroupBugsTest::takeBackTheClustersFolder);
+
+        assertOnlyANewClientIsServed(scene, seen);
     }
 
     @Test
     void norDoVotersOfWhichOnlyTheDataFoldersGoBack() {
-        restoreEveryVoter(3, _ -> {});
+        assertNoSecondHistoryIfOnlyTheDataGoesBack(3);
     }
 
     @Test
     void evenIfTheyStoppedJustAfterTheOnlyLaterCommit() {
-        restoreEveryVoter(0, _ -> {});
+        assertNoSecondHistoryIfOnlyTheDataGoesBack(0);
     }
 
     private static void takeBackTheClustersFolder(Server server) {
@@ -162,13 +165,21 @@ class OpenGroupBugsTest {
     }
 
     /** The simulator fails any second history. */
-    private static void restoreEveryVoter(int secondsAfterCommit, Consumer<Server> besides) {
+    private static void assertNoSecondHistoryIfOnlyTheDataGoesBack(int secondsAfterCommit) {
         Scene scene = idle(3);
+        var _ = restoreEveryVoter(scene, secondsAfterCommit, _ -> {});
+
+        scene.pass(15);
+    }
+
+    /** Returns what a client had seen. */
+    private static LedgerPosition restoreEveryVoter(Scene scene, int secondsAfterCommit, Consumer<Server> besides) {
         World world = scene.world;
         List<ModelDisk> backups =
                 world.servers.stream().map(server -> server.disk.copy()).toList();
         assertCommits(scene);
         scene.pass(secondsAfterCommit);
+        LedgerPosition seen = LedgerPosition.of(world.history.ledger());
 
         scene.cutPower();
         for (int i = 0; i < backups.size(); i++) {
@@ -176,18 +187,27 @@ class OpenGroupBugsTest {
             besides.accept(world.servers.get(i));
         }
         world.servers.forEach(world::boot);
+        return seen;
+    }
 
-        scene.pass(15);
+    /** A client that has no record of the later state can't be told from one that comes after a power cut. */
+    private static void assertOnlyANewClientIsServed(Scene scene, LedgerPosition seen) {
+        Client client = scene.simulation.client;
+        var served = client.ask(new Request.Since(List.of(), new Request.Status()), Reply.At.class);
+        stepUntil(scene.world, served::isDone);
+
+        var answer = client.ask(new Request.Since(List.of(seen), new Request.Status()), Reply.class);
+        stepUntil(scene.world, answer::isDone);
+        assertThat(answer.join()).isEqualTo(new Reply.Behind());
     }
 
     /** The three founders' machines hold just what they would if the group had never grown. */
     @Test
-    @OpenBug(name = "two-machines-go-back-whole", symptom = "was committed, and the leader of term")
-    void twoMachinesThatGoBackWholeDoNotReviveTheirThreeVoters() {
+    void twoMachinesThatGoBackWholeServeNoClientThatHasSeenTheLaterState() {
         Scene scene = idle(3);
         var _ = startTheFoundersOfAGrownGroupWithTwoMachinesGoneBack(scene);
 
-        scene.pass(15);
+        assertOnlyANewClientIsServed(scene, LedgerPosition.of(scene.world.history.ledger()));
     }
 
     @Test

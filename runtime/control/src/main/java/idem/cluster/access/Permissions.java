@@ -38,6 +38,7 @@ public final class Permissions {
 
     static Role neededFor(Request request) {
         return switch (request) {
+            case Request.Since since -> neededFor(since.request());
             case Request.WhoLeads asked -> asked.voting() == null ? Role.READER : Role.NODE;
             case Request.WhyNoLeader _,
                     Request.Status _,
@@ -122,6 +123,34 @@ public final class Permissions {
                     BlobRequest.Survey _,
                     BlobRequest.Collect _,
                     BlobRequest.Trim _ -> Role.NODE;
+        };
+    }
+
+    /**
+     * Says why a node may not send a request, if so. Any request that follows the grid counts as a worker's, whoever sent it, so only those
+     * that are listed here may.
+     */
+    public static Optional<String> objectionToNode(Principal who, Request request) {
+        return who.role() != Role.WORKER || isForWorkers(request)
+                ? Optional.empty()
+                : objectionTo(who, neededFor(request));
+    }
+
+    private static boolean isForWorkers(Request request) {
+        return switch (request) {
+            case Request.Join join -> join.who().worker();
+            case Request.Leave leave -> leave.who().worker();
+            case Request.JoinThrough through -> isForWorkers(through.join());
+            case Request.PassOn call -> call.request() instanceof Request.ListRevoked;
+            // A worker may have been started at a voter's address.
+            case Request.HoldsReplica report -> report.held().isEmpty();
+            case Request.UpdateIndex _,
+                    Request.Inventory _,
+                    Request.KeepLog _,
+                    Request.MergeLog _,
+                    Request.ReadChanges _,
+                    Request.Weigh _ -> true;
+            default -> false;
         };
     }
 

@@ -34,6 +34,7 @@ public final class RevocationLease implements Authorizer {
     private final Loop loop;
     private final Queue<Waiting> waiting = new ArrayDeque<>();
     private long endsNs;
+    private boolean hasRumour;
     private boolean isAsking;
 
     /** @param askLeader sends {@link Request.ListRevoked} */
@@ -55,13 +56,36 @@ public final class RevocationLease implements Authorizer {
                 (_, _) -> needsLease(service, body) ? answerInTurn(from, body, handler) : handler.answer(from, body));
     }
 
+    /** Asks the leader until it answers, since a worker has named a revocation that this node has not heard of. That is done once in a lease at most. */
+    public void checkRumour() {
+        loop.execute(() -> {
+            if (!hasRumour) {
+                hasRumour = true;
+                askAboutRumour();
+            }
+        });
+    }
+
+    private void askAboutRumour() {
+        loop.after(LENGTH, () -> {
+            hasRumour = false;
+            var _ = askLeader.get().whenComplete((reply, _) -> {
+                if (reply instanceof Reply.Revoked(Set<String> serials)) {
+                    revocations.add(serials);
+                } else {
+                    checkRumour();
+                }
+            });
+        });
+    }
+
     /** A client must be able to learn why there is no leader. The leader hears from a majority before it answers. */
     private static boolean needsLease(Service service, byte[] body) {
         if (!Calls.SERVICES.contains(service)) {
             return service != Service.PING;
         }
         return switch (Calls.REQUESTS.decode(body)) {
-            case Request.WhoLeads _, Request.WhyNoLeader _, Request.ForLeader _ -> false;
+            case Request.WhoLeads _, Request.WhyNoLeader _, Request.ForLeader _, Request.Since _ -> false;
             default -> true;
         };
     }

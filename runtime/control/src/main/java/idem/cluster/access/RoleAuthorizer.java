@@ -30,7 +30,9 @@ public final class RoleAuthorizer implements Authorizer {
         if (Calls.SERVICES.contains(service)) {
             var request = Calls.REQUESTS.decode(body);
             return objectionTo(
-                    who, Permissions.neededFor(request), request.getClass().getSimpleName());
+                    who,
+                    Permissions.neededFor(request),
+                    Calls.unwrap(request).getClass().getSimpleName());
         }
         if (service == Service.BLOBS) {
             BlobRequest request = BlobRequest.decode(body);

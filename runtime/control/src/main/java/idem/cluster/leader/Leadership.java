@@ -46,6 +46,7 @@ import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.CopyStatus;
 import idem.cluster.protocol.Leader;
+import idem.cluster.protocol.LedgerPosition;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.BlobCatalogue;
@@ -61,6 +62,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -81,6 +83,7 @@ public final class Leadership implements BlobCatalogue {
     private final Term term;
 
     private final AwakeClock clock;
+    private final LongSupplier wallClockMs;
     private final VoterReconfigurer replicas;
     private final Health health;
     private final Registrar registrar;
@@ -135,6 +138,7 @@ public final class Leadership implements BlobCatalogue {
             }
         });
         this.clock = new AwakeClock(loop.nanoTime());
+        this.wallClockMs = ports::wallClockMs;
         this.policy = new CurrentPolicy(term, calls.generation().equals(ClusterGeneration.FIRST) ? firstVoters : 0);
         this.census = new CopyCensus(term, policy, blobs);
         this.deletedBlobs = new DeletedBlobs(term.ledger());
@@ -227,6 +231,31 @@ public final class Leadership implements BlobCatalogue {
                         : access.answer(who, request));
     }
 
+    /** Does the same only if the ledger has reached all that the client has seen, and says how far it has got. */
+    public CompletableFuture<Reply> answer(Principal who, Request.Since asked) {
+        Request.ForLeader request = asked.request();
+        if (asked.isSatisfiedBy(term.ledger())) {
+            return answer(who, request).thenApply(this::positioned);
+        }
+        // A new leader may have yet to apply what the client has seen, and a recovery may be about to acknowledge its
+        // loss.
+        return rollCall.thenCompose(_ -> notes.read())
+                .thenCompose(_ -> term.read())
+                .thenCompose(ledger -> {
+                    if (asked.isSatisfiedBy(ledger)) {
+                        return answer(who, asked);
+                    }
+                    return CompletableFuture.completedFuture(
+                            recovery.isUnderWay() ? recovery.excuse(request) : new Reply.Behind());
+                });
+    }
+
+    private Reply positioned(Reply reply) {
+        return reply instanceof Reply.NotYet || reply instanceof Reply.Redirect
+                ? reply
+                : new Reply.At(LedgerPosition.of(term.ledger()), reply);
+    }
+
     /** See {@link RecoveryHandler#isRestored}. */
     public boolean isRestored() {
         return recovery.isRestored();
@@ -289,7 +318,7 @@ public final class Leadership implements BlobCatalogue {
             case Request.Unanswered silent -> recovery.commit(new Entry.Unanswered(silent.nodes()));
             case Request.ConfirmGroup asked -> recovery.confirm(asked.generation());
             case Request.AdmitOtherFoundings _ -> registrar.admitOtherFoundings();
-            case Request.EndRecovery _ -> recovery.end();
+            case Request.EndRecovery _ -> recovery.end(wallClockMs.getAsLong());
             case Request.Status _ -> term.read().thenCompose(this::status);
             case Request.Unreachable asked -> term.read().thenCompose(ledger -> unreachable(ledger, asked.run()));
             case Request.Locate locate ->

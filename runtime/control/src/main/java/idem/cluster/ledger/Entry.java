@@ -119,12 +119,15 @@ public sealed interface Entry {
      * Lets the group serve clients again.
      *
      * @param unmarked leaves the {@link LeaderHistory} as it is, as an imported entry must if its build noted no recoveries there
+     * @param atMs by the leader's wall clock, or 0 in an imported entry
      */
     @Tag(4)
     record EndRecovery(
-            @Tag(1) ClusterGeneration generation, @Tag(2) boolean unmarked) implements Entry {
+            @Tag(1) ClusterGeneration generation,
+            @Tag(2) boolean unmarked,
+            @Tag(3) long atMs) implements Entry {
         public EndRecovery(ClusterGeneration generation) {
-            this(generation, false);
+            this(generation, false, 0);
         }
     }
 

@@ -15,12 +15,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param recovered where the latest recovery ended
  * @param forkedAt a node whose disk was told of entries that this history lacks, once one has been met
+ * @param recoveredAtMs when the latest recovery ended, or 0. It rises with each recovery, and orders those of different histories.
  */
 public record LeaderHistory(
         @Tag(1) List<Reign> reigns,
         @Tag(2) Point recovered,
-        @Tag(3) @Nullable Address forkedAt) {
+        @Tag(3) @Nullable Address forkedAt,
+        @Tag(4) long recoveredAtMs) {
     public static final LeaderHistory EMPTY = new LeaderHistory(List.of(), Point.START, null);
+
+    public LeaderHistory(List<Reign> reigns, Point recovered, @Nullable Address forkedAt) {
+        this(reigns, recovered, forkedAt, 0);
+    }
 
     /**
      * One leader's entries.
@@ -71,7 +77,10 @@ public record LeaderHistory(
     /** Returns a lineage that knows only the latest few leaders. */
     public LeaderHistory latest(int count) {
         return new LeaderHistory(
-                List.copyOf(reigns.subList(Math.max(0, reigns.size() - count), reigns.size())), recovered, forkedAt);
+                List.copyOf(reigns.subList(Math.max(0, reigns.size() - count), reigns.size())),
+                recovered,
+                forkedAt,
+                recoveredAtMs);
     }
 
     LeaderHistory begin(long draw, long version) {
@@ -81,14 +90,20 @@ public record LeaderHistory(
                         Stream.concat(reigns.stream(), Stream.of(new Reign(draw, version)))
                                 .toList(),
                         recovered,
-                        forkedAt);
+                        forkedAt,
+                        recoveredAtMs);
     }
 
-    LeaderHistory recover(long version) {
-        return new LeaderHistory(reigns, new Point(latestDraw(), version), forkedAt);
+    /** An entry without a time must give what an imported snapshot that includes it does. */
+    LeaderHistory recover(long version, long atMs) {
+        return new LeaderHistory(
+                reigns,
+                new Point(latestDraw(), version),
+                forkedAt,
+                atMs == 0 ? recoveredAtMs : Math.max(atMs, recoveredAtMs + 1));
     }
 
     LeaderHistory fork(Address node) {
-        return new LeaderHistory(reigns, recovered, node);
+        return new LeaderHistory(reigns, recovered, node, recoveredAtMs);
     }
 }

@@ -103,7 +103,7 @@ public record Ledger(
                         next,
                         end.generation(),
                         lastRun,
-                        end.unmarked() ? roster : roster.recover(next),
+                        end.unmarked() ? roster : roster.recover(next, end.atMs()),
                         runs,
                         moved,
                         pieces,

@@ -212,8 +212,8 @@ public record Roster(
     }
 
     /** The ledger may have been restored from before a settled disk saved more. */
-    Roster recover(long version) {
-        return with(lineage.recover(version))
+    Roster recover(long version, long atMs) {
+        return with(lineage.recover(version, atMs))
                 .withRestored(false)
                 .change(
                         disk -> disk.account() == DiskReconciliation.SETTLED,

@@ -63,9 +63,30 @@ public final class Calls {
     }
 
     private CompletableFuture<Reply> sendDirectly(Address to, Request request, Duration timeout) {
-        return transport
-                .request(to, serviceOf(request), request.getClass(), REQUESTS.encode(request), timeout)
-                .thenApply(REPLIES::decode);
+        Class<?> kind = unwrap(request).getClass();
+        byte[] body = REQUESTS.encode(request);
+        CompletableFuture<byte[]> answer = needsServer(to, request)
+                ? transport.requestOfServer(to, serviceOf(request), kind, body, timeout)
+                : transport.request(to, serviceOf(request), kind, body, timeout);
+        return answer.thenApply(REPLIES::decode);
+    }
+
+    /** Says whether the answer speaks for the leader, for a voter, or for a further node that may be either. */
+    private static boolean needsServer(Address to, Request request) {
+        return switch (request) {
+            case Request.SurveyNode survey -> !survey.node().equals(to);
+            case Request.ForLeader _,
+                    Request.Since _,
+                    Request.Raft _,
+                    Request.TakeReplica _,
+                    Request.FoundGroup _,
+                    Request.ReadProgress _,
+                    Request.NoteProgress _,
+                    Request.SyncRevocation _,
+                    Request.PassOn _,
+                    Request.JoinThrough _ -> true;
+            default -> false;
+        };
     }
 
     /** Holds a call's failure back for as long as should pass before the call is made again. */
@@ -88,7 +109,7 @@ public final class Calls {
 
     /** Returns the time that is added to the timeout of such a request. */
     public Duration allowance(Address node, Request request) {
-        return transport.roundTrips().allowance(node, request.getClass());
+        return transport.roundTrips().allowance(node, unwrap(request).getClass());
     }
 
     /** See {@link idem.cluster.transport.RoundTrips#lastingAllowance}. */
@@ -141,7 +162,7 @@ public final class Calls {
         for (Service service : SERVICES) {
             transport.onRequest(service, (from, body) -> {
                 Request request = REQUESTS.decode(body);
-                if (request instanceof Request.WhoLeads) {
+                if (request instanceof Request.WhoLeads && from.principal().mayLead()) {
                     Optional.ofNullable(from.address()).ifPresent(raftRelays()::heardFrom);
                 }
                 return handler.apply(from.principal(), request).thenApply(REPLIES::encode);
@@ -182,8 +203,14 @@ public final class Calls {
                 .findFirst();
     }
 
+    /** Returns what is asked, without what the client has seen. */
+    public static Request unwrap(Request request) {
+        return request instanceof Request.Since since ? since.request() : request;
+    }
+
     private static Service serviceOf(Request request) {
         return switch (request) {
+            case Request.Since since -> serviceOf(since.request());
             case Request.Raft raft -> raft.kind().isSnapshot() ? Service.BULK_RAFT : Service.RAFT;
             // Its answer waits for a further node, and so must not count as the network's delay.
             case Request.PassOn call ->

@@ -54,6 +54,12 @@ public sealed interface Reply {
     /** Names the leader, if the node is in touch with one. */
     record Redirect(@Nullable Leader leader) implements Reply {}
 
+    /** Answers a {@link Request.Since}. The {@code reply} shows nothing that came after the position. */
+    record At(LedgerPosition position, Reply reply) implements Reply {}
+
+    /** The ledger lacks something that the client has seen, so its request was not carried out. */
+    record Behind() implements Reply {}
+
     record Raft(byte[] body) implements Reply {}
 
     /** The report is null if the node has no readable copy of the replica. */

@@ -7,6 +7,7 @@ import idem.cluster.ledger.Holds;
 import idem.cluster.ledger.IdentitySeed;
 import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.IndexUpdate;
+import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
@@ -201,6 +202,16 @@ public sealed interface Request {
 
     /** Has a node of a new generation begin its control group. */
     record FoundGroup(ClusterGeneration generation) implements Request {}
+
+    /**
+     * Has the leader carry out a request only if its ledger has reached all that the client has {@code seen}. Otherwise it replies with
+     * {@link Reply.Behind}. An answer that tells of the ledger comes inside a {@link Reply.At}.
+     */
+    record Since(List<LedgerPosition> seen, ForLeader request) implements Request {
+        public boolean isSatisfiedBy(Ledger ledger) {
+            return seen.stream().allMatch(position -> position.isReachedBy(ledger));
+        }
+    }
 
     /** A request that only the leader answers. Any other node replies with a {@link Reply.Redirect}. */
     sealed interface ForLeader extends Request {}

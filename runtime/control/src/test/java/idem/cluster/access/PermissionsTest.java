@@ -60,11 +60,16 @@ class PermissionsTest {
 
     @Test
     void everyKindOfRequestHasChosenItsRole() {
-        assertThat(rolesOfKinds(Request.class, SUBMIT, Permissions::neededFor))
+        // That one has the role of the request inside it.
+        var since = new Request.Since(List.of(), new Request.Revoke(""));
+        assertThat(rolesOfKinds(
+                        Request.class,
+                        SUBMIT,
+                        request -> Permissions.neededFor(request instanceof Request.Since ? since : request)))
                 .containsExactlyInAnyOrderEntriesOf(table("""
                 READER WhoLeads WhyNoLeader Status ListRevoked Watch Trace Locate Unreachable Counters Inspect ReadLog
                 SUBMITTER Submit BeginCheck GiveUp WiringTwin SkipRuns Cancel Delete Archived AwaitArchive
-                OPERATOR Hold Retain Safeguard Drain Drained Remove Revoke ReadChanges
+                OPERATOR Hold Retain Safeguard Drain Drained Remove Revoke ReadChanges Since
                 NODE PassOn JoinThrough SurveyNode ConfirmGroup AdmitOtherFoundings
                 NODE Allowance Inventory ReadBack EnterGeneration AcceptRestore ReadProgress NoteProgress FoundGroup Unanswered AddTombstones Restore Listing Dispute
                 NODE EndRecovery Raft Survey TakeReplica Announce Identify Join HoldsReplica Leave SyncIndex UpdateIndex

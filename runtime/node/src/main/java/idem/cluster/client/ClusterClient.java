@@ -121,6 +121,16 @@ public final class ClusterClient implements AutoCloseable {
         line.consult(witness);
     }
 
+    /** From now on, refuses a cluster that is behind what the {@code memory} holds, and keeps that up to date before any call returns. */
+    public void rememberIn(ClientMemory memory) {
+        line.rememberIn(memory);
+    }
+
+    /** If the cluster is behind the memory, says so, and from now on answers for it all the same, without noting anything of it. */
+    public Optional<String> acceptIfBehind() {
+        return line.acceptIfBehind();
+    }
+
     /** Tells a listener of every status that this client gets. */
     public void onStatus(Consumer<ClusterStatus> listener) {
         line.onStatus(listener);

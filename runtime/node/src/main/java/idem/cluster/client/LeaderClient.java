@@ -7,6 +7,7 @@ import idem.cluster.membership.LeaderSearch;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Leader;
+import idem.cluster.protocol.LedgerPosition;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.time.Loop;
@@ -51,6 +52,7 @@ final class LeaderClient {
     private final RevocationRepeater revocations;
     private volatile @Nullable Leader leader;
     private volatile @Nullable Witness witness;
+    private volatile @Nullable ClientMemory memory;
     private volatile Consumer<String> onOverdue = why -> {
         throw new ClusterException(why);
     };
@@ -83,6 +85,24 @@ final class LeaderClient {
 
     void consult(Witness outside) {
         witness = outside;
+    }
+
+    void rememberIn(ClientMemory own) {
+        memory = own;
+    }
+
+    /** The listener is dropped too, since it would note an older list of the nodes. */
+    Optional<String> acceptIfBehind() {
+        ClientMemory own = memory;
+        if (own == null
+                || !(awaitAnswer(new Request.Since(own.read(), new Request.Status()), Reply.Status.class)
+                        instanceof Reply.Behind)) {
+            return Optional.empty();
+        }
+        memory = null;
+        witness = null;
+        onStatus = _ -> {};
+        return Optional.of(own.objection());
     }
 
     ClusterStatus status() {
@@ -141,13 +161,28 @@ final class LeaderClient {
 
     /** Returns the expected reply or a refusal, so it throws only if it is unknown what became of the request. */
     Reply answerTo(Request.ForLeader request, Class<? extends Reply> expected) {
-        Reply reply = awaitAnswer(request, expected);
+        Reply reply = rememberedAnswer(request, expected);
         Witness outside = witness;
         // A witness that has failed sends that one itself.
         if (outside != null && !outside.isIdle() && !(request instanceof Request.AwaitArchive) && isNews(reply)) {
             status();
         }
         return reply;
+    }
+
+    /** The leader itself compares its ledger with the client's memory, so no restore can come between that and the request. */
+    private Reply rememberedAnswer(Request.ForLeader request, Class<? extends Reply> expected) {
+        ClientMemory own = memory;
+        if (own == null) {
+            return awaitAnswer(request, expected);
+        }
+        List<LedgerPosition> seen = own.read();
+        Reply reply = awaitAnswer(new Request.Since(seen, request), expected);
+        if (reply instanceof Reply.At(LedgerPosition position, Reply answer)) {
+            own.replace(seen, position);
+            return answer;
+        }
+        return reply instanceof Reply.Behind ? new Reply.Refused(own.objection()) : reply;
     }
 
     /** Says whether a user may act on a reply, which must then never be taken back. */
@@ -174,18 +209,19 @@ final class LeaderClient {
         }
     }
 
-    private Reply awaitAnswer(Request.ForLeader request, Class<? extends Reply> expected) {
+    private Reply awaitAnswer(Request request, Class<? extends Reply> expected) {
         AwakeDeadline deadline = new AwakeDeadline(patience);
-        Duration held = Duration.ofMillis(request instanceof Request.Watch watch ? watch.waitMillis() : 0);
+        Duration held =
+                Duration.ofMillis(Calls.unwrap(request) instanceof Request.Watch watch ? watch.waitMillis() : 0);
         AwakeDeadline nextHints = new AwakeDeadline(HINTS_EVERY);
         var answer = new CompletableFuture<Reply>();
         while (true) {
             Reply reply = attempt(request, held, deadline, expected, answer);
-            if (expected.isInstance(reply)) {
+            if (isA(expected, reply)) {
                 search.succeeded();
                 return reply;
             }
-            if (reply instanceof Reply.Refused) {
+            if (isA(Reply.Refused.class, reply) || reply instanceof Reply.Behind) {
                 return reply;
             }
             if (reply.equals(SILENCE) && nextHints.hasPassed()) {
@@ -208,6 +244,10 @@ final class LeaderClient {
             }
             pause(PAUSE);
         }
+    }
+
+    private static boolean isA(Class<? extends Reply> kind, Reply reply) {
+        return kind.isInstance(reply instanceof Reply.At at ? at.reply() : reply);
     }
 
     /** Sends a request once to the last leader that was known, and waits a moment for it to arrive. */
@@ -258,7 +298,7 @@ final class LeaderClient {
         }
         CompletableFuture<Reply> sent = calls.send(
                 target.address(), request, held.plus(timeout).plus(patience).plus(Timeouts.NOTE));
-        var _ = sent.thenApply(reply -> expected.isInstance(reply) && answer.complete(reply));
+        var _ = sent.thenApply(reply -> isA(expected, reply) && answer.complete(reply));
         Duration limit = held.plus(timeout).plus(calls.allowance(target.address()));
         CompletableFuture<Reply> reply =
                 sent.exceptionally(_ -> SILENCE).completeOnTimeout(SILENCE, limit.toNanos(), TimeUnit.NANOSECONDS);

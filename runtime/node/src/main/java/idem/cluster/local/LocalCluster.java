@@ -3,6 +3,7 @@ package idem.cluster.local;
 import idem.cluster.client.AwakeDeadline;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
+import idem.cluster.client.KnownNodes;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.NodeState;
 import idem.cluster.node.disk.FolderFormat;
@@ -159,6 +160,8 @@ public final class LocalCluster implements AutoCloseable {
                 addresses.add(LocalRoll.add(folder));
             }
             LocalRoll.reserveForTwins(folder, forTwins ? addresses : List.of());
+            // The nodes note each other apart from the cluster's folder, where commands would not find them.
+            new KnownNodes(folder, ClusterConfig.load(folder)).add(addresses);
             return startAdded(folder, addresses, options);
         }
     }
@@ -462,7 +465,7 @@ public final class LocalCluster implements AutoCloseable {
             throw new IOException("the cluster has been stopped");
         }
         started.add(node);
-        node.launch(folder, options, lifetime, nodes.size());
+        node.launch(folder, options, lifetime, nodes.size(), temporary != null);
     }
 
     private void awaitListening(LocalNode node) throws IOException, InterruptedException {

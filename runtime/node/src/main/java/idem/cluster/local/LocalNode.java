@@ -103,7 +103,8 @@ public final class LocalNode {
         Optional.ofNullable(process).ifPresent(ProcessHandle::destroyForcibly);
     }
 
-    synchronized void launch(Path cluster, NodeOptions options, Lifetime lifetime, int nodes) throws IOException {
+    synchronized void launch(Path cluster, NodeOptions options, Lifetime lifetime, int nodes, boolean isTemporary)
+            throws IOException {
         List<String> command = new ArrayList<>();
         if (lifetime == Lifetime.DETACHED && Files.isExecutable(SETSID)) {
             // In a session of its own, it is deaf to the terminal's Ctrl-C and hang-up.
@@ -124,7 +125,10 @@ public final class LocalNode {
         }
         command.addAll(List.of(NodeMain.class.getName(), cluster.toString(), Integer.toString(index)));
         command.addAll(List.of(
-                Integer.toString(options.cores()), Boolean.toString(options.faults() != null), lifetime.name()));
+                Integer.toString(options.cores()),
+                Boolean.toString(options.faults() != null),
+                lifetime.name(),
+                Boolean.toString(isTemporary)));
         Secrets.createPrivateFolder(Objects.requireNonNull(files.data().getParent()));
         Secrets.createPrivateFolder(files.data());
         Files.deleteIfExists(files.listening());

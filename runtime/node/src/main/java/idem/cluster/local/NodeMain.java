@@ -3,18 +3,20 @@ package idem.cluster.local;
 import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
 import idem.cluster.node.watchdog.LogBuffer;
+import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.verifier.UnsuitableJvmException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The process of one local node.
  *
  * <pre>
- * arguments: CLUSTER_FOLDER INDEX CORES ALLOW_FAULTS LIFETIME
+ * arguments: CLUSTER_FOLDER INDEX CORES ALLOW_FAULTS LIFETIME IS_TEMPORARY
  * </pre>
  */
 public final class NodeMain {
@@ -30,14 +32,17 @@ public final class NodeMain {
             ClusterConfig config = ClusterConfig.load(cluster);
             int index = Integer.parseInt(arguments[1]);
             NodeFiles files = NodeFiles.of(cluster, index);
+            Address address = LocalRoll.addresses(cluster, config).get(index);
+            Path state = Boolean.parseBoolean(arguments[5]) ? null : stateFolder(cluster, config, index, address);
             NodeRunner node = NodeRunner.start(new NodeSettings(
-                    config,
-                    LocalRoll.addresses(cluster, config).get(index),
-                    "local-" + index,
-                    files.data(),
-                    Integer.parseInt(arguments[2]),
-                    Boolean.parseBoolean(arguments[3]),
-                    true));
+                            config,
+                            address,
+                            "local-" + index,
+                            files.data(),
+                            Integer.parseInt(arguments[2]),
+                            Boolean.parseBoolean(arguments[3]),
+                            true)
+                    .withState(state));
             Files.writeString(files.listening(), "");
             System.err.println(node.refusal().join());
         } catch (IOException | UnsuitableJvmException e) {
@@ -56,5 +61,16 @@ public final class NodeMain {
         }
         LogBuffer.drain();
         Runtime.getRuntime().halt(0);
+    }
+
+    /** Returns null for the cluster's folder, which still shows a restore of the data folders alone. */
+    private static @Nullable Path stateFolder(Path cluster, ClusterConfig config, int index, Address address) {
+        try {
+            return NodeNotes.prepare(cluster, config, index, address);
+        } catch (IOException e) {
+            System.err.println(
+                    "this node keeps its notes in " + cluster + ", and won't notice if that is restored: " + e);
+            return null;
+        }
     }
 }

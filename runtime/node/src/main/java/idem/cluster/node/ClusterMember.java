@@ -2,6 +2,7 @@ package idem.cluster.node;
 
 import idem.cluster.access.ChangeLog;
 import idem.cluster.access.ChangeReplicator;
+import idem.cluster.access.Permissions;
 import idem.cluster.access.RevocationLease;
 import idem.cluster.access.RoleAuthorizer;
 import idem.cluster.consensus.LocalVoters;
@@ -43,6 +44,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -106,8 +108,10 @@ public final class ClusterMember implements AutoCloseable {
 
     /** Returns at once. The node joins in the background, whenever it finds a leader. */
     public void start() {
-        transport.authorizeWith(new RevocationLease(
-                new RoleAuthorizer(), transport.revocations(), membership::listRevoked, transport.loop()));
+        var lease = new RevocationLease(
+                new RoleAuthorizer(), transport.revocations(), membership::listRevoked, transport.loop());
+        transport.authorizeWith(lease);
+        transport.revocations().onRumour(lease::checkRumour);
         calls.serveCallers(this::answer);
         transport.onTimedMessage(Service.HOST, (_, label, packet, transit) -> toHost(label, packet, transit));
 
@@ -190,16 +194,20 @@ public final class ClusterMember implements AutoCloseable {
     }
 
     private CompletableFuture<Reply> answer(Principal caller, Request request) {
+        Optional<String> objection = Permissions.objectionToNode(caller, request);
+        if (objection.isPresent()) {
+            return now(new Reply.Refused(objection.get()));
+        }
         if (request instanceof Request.WhoLeads(Address voting, LogPosition committed) && voting != null) {
             replicas().heardOf(voting, committed);
         }
         Leadership leadership = control.leadership();
         return switch (request) {
             case Request.ForLeader asked
-            when leadership != null ->
-                control.answer(leadership, caller, asked)
-                        .thenApply(reply -> outdated ? new Reply.Redirect(null) : reply);
-            case Request.ForLeader _, Request.WhoLeads _ ->
+            when leadership != null -> answerAs(leadership, () -> leadership.answer(caller, asked));
+            case Request.Since asked
+            when leadership != null -> answerAs(leadership, () -> leadership.answer(caller, asked));
+            case Request.ForLeader _, Request.Since _, Request.WhoLeads _ ->
                 now(new Reply.Redirect(leadership != null ? leadership.leader() : membership.currentLeader()));
             case Request.WhyNoLeader _
             when leadership != null && leadership.isRestored() -> now(new Reply.Refused(Reply.NotYet.RESTORED.why()));
@@ -254,6 +262,10 @@ public final class ClusterMember implements AutoCloseable {
                 CompletableFuture.completedFuture(asked).thenComposeAsync(jobs::answer, loop);
             case Request.ForMachine asked -> machine.answer(asked);
         };
+    }
+
+    private CompletableFuture<Reply> answerAs(Leadership leadership, Supplier<CompletableFuture<Reply>> handler) {
+        return control.answer(leadership, handler).thenApply(reply -> outdated ? new Reply.Redirect(null) : reply);
     }
 
     private CompletableFuture<Reply> begin(Request.ForBuild request, RunPorts ports) {

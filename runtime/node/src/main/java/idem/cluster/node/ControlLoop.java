@@ -9,7 +9,6 @@ import idem.cluster.membership.Membership;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
-import idem.cluster.protocol.Request;
 import idem.cluster.protocol.VoterId;
 import idem.cluster.store.Holders;
 import idem.cluster.store.Repairer;
@@ -18,7 +17,6 @@ import idem.cluster.time.Tasks;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
-import idem.cluster.transport.Principal;
 import idem.cluster.transport.Transport;
 import java.time.Duration;
 import java.util.Objects;
@@ -90,11 +88,11 @@ final class ControlLoop implements AutoCloseable {
     }
 
     /** A request that a leadership can't see through is sent on its way, like one that reaches a follower. */
-    CompletableFuture<Reply> answer(Leadership by, Principal who, Request.ForLeader request) {
-        return CompletableFuture.completedFuture(request)
+    CompletableFuture<Reply> answer(Leadership by, Supplier<CompletableFuture<Reply>> handler) {
+        return CompletableFuture.completedFuture(handler)
                 .thenComposeAsync(
                         _ -> by.equals(leadership)
-                                ? by.answer(who, request)
+                                ? handler.get()
                                 : CompletableFuture.completedFuture(new Reply.Redirect(null)),
                         loop)
                 .exceptionally(_ -> new Reply.Redirect(null));

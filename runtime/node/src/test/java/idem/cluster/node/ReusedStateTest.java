@@ -3,9 +3,9 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.bugs.OpenBug;
-import idem.cluster.client.FoundingNote;
 import idem.cluster.consensus.ratis.MirroredFile;
 import idem.cluster.node.disk.DataFolder;
+import idem.cluster.node.disk.FoundingNote;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;

@@ -63,7 +63,7 @@ public final class Handlers {
                         .getOrDefault(frame.service(), (_, why) -> log.report(why))
                         .accept(frame.label(), frame.text());
             case REQUEST -> reply(from, frame.service(), frame.call(), frame.body(), back);
-            case REPLY, FAILURE -> calls.complete(frame);
+            case REPLY, FAILURE -> calls.complete(from.principal(), frame);
             case HELLO, TURNED_AWAY, RECEIPT, SCOUT, SCOUT_BACK, RESUME -> {}
         }
     }

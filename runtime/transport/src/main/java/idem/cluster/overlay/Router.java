@@ -8,6 +8,7 @@ import idem.cluster.transport.Frame;
 import idem.cluster.transport.Lane;
 import idem.cluster.transport.Links;
 import idem.cluster.transport.Peer;
+import idem.cluster.transport.Principal;
 import idem.cluster.transport.Route;
 import java.io.IOException;
 import java.time.Duration;
@@ -135,7 +136,8 @@ public final class Router {
             reportLoss(source, pair);
             wake();
         }
-        handlers.take(new Peer(source, envelope.life()), frame, pair.calls(), reply -> send(pair, reply));
+        handlers.take(
+                new Peer(source, envelope.life(), Principal.ROUTED), frame, pair.calls(), reply -> send(pair, reply));
     }
 
     public void connectionBroke(Address hop, boolean wasOpen, IOException why) {

@@ -104,7 +104,7 @@ public final class Authority {
         checkIssuable(name, target);
         try {
             KeyPair keys = newKeys();
-            KeyPurposeId[] purposes = role == Role.NODE
+            KeyPurposeId[] purposes = role.includes(Role.WORKER)
                     ? new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth}
                     : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};
             X500Principal issuer = own.authority().getSubjectX500Principal();

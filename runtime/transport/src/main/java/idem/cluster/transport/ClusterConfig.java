@@ -86,6 +86,7 @@ public record ClusterConfig(
                 folder.resolve(FILE),
                 "id=" + config.id + "\nfounders=" + listOf(founders) + "\ntls=" + secured + "\ndirectUpTo=" + directUpTo
                         + "\n");
+        FoundingPermit.grant(folder);
         return config;
     }
 
@@ -155,7 +156,7 @@ public record ClusterConfig(
         }
     }
 
-    private static Optional<String> property(Path folder, String key) throws IOException {
+    static Optional<String> property(Path folder, String key) throws IOException {
         Properties values = new Properties();
         try (Reader reader = Files.newBufferedReader(folder.resolve(FILE))) {
             values.load(reader);
@@ -242,7 +243,7 @@ public record ClusterConfig(
         }
     }
 
-    private static void append(Path folder, String line) throws IOException {
+    static void append(Path folder, String line) throws IOException {
         Files.writeString(folder.resolve(FILE), "\n" + line + "\n", StandardOpenOption.APPEND, StandardOpenOption.SYNC);
     }
 

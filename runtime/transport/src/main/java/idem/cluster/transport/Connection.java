@@ -316,7 +316,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             if (!dialled) {
                 writeNow(context, answer);
             }
-            if (!theirs.tentative()) {
+            if (!theirs.tentative() && proven.principal().mayLead()) {
                 links.receiver().met(theirs.generation());
             }
             throw new TurnedAwayException("only one of the two nodes has followed the cluster's last recovery");

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param address where it listens, or null if it is a client
  * @param life drawn at random when it started, so that a restart at the same address shows
- * @param principal whom its certificate names. A routed frame has passed only through nodes, and counts as the owner's.
+ * @param principal whom its certificate names, or {@link Principal#ROUTED}
  */
 public record Peer(@Nullable Address address, long life, Principal principal) {
     public Peer(@Nullable Address address, long life) {

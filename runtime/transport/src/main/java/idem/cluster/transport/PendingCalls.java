@@ -18,7 +18,7 @@ public final class PendingCalls {
     /** How long a call that has timed out is remembered, so that its answer can still show how slow the peer is. */
     private static final long REMEMBERED_NS = Duration.ofMinutes(2).toNanos();
 
-    private record Awaited(CompletableFuture<byte[]> answer, Runnable onAnswer) {}
+    private record Awaited(boolean needsServer, CompletableFuture<byte[]> answer, Runnable onAnswer) {}
 
     private record Overdue(long sinceNs, Runnable onAnswer) {}
 
@@ -38,7 +38,7 @@ public final class PendingCalls {
         long number = last.incrementAndGet();
         CompletableFuture<byte[]> answer = call.answer();
         Runnable onAnswer = call.onAnswer();
-        awaited.put(number, new Awaited(answer, onAnswer));
+        awaited.put(number, new Awaited(call.needsServer(), answer, onAnswer));
         var _ = answer.whenComplete((_, failure) -> {
             if (awaited.remove(number) != null && failure instanceof TimeoutException) {
                 remember(number, onAnswer);
@@ -48,14 +48,18 @@ public final class PendingCalls {
                 .followedBy(call.rest());
     }
 
-    public void complete(Frame frame) {
+    public void complete(Principal from, Frame frame) {
         Awaited call = awaited.remove(frame.call());
         if (call == null) {
             recall(frame.call()).ifPresent(late -> late.onAnswer().run());
             return;
         }
         call.onAnswer().run();
-        if (frame.kind() == Frame.Kind.REPLY) {
+        if (call.needsServer() && !from.mayLead()) {
+            call.answer()
+                    .completeExceptionally(new RequestFailedException(
+                            from.name() + " has a worker's certificate, and can't answer for the control group"));
+        } else if (frame.kind() == Frame.Kind.REPLY) {
             call.answer().complete(frame.body());
         } else {
             call.answer().completeExceptionally(new RequestFailedException(frame.text()));

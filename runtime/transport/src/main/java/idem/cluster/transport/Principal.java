@@ -18,6 +18,9 @@ public record Principal(String name, Role role, String serial, Instant expiry) {
     /** Holds the folder that {@code idem cluster init} wrote. It can issue any certificate, so no role could confine it. */
     public static final Principal OWNER = new Principal("owner", Role.NODE, "", Instant.MAX);
 
+    /** Has sent a routed frame. Any node on the way could have written that, so it counts for no more than a worker's. */
+    public static final Principal ROUTED = new Principal("an unknown node", Role.WORKER, "", Instant.MAX);
+
     public static final Pattern SERIAL = Pattern.compile("[0-9a-f]{16}");
 
     static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,63}");
@@ -45,7 +48,13 @@ public record Principal(String name, Role role, String serial, Instant expiry) {
         return new X500Principal("CN=" + name + ",OU=" + role.word());
     }
 
+    /** Says whether its holder may be a node of any kind. */
     public boolean isNode() {
+        return role.includes(Role.WORKER);
+    }
+
+    /** Says whether its holder may be a node that votes, and so is believed about the ledger, recoveries and revocations. */
+    public boolean mayLead() {
         return role == Role.NODE;
     }
 

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The serials of the certificates that a process knows to be revoked. The set only grows, so any two merge, and it needs no
- * leader. A node sends its own on each connection as that opens, and again whenever it has grown. It is thread-safe.
+ * leader. A node sends its own on each connection as that opens, and again whenever it has grown. A worker's is not believed, but makes
+ * its receiver ask the leader. It is thread-safe.
  *
  * <p>In a message, and in the file {@code revoked} of a cluster's folder or a data folder, each serial is a line of ASCII. The file
  * {@code revoked-here} has those that were revoked with that folder. Only they may go from a client to a node, since a client may have
@@ -29,6 +30,7 @@ public final class Revocations {
     private final Set<String> serials = new ConcurrentSkipListSet<>();
     private final Set<String> own = new ConcurrentSkipListSet<>();
     private volatile Runnable onGrowth = () -> {};
+    private volatile Runnable onRumour = () -> {};
     private @Nullable Path clusterFolder;
     private @Nullable Path spareFolder;
     private @Nullable Path dataFolder;
@@ -40,7 +42,7 @@ public final class Revocations {
 
     /** Passes on what the holder of a new certificate with this role may be told. */
     static void copy(Path from, Path to, Role role) throws IOException {
-        note(read(from.resolve(role == Role.NODE ? OWN_FILE : FILE)), to, FILE);
+        note(read(from.resolve(role.includes(Role.WORKER) ? OWN_FILE : FILE)), to, FILE);
     }
 
     private static Set<String> read(Path file) throws IOException {
@@ -62,6 +64,21 @@ public final class Revocations {
 
     void onGrowth(Runnable listener) {
         onGrowth = listener;
+    }
+
+    /** Has a listener told whenever a worker names a serial that this process does not know to be revoked. It must not block. */
+    public void onRumour(Runnable listener) {
+        onRumour = listener;
+    }
+
+    /** Takes what the other end of a connection has sent. */
+    void hear(Principal from, byte[] message) {
+        Set<String> named = decode(message);
+        if (from.mayLead()) {
+            add(named);
+        } else if (!serials.containsAll(named)) {
+            onRumour.run();
+        }
     }
 
     /** Reads a cluster's folder, and from now on writes there too, or else to the {@code spare} one. It must come before any connection. */

@@ -4,12 +4,14 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** What a certificate lets its holder do. Each role may do all that those before it may. */
+/** What a certificate lets its holder do. Up to {@link #NODE}, each role may do all that those before it may. */
 public enum Role {
     READER,
     SUBMITTER,
     OPERATOR,
-    NODE;
+    NODE,
+    /** May read, and be a node that never votes. It may not lead, recover or revoke. */
+    WORKER;
 
     /** Reads what {@link #word} wrote. */
     public static Optional<Role> named(String word) {
@@ -17,7 +19,11 @@ public enum Role {
     }
 
     public boolean includes(Role other) {
-        return compareTo(other) >= 0;
+        return switch (this) {
+            case READER, SUBMITTER, OPERATOR -> compareTo(other) >= 0;
+            case NODE -> true;
+            case WORKER -> other == WORKER || other == READER;
+        };
     }
 
     /** Returns its name in certificates, commands and messages. */

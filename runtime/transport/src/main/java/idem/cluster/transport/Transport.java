@@ -53,7 +53,7 @@ public final class Transport implements AutoCloseable {
         Address address = self.address();
         router = address == null ? null : new Router(address, links, handlers);
         handlers.onMessage(
-                Service.REVOCATIONS, (_, _, body, _) -> links.revocations().add(Revocations.decode(body)));
+                Service.REVOCATIONS, (from, _, body, _) -> links.revocations().hear(from.principal(), body));
         links.deliverTo(new Arrivals());
     }
 
@@ -258,9 +258,30 @@ public final class Transport implements AutoCloseable {
     /** Does the same for a body that goes on in the {@code rest}, which must never change. */
     public CompletableFuture<byte[]> request(
             Address to, Service service, Object kind, byte[] body, @Nullable SharedBytes rest, Duration timeout) {
+        return request(to, service, kind, body, rest, false, timeout);
+    }
+
+    /**
+     * Sends a request that fails unless its answer comes with a certificate that {@link Principal#mayLead}. An answer that follows the grid
+     * has no certificate, and is taken as it is.
+     */
+    public CompletableFuture<byte[]> requestOfServer(
+            Address to, Service service, Object kind, byte[] body, Duration timeout) {
+        return request(to, service, kind, body, null, router == null || !service.isRouted(), timeout);
+    }
+
+    private CompletableFuture<byte[]> request(
+            Address to,
+            Service service,
+            Object kind,
+            byte[] body,
+            @Nullable SharedBytes rest,
+            boolean needsServer,
+            Duration timeout) {
         CompletableFuture<byte[]> answer = new CompletableFuture<>();
         long askedNs = loop.nanoTime();
-        var call = new Call(service, body, rest, answer, () -> roundTrips.answered(to, service, kind, askedNs));
+        var call = new Call(
+                service, body, rest, needsServer, answer, () -> roundTrips.answered(to, service, kind, askedNs));
 
         if (to.equals(self.address())) {
             byte[] whole = rest == null ? body : rest.copyAfter(body);

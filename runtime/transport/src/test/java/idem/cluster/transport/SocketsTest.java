@@ -36,7 +36,7 @@ class SocketsTest {
                 EventLoop loop = sockets.nextLoop();
                 var connection = new Connection(links, loop, null, new SendQueue(new AtomicLong(), HEAP_BYTES));
                 var answer = new CompletableFuture<byte[]>();
-                connection.call(new Call(Service.RAFT, new byte[0], null, answer, () -> {}));
+                connection.call(new Call(Service.RAFT, new byte[0], null, false, answer, () -> {}));
                 sockets.dial(down, loop, connection, false);
 
                 String failure =

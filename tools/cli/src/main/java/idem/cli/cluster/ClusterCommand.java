@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
             ClusterInitCommand.class,
+            ClusterPermitCommand.class,
             ClusterTrainCommand.class,
             ClusterUpCommand.class,
             ClusterDownCommand.class,

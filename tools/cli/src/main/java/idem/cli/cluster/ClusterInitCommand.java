@@ -85,7 +85,7 @@ final class ClusterInitCommand extends Subcommand {
             stdout().println("start it with: idem cluster up --cluster " + folder);
         } else {
             stdout().println(
-                            "keep it safe, give each machine a folder of its own, and start its node; leave out --found ever after");
+                            "keep it safe, give each machine a folder of its own, and start its node within an hour, or after `idem cluster permit`");
             stdout().println("  idem cluster issue --cluster " + folder + " --role node --out nodes NAME...");
             stdout().println("  idem node --cluster nodes/NAME --address HOST:PORT --data DIR --found");
         }

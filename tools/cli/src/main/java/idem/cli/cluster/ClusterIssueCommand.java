@@ -53,7 +53,7 @@ final class ClusterIssueCommand extends Subcommand {
             names = "--role",
             required = true,
             paramLabel = "ROLE",
-            description = "node, operator, submitter or reader.")
+            description = "node (for a server), worker, operator, submitter or reader.")
     private String roleName = "";
 
     @Option(names = "--out", required = true, paramLabel = "DIR", description = "Each folder is written as DIR/NAME.")
@@ -66,7 +66,7 @@ final class ClusterIssueCommand extends Subcommand {
     public Integer call() throws IOException, InterruptedException {
         Role role = Role.named(roleName)
                 .orElseThrow(() -> CommandException.badUsage(
-                        "--role must be node, operator, submitter or reader, not '" + roleName + "'"));
+                        "--role must be node, worker, operator, submitter or reader, not '" + roleName + "'"));
         if (days < 1 || days > MOST_DAYS) {
             throw CommandException.badUsage("--days must be from 1 to " + MOST_DAYS + ", not " + days);
         }

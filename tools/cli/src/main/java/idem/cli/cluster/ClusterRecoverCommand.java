@@ -125,6 +125,7 @@ final class ClusterRecoverCommand extends Subcommand {
                 recovery.carryOut(Math.max(submitted.lastNumber(), ClusterConfig.lastRunIn(cluster.folder())));
         note(unfinished::end, "delete its file `recovering`");
         ClusterStatus status = done.status();
+        cluster.memory().startOverAt(status);
         tellWitness(safeguards, status);
         List<String> deeds = new ArrayList<>();
         for (RunStatus run : status.runs()) {

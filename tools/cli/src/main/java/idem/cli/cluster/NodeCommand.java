@@ -20,6 +20,9 @@ import idem.cluster.transport.BootstrapToken;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.ConnectivityCheck;
+import idem.cluster.transport.FoundingPermit;
+import idem.cluster.transport.Principal;
+import idem.cluster.transport.Role;
 import idem.cluster.transport.Secrets;
 import idem.cluster.transport.TurnedAwayException;
 import java.io.IOException;
@@ -29,8 +32,10 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -81,8 +86,8 @@ public final class NodeCommand extends Subcommand {
             names = "--role",
             paramLabel = "ROLE",
             description =
-                    "server (the default) or worker. A worker never votes and holds no results, so all may vanish at once.")
-    private String role = "server";
+                    "server, or worker (the default with a worker's certificate). A worker never votes and holds no results, so all may vanish at once.")
+    private @Nullable String role;
 
     @Option(
             names = "--zone",
@@ -114,7 +119,7 @@ public final class NodeCommand extends Subcommand {
     @Option(
             names = "--found",
             description =
-                    "Begin the cluster. Only for the first start of a node that init named, never after a disk is lost.")
+                    "Begin the cluster, on a node that init named. It counts only within an hour of `cluster init` or `cluster permit`.")
     private boolean found;
 
     @Option(
@@ -156,11 +161,24 @@ public final class NodeCommand extends Subcommand {
         LogBuffer.drain();
     }
 
-    private void checkOptions() {
+    private boolean isWorker() {
+        Principal own = cluster.principal();
+        boolean mustBe = own.role() == Role.WORKER;
+        if (role == null) {
+            return mustBe;
+        }
         if (!List.of("server", "worker").contains(role)) {
             throw CommandException.badUsage("--role must be server or worker, not '" + role + "'");
         }
-        if (found && role.equals("worker")) {
+        if (mustBe && role.equals("server")) {
+            throw CommandException.badUsage(
+                    own.certificate() + " is a worker's; a server needs one from `idem cluster issue --role node`");
+        }
+        return role.equals("worker");
+    }
+
+    private void checkOptions(boolean worker) {
+        if (found && worker) {
             throw CommandException.badUsage("a worker never votes, so it can't found a cluster; leave out --found");
         }
         if (twin && !TwinJvm.isThisOne()) {
@@ -181,14 +199,15 @@ public final class NodeCommand extends Subcommand {
     }
 
     private NodeRunner start(ClusterConfig config) throws IOException {
-        checkOptions();
+        boolean worker = isWorker();
+        checkOptions(worker);
         Address own = Address.parse(address);
         Binding binding = Binding.of(own, bind, config.founders());
         binding.remark().ifPresent(remark -> Errors.warn(stderr(), remark));
         NodeSettings settings = new NodeSettings(
                         config, own, machine == null ? own.host() : machine, data, cores, allowFaults, true)
                 .listeningAt(binding.local())
-                .withRole(role.equals("worker"), zone)
+                .withRole(worker, zone)
                 .withState(state);
         if (found && !config.founders().contains(own)) {
             throw CommandException.badUsage(
@@ -198,11 +217,8 @@ public final class NodeCommand extends Subcommand {
             if (state != null) {
                 Secrets.createPrivateFolder(state);
             }
-            if (found && Node.clusterHasBegun(settings)) {
-                Errors.warn(stderr(), "--found is passed over, since this cluster has already begun; leave it out");
-            } else if (found) {
-                Node.format(settings);
-                BootstrapToken.useUp(cluster.folder());
+            if (found) {
+                foundIfPermitted(settings);
             }
             return NodeRunner.start(settings);
         } catch (AddressUnavailableException e) {
@@ -214,6 +230,24 @@ public final class NodeCommand extends Subcommand {
             throw CommandException.runFailed(
                     Errors.describe(e) + "; start the node again once " + data + " has room and its disk is well");
         }
+    }
+
+    /** Otherwise the node starts all the same, since it may be replacing a lost disk of a cluster that is up. */
+    private void foundIfPermitted(NodeSettings settings) throws IOException {
+        if (Node.clusterHasBegun(settings)) {
+            Errors.warn(stderr(), "--found is passed over, since this cluster has already begun; leave it out");
+            return;
+        }
+        Optional<String> objection = FoundingPermit.objectionAt(cluster.folder(), Instant.now());
+        if (objection.isPresent()) {
+            Errors.warn(
+                    stderr(),
+                    "--found is passed over, since " + objection.get() + "; only if this cluster has never run,"
+                            + " renew it with `idem cluster permit`, and start the node again");
+            return;
+        }
+        Node.format(settings);
+        BootstrapToken.useUp(cluster.folder());
     }
 
     private @Nullable ProbeServer serveProbes(NodeRunner node) {

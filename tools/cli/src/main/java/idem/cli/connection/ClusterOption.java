@@ -4,8 +4,8 @@ import idem.cli.command.CommandException;
 import idem.cli.command.Errors;
 import idem.cli.command.Setup;
 import idem.cluster.access.Permissions;
+import idem.cluster.client.ClientMemory;
 import idem.cluster.client.ClusterClient;
-import idem.cluster.client.FoundingNote;
 import idem.cluster.client.KnownNodes;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.transport.ClusterConfig;
@@ -37,6 +37,7 @@ public final class ClusterOption {
     private CommandSpec command;
 
     private @Nullable ClusterSafeguards safeguards;
+    private @Nullable ClientMemory memory;
     private @Nullable Consumer<String> onOutage;
 
     public Path folder() {
@@ -83,6 +84,14 @@ public final class ClusterOption {
         return safeguards;
     }
 
+    public synchronized ClientMemory memory() {
+        if (memory == null) {
+            memory = ClientMemory.of(
+                    load(), why -> Errors.warn(command.commandLine().getErr(), why));
+        }
+        return memory;
+    }
+
     /** Has clients {@link ClusterClient#waitThroughOutages wait through outages} from the start, even if no node is up. */
     public void waitThroughOutages(Consumer<String> warn) {
         onOutage = warn;
@@ -105,11 +114,8 @@ public final class ClusterOption {
             KnownNodes known = KnownNodes.forCommand(folder, config);
 
             client.whenLostAsk(known::allByNow);
-            FoundingNote founding = FoundingNote.forCommand(folder, config);
-            client.onStatus(status -> {
-                founding.check(status);
-                known.learn(status);
-            });
+            client.onStatus(known::learn);
+            client.rememberIn(memory());
             // A command may be given a run's identity, so RunOption judges the name.
             client.leaveDoubtsToCaller();
             if (onOutage != null) {

@@ -51,6 +51,10 @@ public final class StatusCommand extends ClientCommand {
 
     @Override
     public int call(ClusterClient client) throws IOException {
+        client.acceptIfBehind().ifPresent(why -> {
+            Errors.warn(stderr(), why);
+            json.add("behind", true, "an older state");
+        });
         if (object != null) {
             locate(client, run.find(cluster.checkedStatus(client, run, stderr())), object);
         } else if (run.isGiven()) {

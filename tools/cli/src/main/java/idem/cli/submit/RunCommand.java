@@ -16,6 +16,7 @@ import idem.cli.program.Candidate;
 import idem.cli.program.ProgramOptions;
 import idem.cli.results.OutOption;
 import idem.cli.runs.LogPrinter;
+import idem.cluster.client.ClientMemory;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
 import idem.cluster.client.LogReader;
@@ -84,6 +85,9 @@ public final class RunCommand extends Subcommand {
                 LocalCluster cluster = Setup.attempt(() -> start(options, forTwins));
                 ClusterClient client = ClusterClient.connect(cluster.config())) {
             cluster.temporaryFolder().ifPresent(own -> own.keptByKilled().forEach(this::warnOfKilledRun));
+            if (keep != null) {
+                client.rememberIn(ClientMemory.of(cluster.config(), why -> Errors.warn(stderr(), why)));
+            }
             SubmissionLog submitted = new SubmissionLog(cluster.folder());
             submitted.passOverForgottenNumbers(client, stderr());
             if (checks.confirm()) {

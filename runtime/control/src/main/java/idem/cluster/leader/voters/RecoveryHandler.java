@@ -310,8 +310,8 @@ public final class RecoveryHandler {
                         : new Reply.Refused("it is of generation " + generation));
     }
 
-    public CompletableFuture<Reply> end() {
-        return commit(new Entry.EndRecovery(generation));
+    public CompletableFuture<Reply> end(long nowMs) {
+        return commit(new Entry.EndRecovery(generation, false, nowMs));
     }
 
     public CompletableFuture<Reply> commit(Entry entry) {

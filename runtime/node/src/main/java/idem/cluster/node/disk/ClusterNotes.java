@@ -1,6 +1,5 @@
 package idem.cluster.node.disk;
 
-import idem.cluster.client.FoundingNote;
 import idem.cluster.client.KnownNodes;
 import idem.cluster.consensus.ratis.ProgressFile;
 import idem.cluster.consensus.ratis.VoterFolders;

@@ -1,6 +1,5 @@
 package idem.cluster.node.disk;
 
-import idem.cluster.client.FoundingNote;
 import idem.cluster.consensus.ratis.MirroredFile;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
