@@ -93,3 +93,18 @@ a policy that keeps no tasks, so three copies of one are now less than the logs 
 - **Uploads were paced for machines of one core,** down to 256 KiB a round trip. We suspect that made commits slow. The least window now grows with the holder's cores.
 
 None of these four remedies has been timed by itself.
+
+## Removed
+**`505b6631` is the last commit that has spills,** with their tests and the scenario `spoilt_spills`. They were off, had lost their only benchmark at scale, and put branches into the log, the seal and the throttle, all of which the work on speed must edit.
+We never did time them with small heaps and a disk for each node, where they might win. Whoever tries again should start from [the limit's other jobs](#what-else-the-heaps-limit-had-bounded).
+
+- `Log` is again the file that it was before `94811889`. `BatchIndex` went too, since an object for each batch costs less than the header that the batch is already charged for.
+- `Inflow` stays, for the price of a move and the call after a loss. A checkpoint is still declined when the disks are full.
+- The import of a data folder deletes `spill/`. The old build did that at each start, so nothing else would.
+- D66 is retired. Only `spoilt_spills` had checked D67, that no checkpoint outlasts its run, so it stays as `leftovers`, with its full, dead and hung disks twice each.
+
+**The default seeds mean what they did.** `Conditions.draw` drew for spills even where it dropped the result, and several callers go on with the same dice. So it still makes those draws.
+We compared the hash of all events and packets before and after, for 420 schedules of twelve programs, on both simulators, with and without rented machines. TRACES
+
+**The three seeds in `TasksTest`** guard against requests for loans that starve a task. With both guards of `StarvedTaskTest` patched out, only the first of them still hung, and only with spills: the others had long been blunt.
+SEEDS

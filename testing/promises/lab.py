@@ -100,7 +100,7 @@ def manifest_digest(path, aliases):
 
 class Lab:
     def __init__(self, scratch, heap="500m", cores=1, jit=False, app=None, own_disks=False, open_files=None, unlike=False, hosts=None,
-                 own_folders=False, node_options=lambda node: [], init_options=(), archived=False, jvm_options=""):
+                 own_folders=False, node_options=lambda node: [], init_options=(), archived=False):
         self.aliases = {}  # The build from which each other one was made.
         self.builds = {}  # The command of each node or client that does not use self.idem.
         self.node_options, self.init_options, self.archive = node_options, list(init_options), f"{scratch}/archive"
@@ -112,7 +112,7 @@ class Lab:
         self.reference_heap, self.favours_clients = "1g", False
         self.own_disks, self.open_files, self.machines, self.delays = own_disks, open_files, {}, None
         self.dir, self.cores, self.began = scratch, cores, time.monotonic()
-        self.node_jvm = f"-Xmx{heap} -XX:ActiveProcessorCount={max(2, cores)} -XX:-UsePerfData {'' if jit else NO_JIT} {jvm_options}"
+        self.node_jvm = f"-Xmx{heap} -XX:ActiveProcessorCount={max(2, cores)} -XX:-UsePerfData {'' if jit else NO_JIT}"
         self.lock, self.events, self.serial = threading.RLock(), [], 0
         self.file = open(f"{scratch}/record.jsonl", "w")
         self.spaces, self.nodes, self.rules, self.client_jvm = {}, {}, {}, CLIENT_JVM

@@ -11,19 +11,19 @@ from expecting import Expecting
 from faults import Faults, both_ways
 from keeping import Keeping
 from lab import ALL_HANGS, SYNCS_HANG, SYNCS_LIE
+from leftovers import Leftovers
 from operating import Operating, with_probes
 from programming import Programming
 from queueing import Queueing
 from recomputing import Recomputing, odd_nodes_are_twins
 from renting import SERVERS, Renting, node_options
-from spilling import Spilling
 from upgrading import Upgrading
 
 KINDS_OF_FILE = "index", "log_*", "identity*", "mark*", "vote*", "raft-meta*"
 
 
-class Scenarios(Faults, Access, Archiving, Bundled, Dealing, Deleting, Expecting, Keeping, Operating, Programming, Queueing,
-                Recomputing, Renting, Spilling, Upgrading):
+class Scenarios(Faults, Access, Archiving, Bundled, Dealing, Deleting, Expecting, Keeping, Leftovers, Operating, Programming, Queueing,
+                Recomputing, Renting, Upgrading):
     def voters(self):
         return self.having(lambda n: n["role"] != "worker")
 
@@ -718,7 +718,7 @@ SCENARIOS = {"storm": (5, None, {}), "back_to_back": (5, None, {}), "grow": (7, 
              "bare_majority": (8, None, {}), "scaled_down": (7, None, {}), "unreachable_results": (3, None, {}),
              "deleted_runs": (3, None, {}), "archived_runs": (3, None, dict(archived=True)), "audited_runs": (4, None, {}),
              "confirmed_runs": (6, None, dict(node_options=odd_nodes_are_twins, init_options=["--confirm"])),
-             "spoilt_spills": (5, None, dict(own_disks=True, jvm_options="-Didem.spill=true")), "recovered_queue": (5, None, {}),
+             "leftovers": (5, None, dict(own_disks=True)), "recovered_queue": (5, None, {}),
              "queued_runs": (3, None, {}), "backlog": (3, None, {}), "trimmed": (7, None, {}), "restored_in_part": (8, None, {}),
              "restored_beside_a_voter": (8, None, {}), "interrupted_queue": (5, None, {}), "unlike_builds": (4, None, {}),
              "unlogged_changes": (3, None, dict(own_disks=True)), "operating": (3, None, dict(node_options=with_probes)),

@@ -49,7 +49,6 @@ DERIVED = {
     "D60": (scenarios("confirmed_runs"), f"{WRONG}|{LOST}|{STOPPED}|D4", ""),
     "D61": (lambda e: "spot-checks" in e.get("checks", ()), "U1|P1|P2", "disagree|disputed|not deterministic"),
     "D62": (scenarios("audited_runs"), f"{WRONG}|{LOST}|{STOPPED}", ""),
-    "D66": (faults("spoilt_spill"), f"{WRONG}|{STOPPED}", ""),
     "D72": (faults("new_build"), f"{WRONG}|{LOST}|{STOPPED}", ""),
     "D75": (faults("renewal"), f"{WRONG}|{STOPPED}", ""),
     "D77": (scenarios("brief_silences"), f"{WRONG}|{LOST}|{STOPPED}", ""),

@@ -35,11 +35,6 @@ final class Cluster {
     /** Has the committed work seem to have taken so long, which would be slow to simulate. */
     long leastRanMs;
 
-    /** The nodes whose disks a test wants to refuse spills, and to fail at reading them. */
-    Predicate<Node> unwritableSpills = _ -> false;
-
-    Predicate<Node> unreadableSpills = _ -> false;
-
     final Storage storage;
     final ControlLog log;
     final List<Machine> machines = new ArrayList<>();

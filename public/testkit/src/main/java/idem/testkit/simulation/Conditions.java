@@ -31,14 +31,7 @@ public record Conditions(
         long faultGapNs) {
     private static final List<Integer> SHARD_COUNTS = List.of(1, 3, 3, 3, 7, 7, 7, 12);
 
-    /** No node spills its logs, as none does by default. */
     public static Conditions draw(Dice dice) {
-        Conditions drawn = drawWithSpills(dice);
-        return drawn.with(drawn.settings.withSpillBytes(0));
-    }
-
-    /** As {@link #draw}, but two times in three the nodes spill. */
-    static Conditions drawWithSpills(Dice dice) {
         long clockStepNs = dice.scale(MS / 20, 10 * MS);
         var tuning = new Tuning(
                 dice.oneIn(8) ? 0 : clockStepNs * dice.scale(1, 30),
@@ -58,8 +51,11 @@ public record Conditions(
                 dice.between(1, 24),
                 dice.scale(500 * MS, 8 * SECOND));
         Conditions eager = dice.oneIn(3) ? drawn.withEagerInterims() : drawn;
-        Conditions brief = eager.with(eager.settings.tuning().withBriefTurnNs(eager.workerDelayNs));
-        return dice.oneIn(3) ? brief : brief.with(brief.settings.withSpillBytes(backlogBytes * dice.scale(1, 100)));
+        // These draws decide nothing. Callers go on with the same dice, so tests' seeds would otherwise stand for other schedules.
+        if (!dice.oneIn(3)) {
+            var _ = dice.anyLong();
+        }
+        return eager.with(eager.settings.tuning().withBriefTurnNs(eager.workerDelayNs));
     }
 
     Conditions withEagerInterims() {
@@ -67,16 +63,11 @@ public record Conditions(
     }
 
     public Conditions with(Tuning tuning) {
-        return with(new HostSettings(settings.cores(), settings.backlogBytes(), tuning)
-                .withSpillBytes(settings.spillBytes()));
-    }
-
-    private Conditions with(HostSettings others) {
         return new Conditions(
                 machines,
                 shards,
-                others,
-                clockStepNs,
+new HostSettings(settings.cores(), settings.backlogBytes(), tuning),
+ clockStepNs,
                 workerDelayNs,
                 latencyNs,
                 syncNs,

@@ -26,7 +26,6 @@ final class Node implements Network, Threads {
     final int cores;
     RunHost host;
     final NodeBlobs blobs;
-    final NodeSpills spills;
     boolean draining;
 
     /** Stands for a worker in a call that can't be paused, and that outlasts its host. */
@@ -64,7 +63,6 @@ final class Node implements Network, Threads {
         cores = dice.between(1, 3);
         originNs = dice.anyLong();
         blobs = new NodeBlobs(this, cluster);
-        spills = new NodeSpills(this, cluster);
         host = newHost();
         post(dice.upTo(TICK_NS), this::tick);
     }
@@ -83,22 +81,12 @@ final class Node implements Network, Threads {
                         cores,
                         settings.heapBytes(),
                         settings.backlogBytes(),
-                        settings.spillBytes(),
                         settings.tuning().withAuditOfIdleObjects()),
                 _ -> cluster.layout.loadedOn(number));
         if (settings.heapBytes() != HostSettings.ENDLESS_HEAP) {
             fresh.useRoom(() -> Footprint.bytesOn(this) > settings.heapBytes() / 4 * 3);
         }
-        if (settings.spillBytes() > 0) {
-            fresh.spillTo(spills);
-            fresh.whenRestartIsNeeded(_ -> post(TICK_NS, this::restart));
-        }
         return fresh;
-    }
-
-    private void restart() {
-        cluster.crash(machine);
-        cluster.boot(machine);
     }
 
     /** Does something in this process later: not while it is paused, and never once it is dead. */

@@ -19,7 +19,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -64,13 +63,9 @@ public final class Simulation {
 
     /** As {@link #run}, with the {@link Preemptions} of rented machines besides. */
     public static Verdict runRented(Subject subject, long seed) {
-        return runRented(subject, Conditions::draw, seed);
-    }
-
-    static Verdict runRented(Subject subject, Function<Dice, Conditions> draw, long seed) {
         return onOwnThread(() -> {
             var dice = new Dice(seed);
-            var simulation = new Simulation(subject, draw.apply(dice), seed);
+            var simulation = new Simulation(subject, Conditions.draw(dice), seed);
             new Preemptions(simulation.cluster, dice).begin();
             return simulation.finish();
         });

@@ -201,7 +201,7 @@ public class TasksTest {
     void askingForTasksToLendDoesNotStarveThem(long tangle, long seed) {
         Subject subject =
                 Workload.sized(Tangle.class, "seed=" + tangle, "task_odds=3").subject();
-        assertThat(Simulation.run(subject, Conditions.drawWithSpills(new Dice(seed)), seed)
+        assertThat(Simulation.run(subject, seed)
                         .violations())
                 .isEmpty();
     }

@@ -10,19 +10,17 @@ import idem.engine.snapshot.Paging;
  * @param backlogBytes how much may pile up that only a commit can free, for all the runs that
  *     {@linkplain RunHost#join share} it. At half of this the node asks for an epoch,
  *     and at the whole it stops running objects until one commits.
- * @param spillBytes how much of their logs may be on the node's disk besides, if that has room to spare
  */
-public record HostSettings(int cores, long heapBytes, long backlogBytes, long spillBytes, Tuning tuning) {
+public record HostSettings(int cores, long heapBytes, long backlogBytes, Tuning tuning) {
     public static final long ENDLESS_HEAP = Long.MAX_VALUE;
 
     private static final long LEAST_STANDBY_BYTES = 2 << 20;
-    private static final int SPILL_PER_HEAP = 4;
     private static final long SLICE_NS = 4_000_000;
     private static final long BRIEF_TURN_NS = 16_000;
     private static final int POLL_QUANTUM = 256;
 
     public HostSettings(int cores, long backlogBytes, Tuning tuning) {
-        this(cores, ENDLESS_HEAP, backlogBytes, 0, tuning);
+        this(cores, ENDLESS_HEAP, backlogBytes, tuning);
     }
 
     public static HostSettings of(int cores, long heapBytes) {
@@ -30,14 +28,9 @@ public record HostSettings(int cores, long heapBytes, long backlogBytes, long sp
                 cores,
                 heapBytes,
                 heapBytes / 4,
-                SPILL_PER_HEAP * heapBytes,
                 new Tuning(SLICE_NS, POLL_QUANTUM, heapBytes / 256, false)
                         .with(Paging.on(cores))
                         .withBriefTurnNs(BRIEF_TURN_NS));
-    }
-
-    public HostSettings withSpillBytes(long bytes) {
-        return new HostSettings(cores, heapBytes, backlogBytes, bytes, tuning);
     }
 
     /** Returns how much it may fetch at once, of shards that may prove not to fit. */

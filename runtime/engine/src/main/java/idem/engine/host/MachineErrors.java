@@ -2,7 +2,6 @@ package idem.engine.host;
 
 import idem.engine.channels.Surges;
 import idem.engine.futures.ValueDivergence;
-import idem.engine.links.LogLostException;
 import idem.engine.plan.GraphRules;
 import idem.engine.snapshot.ImageFilter;
 import idem.verifier.input.UnreadableInputError;
@@ -84,7 +83,6 @@ public final class MachineErrors {
         if (thrown instanceof GraphRules.Breach
                 || thrown instanceof ImageFilter.Rejected
                 || thrown instanceof UnreadableInputError
-                || thrown instanceof LogLostException
                 || thrown instanceof ValueTooLargeError) {
             return String.valueOf(thrown.getMessage());
         }

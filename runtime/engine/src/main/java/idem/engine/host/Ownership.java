@@ -32,10 +32,6 @@ final class Ownership {
         return ownerNodes.get(node);
     }
 
-    int nodeCount() {
-        return ownerNodes.cardinality();
-    }
-
     /** Works out the {@link RunView} that a coordinator's view leads to, and changes nothing. */
     RunView after(Direction.Standing standing, Map<Integer, Owner> changes) {
         return new RunView(standing, changes.isEmpty() ? owners() : ownersAfter(changes));

@@ -4,7 +4,6 @@ import idem.engine.calls.SharedParts;
 import idem.engine.checkpoint.Bundler;
 import idem.engine.futures.Relay;
 import idem.engine.insight.HostView;
-import idem.engine.links.LogLostException;
 import idem.engine.links.Pages;
 import idem.engine.links.WriteCoalescer;
 import idem.engine.plan.LoadedProgram;
@@ -12,7 +11,6 @@ import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
 import idem.engine.ports.SharedHeap;
-import idem.engine.ports.SpillDisk;
 import idem.engine.ports.Threads;
 import idem.engine.ports.Transit;
 import idem.engine.protocol.DeadlockProbe;
@@ -201,11 +199,6 @@ public final class RunHost implements AutoCloseable {
         backlog.join(others);
     }
 
-    /** Lets logs outgrow the heap. If they can't be read back, {@linkplain #whenRestartIsNeeded a restart is needed}. */
-    public void spillTo(SpillDisk disk) {
-        backlog.spillTo(disk, () -> runners.replayBytes(ownership.nodeCount() - 1));
-    }
-
     public boolean hasRunOutOfStack() {
         return hasRunOutOfStack;
     }
@@ -353,8 +346,6 @@ public final class RunHost implements AutoCloseable {
         Optional<String> disabled = MachineErrors.disabledClass(cause);
         if (action != null && disabled.isPresent()) {
             action.accept(MachineErrors.whyDisabled(disabled.get()));
-        } else if (action != null && cause instanceof LogLostException) {
-            action.accept(why);
         } else {
             fail(why, false);
         }
@@ -552,7 +543,7 @@ public final class RunHost implements AutoCloseable {
     /** Just after a commit the backlog is about to shrink, and asking for another would double the checkpoints. */
     private boolean isCrowded() {
         int epoch = ownership.epoch();
-        return (backlog.isHalfFull() || backlog.areLogsLong())
+        return backlog.isHalfFull()
                 && runners.all().stream().noneMatch(runner -> runner.isYetToTrim(epoch));
     }
 

@@ -1,6 +1,5 @@
 package idem.engine.host;
 
-import idem.engine.shard.Inflow;
 import idem.engine.shard.Shard;
 import java.util.Collection;
 import java.util.Collections;
@@ -72,20 +71,6 @@ final class Runners {
 
     void tellAll(Consumer<Shard> event) {
         all().forEach(runner -> runner.send(event));
-    }
-
-    /** Estimates the most that would be sent again to any one node, if so many {@code others} took these shards over. */
-    long replayBytes(int others) {
-        long largestBytes = 0;
-        long remoteBytes = 0;
-        for (ShardRunner runner : all()) {
-            Inflow inflow = runner.inflow();
-            if (inflow != null) {
-                largestBytes = Math.max(largestBytes, inflow.bytes());
-                remoteBytes += inflow.remoteBytes();
-            }
-        }
-        return Math.max(largestBytes, remoteBytes / Math.max(1, others));
     }
 
     long workersInLongCalls() {

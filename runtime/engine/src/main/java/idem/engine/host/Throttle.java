@@ -1,10 +1,9 @@
 package idem.engine.host;
 
-import idem.engine.ports.SpillDisk;
 import idem.engine.shard.Shard;
 
 /**
- * Counts a shard's part of the node's {@link UncommittedBytes}, has it spill its logs when they pile up, and pauses its objects while the node lacks room or the shard has too
+ * Counts a shard's part of the node's {@link UncommittedBytes}, and pauses its objects while the node lacks room or the shard has too
  * many tasks or unstored chunks. The worker that has the shard calls it, but any thread may ask what the shard waits for.
  */
 final class Throttle {
@@ -42,17 +41,12 @@ final class Throttle {
 
     /** Decides whether the objects may run in this turn, and claims room for an image if a checkpoint is due. */
     void review(Shard running) {
-        SpillDisk disk = backlog.diskIfNeeded();
-        if (disk != null && !running.isCheckpointDue() && running.spill(disk)) {
-            backlog.spilled();
-        }
         boolean awaitsQueues = running.isCheckpointDue() && running.awaitsShortQueues() && !share.lacksRoom();
         boolean awaitsRoomForImage =
                 running.isCheckpointDue() && !awaitsQueues && !share.claimImage(running.expectedImageBytes());
         delaysCheckpoint = awaitsQueues || awaitsRoomForImage;
         // Whatever it sends to those that have taken theirs, its own checkpoint will have to hold.
-        boolean lacksRoom = share.lacksRoom()
-                || (awaitsRoomForImage && ((disk != null && !running.sendsLittle()) || backlog.isHalfFull()));
+        boolean lacksRoom = share.lacksRoom() || (awaitsRoomForImage && backlog.isHalfFull());
         running.setLacksRoom(lacksRoom);
         running.setSpareQueueBytes(backlog.spareQueueBytes());
         awaitsOwnWork = running.isCrowded();

@@ -1,20 +1,18 @@
 package idem.engine.host;
 
 import idem.engine.links.Pages;
-import idem.engine.ports.SpillDisk;
 import idem.engine.protocol.Direction;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The memory that a run holds on one node until an epoch commits. Queues and unstored images come out of the same limit,
  * but never take all of it: only running the objects empties a queue. So does whatever the node's other
  * runs hold, and each run is left a little, since another may wait for its commit for long. It is thread-safe.
  *
- * <p>Logs go to the disk before the limit is reached, so objects wait for a commit only if that is full, failing or too slow.
+ * <p>At the limit, objects stop until a checkpoint commits and frees the logs.
  */
 final class UncommittedBytes {
     /** This part of the limit is always left for what a commit frees. */
@@ -25,9 +23,6 @@ final class UncommittedBytes {
 
     /** Beyond this part, queues take room from what a commit frees. */
     private static final int QUEUES_DIVISOR = 4;
-
-    /** Logs may be spilled beyond this part of the limit. */
-    private static final int SPILL_DIVISOR = 16;
 
     /** What queues and images have lately taken fades by this part at each commit. */
     private static final int FADING_DIVISOR = 8;
@@ -54,14 +49,8 @@ final class UncommittedBytes {
     private final SequencedSet<Share> waiting = new LinkedHashSet<>();
 
     private volatile UncommittedBudget node = new UncommittedBudget();
-    private volatile @Nullable SpillDisk disk;
-    private volatile LongSupplier replayBytes = () -> 0;
     private volatile long firstDueAt = NEVER;
     private volatile long commits;
-
-    /** The count of commits at which the last spill no longer shows that logs can go to the disk. */
-    private volatile long spillsUntil;
-
     private int committed;
     private volatile boolean ended;
 
@@ -147,43 +136,9 @@ final class UncommittedBytes {
         others.add(this);
     }
 
-    /** @param replay gives the most that any one node would have to take in, if this node's shards went elsewhere */
-    void spillTo(SpillDisk spillDisk, LongSupplier replay) {
-        replayBytes = replay;
-        disk = spillDisk;
-    }
-
-    /** Returns where shards should spill their logs now, or null if they need not or can't. */
-    @Nullable
-    SpillDisk diskIfNeeded() {
-        SpillDisk own = disk;
-        long held = heldBytes();
-        if (own == null || held <= limitBytes / SPILL_DIVISOR / node.count() || !maySpillTo(own)) {
-            return null;
-        }
-        // A commit mostly writes less than the logs would, so those may really reach the disk only to keep objects from
-        // waiting.
-        return own.isCached() || held > roomBytes() / 4 * 3 ? own : null;
-    }
-
-    /** Says whether an epoch should commit soon for the sake of logs that are not in the heap. */
-    boolean areLogsLong() {
-        SpillDisk own = disk;
-        return own != null && (own.isHalfFull() || replayBytes.getAsLong() > limitBytes);
-    }
-
     /** Returns how much more the queues may take before replays must keep to their credit. */
     long spareQueueBytes() {
         return Math.max(0, limitBytes / QUEUES_DIVISOR / node.count() - queuedBytes.get());
-    }
-
-    /** Hears that a shard could spill most of what it had logged. */
-    void spilled() {
-        spillsUntil = commits + 2;
-    }
-
-    private boolean maySpillTo(SpillDisk own) {
-        return own.hasRoom() && replayBytes.getAsLong() <= limitBytes + limitBytes / 2;
     }
 
     void leave() {
@@ -224,11 +179,6 @@ final class UncommittedBytes {
     boolean isHalfFull() {
         // Where there is little room, commits would otherwise come twice as often as they must.
         long roomBytes = roomBytes();
-        SpillDisk own = disk;
-        if (own != null && commits < spillsUntil && maySpillTo(own)) {
-            // The disk can take what is sent until the commit.
-            return heldBytes() > roomBytes - roomBytes / 4;
-        }
         return heldBytes() > Math.min(limitBytes / 2, roomBytes - roomBytes / 4);
     }
 

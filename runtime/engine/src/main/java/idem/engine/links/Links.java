@@ -2,7 +2,6 @@ package idem.engine.links;
 
 import idem.engine.futures.FutureName;
 import idem.engine.placement.Traffic;
-import idem.engine.ports.SpillDisk;
 import idem.engine.run.Owner;
 import idem.engine.trace.RunClock;
 import idem.engine.wire.ByteWriter;
@@ -17,7 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
@@ -55,7 +53,6 @@ public final class Links {
     private long backlogBytes;
     private long remoteBatches;
     private long sentBytes;
-    private long sentBytesAtSpill;
 
     /** The batches with requests that have left the node in this turn, and in the last turn that sent any. */
     private int batchesInTurn;
@@ -315,13 +312,6 @@ public final class Links {
         return outgoing.values().stream().anyMatch(link -> link.logBytes() > 0 && link.wasReplacedAfter(epoch));
     }
 
-    /** Counts the bytes that {@link #seal} would bring back from the disk into the heap. */
-    public long spilledBytesToSeal() {
-        return outgoing.values().stream()
-                .mapToLong(link -> link.spilledBytesToSeal(checkpointed))
-                .sum();
-    }
-
     public List<InFlight> seal() {
         return gather(link -> link.seal(checkpointed));
     }
@@ -356,38 +346,7 @@ public final class Links {
     public void commit() {
         outgoing.values().forEach(OutLink::commit);
         logBytes = outgoing.values().stream().mapToLong(OutLink::logBytes).sum();
-        weigh();
-    }
-
-    /**
-     * Moves the full pages that have been sent to the disk, if the logs have grown by {@code leastBytes} since it last did.
-     * They leave the heap in a later task of the {@code shardThread}. If the disk refuses them, they stay until a commit,
-     * as does any batch of over {@code mostBatchBytes}. It says whether they make up for most of that growth.
-     */
-    public boolean spill(SpillDisk disk, long leastBytes, long mostBatchBytes, Executor shardThread) {
-        long grownBytes = sentBytes - sentBytesAtSpill;
-        if (grownBytes < leastBytes) {
-            return false;
-        }
-        sentBytesAtSpill = sentBytes;
-        List<Log.Extent> extents = new ArrayList<>();
-        outgoing.values().forEach(link -> link.takeCold(mostBatchBytes, extents));
-        if (!extents.isEmpty()) {
-            var _ = Spill.write(disk, extents)
-                    .thenRun(() -> shardThread.execute(() -> {
-                        extents.forEach(Log.Extent::evict);
-                        weigh();
-                    }));
-        }
-        return 2 * extents.stream().mapToLong(Log.Extent::usedBytes).sum() > grownBytes;
-    }
-
-    /** Deletes what was spilled. Nothing may be sent afterwards. */
-    public void close() {
-        // The heap may be too full to link a lambda.
-        for (OutLink link : outgoing.values()) {
-            link.close();
-        }
+        backlogBytes = outgoing.values().stream().mapToLong(OutLink::backlogBytes).sum();
     }
 
     /** Counts the pages of the logs that commits will free, once objects stop running. */
@@ -402,14 +361,6 @@ public final class Links {
 
     public long logBytes() {
         return logBytes;
-    }
-
-    private void weigh() {
-        backlogBytes = 0;
-        for (OutLink link : outgoing.values()) {
-            link.weigh();
-            backlogBytes += link.backlogBytes();
-        }
     }
 
     private void updateTimer(int peer) {

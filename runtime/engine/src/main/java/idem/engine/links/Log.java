@@ -7,13 +7,13 @@ import idem.engine.links.Pages.Page;
 import idem.engine.ports.SharedBytes;
 import idem.engine.wire.ByteWriter;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The batches from one shard to another, end to end. A batch is written here and nowhere else. The network sends it from
- * here, a receiver on this node reads it here, and here it stays for a replay. Only a replay reads a page whose batches
- * have all been sent, so that may go to the disk.
+ * here, a receiver on this node reads it here, and here it stays for a replay.
  */
 final class Log extends ByteWriter {
     /** A batch that outgrows its page moves to the next, so a page should have room for several. */
@@ -28,111 +28,22 @@ final class Log extends ByteWriter {
     private static final int LARGE_BYTES = 8 << 10;
 
     private final Pages pool;
-
-    /** The older pages, which are on the disk or on their way there, unless it refused them. */
-    private final ArrayDeque<Extent> cold = new ArrayDeque<>(0);
-
-    /** The rest. The last is being written. */
-    private final ArrayDeque<Extent> hot = new ArrayDeque<>(1);
-
+    private final ArrayDeque<Page> pages = new ArrayDeque<>(1);
     private long pageBytes;
-    private long spilledBytes;
-
-    /** A replay reads in order, so one page is all that is worth keeping. */
-    private @Nullable Extent lastRead;
-
-    private byte[] lastReadBytes = NO_BYTES;
-
-    /** One page's worth of the log, in the heap or on the disk. */
-    final class Extent {
-        private @Nullable Page page;
-        private int usedBytes;
-        private int largestBatchBytes;
-        private @Nullable Spill spill;
-        private int placeInSpill;
-
-        private Extent(Page page) {
-            this.page = page;
-            pageBytes += page.bytes.length;
-        }
-
-        int usedBytes() {
-            return usedBytes;
-        }
-
-        SharedBytes share() {
-            return share(0, usedBytes);
-        }
-
-        void spillTo(Spill file, int place) {
-            spill = file;
-            placeInSpill = place;
-        }
-
-        /** Leaves the heap, now that the disk has it, unless it has been trimmed meanwhile. */
-        void evict() {
-            if (page != null) {
-                spilledBytes += usedBytes;
-                releasePage();
-            }
-        }
-
-        private SharedBytes share(int from, int length) {
-            if (page != null) {
-                return new SharedBytes(page.bytes, from, length, page.readers);
-            }
-            byte[] content =
-                    equals(lastRead) ? lastReadBytes : requireNonNull(spill).read(placeInSpill);
-            boolean hasMore = from + length < usedBytes;
-            lastRead = hasMore ? this : null;
-            lastReadBytes = hasMore ? content : NO_BYTES;
-            return new SharedBytes(content, from, length, null);
-        }
-
-        /**
-         * A page that the network or a queue still reads would stay in the heap, uncounted. And a large value overruns any credit,
-         * so only the room that it takes here holds its sender back.
-         */
-        private boolean mayGo(long mostBatchBytes) {
-            return requireNonNull(page).readers.get() == 0 && largestBatchBytes <= mostBatchBytes;
-        }
-
-        private void drop() {
-            if (page == null) {
-                spilledBytes -= usedBytes;
-            } else {
-                releasePage();
-            }
-            if (spill != null) {
-                spill.dropPage();
-            }
-        }
-
-        private void releasePage() {
-            pageBytes -= requireNonNull(page).bytes.length;
-            pool.give(page);
-            page = null;
-        }
-    }
 
     /** A finished batch. {@code unsettled} is as in {@link Batch}. */
-    record Logged(Extent extent, int start, int length, List<FutureName> unsettled) {
+    record Logged(Page page, int start, int length, List<FutureName> unsettled) {
         /** Counts the bytes of its packet. */
         int bytes() {
             return Header.BATCH_BYTES + length;
         }
 
-        boolean isSpilled() {
-            return extent.page == null;
-        }
-
-        /** It blocks if the batch is spilled, and may then throw {@link LogLostException}. */
         SharedBytes share() {
-            return extent.share(start, length);
+            return new SharedBytes(page.bytes, start, length, page.readers);
         }
 
         Batch copy() {
-            return new Batch(share().copyAfter(NO_BYTES), unsettled);
+            return new Batch(Arrays.copyOfRange(page.bytes, start, start + length), unsettled);
         }
     }
 
@@ -140,54 +51,29 @@ final class Log extends ByteWriter {
         this.pool = pool;
     }
 
-    /** Counts the pages that are in the heap. */
     long pageBytes() {
         return pageBytes;
     }
 
-    /** Counts the batches' bytes that are only on the disk. */
-    long spilledBytes() {
-        return spilledBytes;
-    }
-
     /** Ends the batch that has been written, which is one word or more, and starts the next. */
     Logged cut(List<FutureName> unsettled) {
-        var batch = new Logged(hot.getLast(), start, size(), unsettled);
-        batch.extent.usedBytes = end;
-        batch.extent.largestBatchBytes = Math.max(batch.extent.largestBatchBytes, batch.length);
+        var batch = new Logged(pages.getLast(), start, size(), unsettled);
         start = end;
         return batch;
     }
 
-    /** Adds the full pages before that of the {@code firstUnsent} batch, if there is one, up to one that must stay. None is added twice. */
-    void takeCold(@Nullable Logged firstUnsent, long mostBatchBytes, List<Extent> extents) {
-        while (hot.size() > 1
-                && hot.getFirst().mayGo(mostBatchBytes)
-                && (firstUnsent == null || isBefore(hot.getFirst(), firstUnsent))) {
-            cold.addLast(hot.removeFirst());
-            extents.add(cold.getLast());
-        }
-    }
-
     /** Gives back the pages before that of the {@code oldest} batch that is still needed, if any is. */
+    @SuppressWarnings("ReferenceEquality") // A page is itself and no other.
     void trim(@Nullable Logged oldest) {
-        Extent kept = oldest != null ? oldest.extent : size() > 0 ? hot.getLast() : null;
-        dropBefore(kept, cold);
-        if (cold.isEmpty()) {
-            dropBefore(kept, hot);
+        Page kept = oldest != null ? oldest.page : size() > 0 ? pages.getLast() : null;
+        while (pages.peekFirst() != kept) {
+            release(requireNonNull(pages.pollFirst()));
         }
-        lastRead = null;
-        lastReadBytes = NO_BYTES;
         if (kept == null) {
             bytes = NO_BYTES;
             start = 0;
             end = 0;
         }
-    }
-
-    /** Gives back its room on the disk. It must not be read afterwards. */
-    void close() {
-        dropBefore(null, cold);
     }
 
     @Override
@@ -200,10 +86,11 @@ final class Log extends ByteWriter {
                 ? Pages.exactly(Math.toIntExact(needed))
                 : pool.take(Math.toIntExact(Math.max(usual, needed)));
         System.arraycopy(bytes, start, page.bytes, 0, size);
-        if (start == 0 && !hot.isEmpty()) {
-            hot.removeLast().drop();
+        if (start == 0 && !pages.isEmpty()) {
+            release(pages.removeLast());
         }
-        hot.addLast(new Extent(page));
+        pages.addLast(page);
+        pageBytes += page.bytes.length;
         bytes = page.bytes;
         start = 0;
         end = size;
@@ -211,20 +98,11 @@ final class Log extends ByteWriter {
 
     /** The usual page would stay largely empty after a value of over a quarter of it, and be most of a short log. */
     private boolean wouldWasteAPage(int more) {
-        return more
-                > (pageBytes + spilledBytes < Pages.LARGEST_BYTES
-                        ? LARGE_BYTES
-                        : Pages.LARGEST_BYTES / BATCHES_PER_PAGE);
+        return more > (pageBytes < Pages.LARGEST_BYTES ? LARGE_BYTES : Pages.LARGEST_BYTES / BATCHES_PER_PAGE);
     }
 
-    /** A batch that is being sent again may be in a cold page, and so before every hot one. */
-    private static boolean isBefore(Extent firstHot, Logged batch) {
-        return batch.extent.spill == null && !firstHot.equals(batch.extent);
-    }
-
-    private static void dropBefore(@Nullable Extent kept, ArrayDeque<Extent> extents) {
-        while (!extents.isEmpty() && !extents.getFirst().equals(kept)) {
-            extents.removeFirst().drop();
-        }
+    private void release(Page page) {
+        pageBytes -= page.bytes.length;
+        pool.give(page);
     }
 }

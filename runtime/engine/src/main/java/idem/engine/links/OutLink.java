@@ -5,6 +5,7 @@ import idem.engine.links.Log.Logged;
 import idem.engine.run.Owner;
 import idem.engine.wire.ByteWriter;
 import idem.engine.wire.PacketKind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.ToLongFunction;
@@ -32,7 +33,7 @@ final class OutLink {
     private final Log bytes;
     private final int windowBytes;
     private Header.Route route;
-    private final BatchIndex log = new BatchIndex();
+    private final List<Logged> log = new ArrayList<>();
     private long logStart;
     private long logBytes;
 
@@ -243,26 +244,7 @@ final class OutLink {
     /** Returns the batches that the sender's checkpoint must hold, because the receiver's may not. */
     List<Batch> seal(int epoch) {
         coveredAtSeal = covered(epoch);
-        return read(inFlight(epoch));
-    }
-
-    /** Counts the bytes that {@link #seal} would have to read from the disk. */
-    long spilledBytesToSeal(int epoch) {
-        return bytes.spilledBytes() == 0
-                ? 0
-                : inFlight(epoch).stream()
-                        .filter(Logged::isSpilled)
-                        .mapToLong(Logged::length)
-                        .sum();
-    }
-
-    /** Adds the full pages that only a replay would read, unless they have been added before. */
-    void takeCold(long mostBatchBytes, List<Log.Extent> extents) {
-        bytes.takeCold(sent < end() ? at(sent) : null, mostBatchBytes, extents);
-    }
-
-    void close() {
-        bytes.close();
+        return read(uncovered(epoch, Math.max(endAtCheckpoint, logStart)));
     }
 
     List<Batch> log() {
@@ -273,22 +255,15 @@ final class OutLink {
         if (coveredAtSeal > logStart) {
             List<Logged> covered = log.subList(0, (int) (coveredAtSeal - logStart));
             covered.forEach(batch -> logBytes -= batch.bytes());
-            log.dropFirst(covered.size());
+            covered.clear();
             logStart = coveredAtSeal;
             bytes.trim(log.isEmpty() ? null : log.getFirst());
         }
+        weigh();
     }
 
-    /** Brings {@link #backlogBytes} up to date. A log that has spilled is charged for its index, in place of its headers. */
-    void weigh() {
-        long sparedBytes = bytes.spilledBytes() == 0
-                ? 0
-                : bytes.spilledBytes() + (long) log.size() * (Header.BATCH_BYTES - BatchIndex.BYTES_PER_BATCH);
-        backlogBytes = upkeepFrom > logStart ? Math.max(logBytes - sparedBytes, bytes.pageBytes()) : 0;
-    }
-
-    private List<Logged> inFlight(int epoch) {
-        return uncovered(epoch, Math.max(endAtCheckpoint, logStart));
+    private void weigh() {
+        backlogBytes = upkeepFrom > logStart ? Math.max(logBytes, bytes.pageBytes()) : 0;
     }
 
     /** Lists the batches not known to be covered by the receiver's checkpoint of {@code epoch}, up to {@code limit}. */

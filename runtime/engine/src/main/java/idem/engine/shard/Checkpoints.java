@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>When other shards are lost, it is carried into the next epoch. Those stay at older checkpoints, and pin nothing. So this one
  * must hold all that it has sent them since, and every value that they may ask for. If it is sealed already, further layers add that.
- *
- * <p>Logs on the disk may be far larger than the heap, so a checkpoint that would have to hold much of them is declined. That
- * happens only when a receiver has gone back, and it has taken them in by the time that its sender has sealed again.
  */
 final class Checkpoints {
     /** A copy can rot unnoticed, so even a layer that is all in use is written anew in the end. */
@@ -191,9 +188,6 @@ final class Checkpoints {
                 taken.unfilled(),
                 taken.usage());
         unsealed = null;
-        if (declineIfTooLarge()) {
-            return;
-        }
         List<byte[]> contents = layersOf(image, links.seal(), sealed.usage().snapshotNs());
         List<CompletableFuture<Layer>> puts = world.bundler().store(epoch, contents);
         unstoredBytes = 0;
@@ -226,13 +220,9 @@ final class Checkpoints {
 
     /** A restore sends only the batches of the last layer, so a new one takes the place of those that were sealed. */
     private void reseal(Stored last) {
-        boolean lostReceiver = links.hasLostReceiverSince(last.epoch());
-        if (lostReceiver && declineIfTooLarge()) {
-            return;
-        }
         List<CompletableFuture<Layer>> puts = new ArrayList<>(putDeferred(last, _ -> true));
         Stored kept = last;
-        if (lostReceiver) {
+        if (links.hasLostReceiverSince(last.epoch())) {
             byte[] layer = LayerBlob.ofBatches(links.seal());
             kept = endsInReseal ? last.withoutLastLayer() : last;
             endsInReseal = true;
@@ -240,20 +230,6 @@ final class Checkpoints {
             puts.add(world.bundler().storeLate(openEpoch, layer));
         }
         store(kept.fitFor(carriedInto), puts, false);
-    }
-
-    private boolean declineIfTooLarge() {
-        if (links.spilledBytesToSeal() <= world.tuning().queueBytes()) {
-            return false;
-        }
-        decline();
-        return true;
-    }
-
-    private void decline() {
-        stored = null;
-        unstoredBytes = 0;
-        driver.declined(openEpoch);
     }
 
     private void countUntilStored(int epoch, long bytes, CompletableFuture<Layer> put) {
@@ -300,7 +276,9 @@ final class Checkpoints {
                     if (failure != null && failure.getCause() instanceof DisksFullException) {
                         // That frees what lost shards and earlier seals have left, and the next checkpoints may be
                         // smaller.
-                        decline();
+                        stored = null;
+ unstoredBytes = 0;
+ driver.declined(epoch);
                         return;
                     }
                     if (failure != null) {

@@ -14,7 +14,6 @@ import idem.engine.links.Header;
 import idem.engine.placement.ShardLoad;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.SharedBytes;
-import idem.engine.ports.SpillDisk;
 import idem.engine.ports.Transit;
 import idem.engine.protocol.DeadlockProbe;
 import idem.engine.protocol.Direction;
@@ -268,7 +267,7 @@ public final class Shard {
     }
 
     /** Says whether it can run on before its checkpoint, which must hold whatever it sends to those that have taken theirs. */
-    public boolean sendsLittle() {
+    private boolean sendsLittle() {
         return checkpointer.sendsLittle();
     }
 
@@ -334,7 +333,6 @@ public final class Shard {
     /** Gives up whatever is being stored. */
     public void dismiss() {
         parts.results.cancel();
-        parts.links.close();
         var _ = checkpointer.checkpoints.close(-1);
     }
 
@@ -413,11 +411,6 @@ public final class Shard {
                 + parts.futures.sightings().backlogBytes()
                 + parts.population.backlogBytes()
                 + parts.results.backlogBytes();
-    }
-
-    /** Moves most of its logs to the disk, in the background, once they have grown enough to be worth a file, and says whether it did. */
-    public boolean spill(SpillDisk disk) {
-        return parts.links.spill(disk, tuning().leastSpillBytes(), tuning().largeBatchBytes(), parts.driver::post);
     }
 
     /** Says how much its senders would send it again if it were lost or moved. Any thread may read it. */

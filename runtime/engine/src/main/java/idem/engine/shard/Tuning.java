@@ -28,9 +28,6 @@ public record Tuning(
         boolean eagerInterims,
         boolean auditsIdleObjects,
         Paging paging) {
-    /** Making a file costs little beside writing this much to it. */
-    private static final long AMPLE_SPILL_BYTES = 4 << 20;
-
     public Tuning(long sliceNs, int pollQuantum, long queueBytes, boolean roundTrips) {
         this(sliceNs, 0, pollQuantum, queueBytes, roundTrips, false, false, Paging.on(1));
     }
@@ -60,11 +57,6 @@ public record Tuning(
     /** Returns the size at which a result is cut as it is appended to, which is smaller in a small heap. */
     public int chunkBytes() {
         return Math.clamp(queueBytes, 1, ChunkedBlob.CHUNK_BYTES);
-    }
-
-    /** Returns by how much a shard's logs must grow before it spills them again. */
-    public long leastSpillBytes() {
-        return Math.min(largeBatchBytes(), AMPLE_SPILL_BYTES);
     }
 
     /** Returns the size beyond which a few batches are more than any receiver has invited. */

@@ -64,7 +64,7 @@ public final class HarshSchedules {
 
     private static Conditions extremeConditions(long seed) {
         var dice = new Dice(seed);
-        Conditions usual = Conditions.drawWithSpills(dice);
+        Conditions usual = Conditions.draw(dice);
         Tuning tuning = usual.settings().tuning();
         tuning = dice.oneIn(3) ? tuning.with(new Paging((int) dice.scale(4, 200), 1)) : tuning;
         tuning = dice.oneIn(3) ? tuning.withEagerInterims() : tuning;
@@ -76,8 +76,7 @@ public final class HarshSchedules {
                 usual,
                 dice.oneIn(4) ? dice.between(6, 10) : usual.machines(),
                 dice.pick(List.of(2, 5, 12, 30)),
-                new HostSettings(1, backlogBytes, tuning)
-                        .withSpillBytes(usual.settings().spillBytes()),
+                new HostSettings(1, backlogBytes, tuning),
                 dice.between(0, 60));
     }
 
