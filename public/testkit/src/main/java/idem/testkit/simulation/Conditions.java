@@ -51,7 +51,8 @@ public record Conditions(
                 dice.between(1, 24),
                 dice.scale(500 * MS, 8 * SECOND));
         Conditions eager = dice.oneIn(3) ? drawn.withEagerInterims() : drawn;
-        // These draws decide nothing. Callers go on with the same dice, so tests' seeds would otherwise stand for other schedules.
+        // These draws decide nothing. Callers go on with the same dice, so tests' seeds would otherwise stand for other
+        // schedules.
         if (!dice.oneIn(3)) {
             var _ = dice.anyLong();
         }
@@ -66,8 +67,8 @@ public record Conditions(
         return new Conditions(
                 machines,
                 shards,
-new HostSettings(settings.cores(), settings.backlogBytes(), tuning),
- clockStepNs,
+                new HostSettings(settings.cores(), settings.backlogBytes(), tuning),
+                clockStepNs,
                 workerDelayNs,
                 latencyNs,
                 syncNs,

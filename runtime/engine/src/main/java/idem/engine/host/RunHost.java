@@ -543,8 +543,7 @@ public final class RunHost implements AutoCloseable {
     /** Just after a commit the backlog is about to shrink, and asking for another would double the checkpoints. */
     private boolean isCrowded() {
         int epoch = ownership.epoch();
-        return backlog.isHalfFull()
-                && runners.all().stream().noneMatch(runner -> runner.isYetToTrim(epoch));
+        return backlog.isHalfFull() && runners.all().stream().noneMatch(runner -> runner.isYetToTrim(epoch));
     }
 
     private final class Oversight implements ShardRunner.Overseer {

@@ -277,8 +277,8 @@ final class Checkpoints {
                         // That frees what lost shards and earlier seals have left, and the next checkpoints may be
                         // smaller.
                         stored = null;
- unstoredBytes = 0;
- driver.declined(epoch);
+                        unstoredBytes = 0;
+                        driver.declined(epoch);
                         return;
                     }
                     if (failure != null) {
