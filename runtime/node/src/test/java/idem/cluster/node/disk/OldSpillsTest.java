@@ -23,7 +23,8 @@ class OldSpillsTest {
             identity = data.identity();
         }
         for (String suffix : List.of("", ".mirror")) {
-            Files.move(root.resolve("format-" + FolderFormat.CURRENT + suffix), root.resolve("format-" + format + suffix));
+            Files.move(
+                    root.resolve("format-" + FolderFormat.CURRENT + suffix), root.resolve("format-" + format + suffix));
         }
         Path spills = Files.createDirectory(root.resolve("spill"));
         Files.write(spills.resolve("1"), new byte[4096]);
