@@ -19,11 +19,10 @@ public final class BlockPool {
     private static final long MOST_OWN_WORDS =
             Math.min(HEAP_WORDS / 32 / Runtime.getRuntime().availableProcessors(), 2 << 20);
 
-    private static final int LEAST_SHIFT = 5;
+    private static final int LEAST_WORDS = 32;
 
-    /** No array of more than 2 to this power is kept. A large heap has room for the rounds of a merge with thousands of senders. */
-    private static final int MOST_SHIFT =
-            Math.clamp(Long.numberOfTrailingZeros(Long.highestOneBit(HEAP_WORDS / 128)), 20, 24);
+    /** No longer array is kept. A large heap has room for the rounds of a merge with thousands of senders. */
+    private static final int MOST_WORDS = Math.clamp(Long.highestOneBit(HEAP_WORDS / 128), 1 << 20, 1 << 24);
 
     private static final ThreadLocal<BlockPool> OF_THREAD = ThreadLocal.withInitial(BlockPool::new);
 
@@ -43,20 +42,26 @@ public final class BlockPool {
         shared.clear();
     }
 
-    /** Returns an array of at least so many words, which may hold anything. */
+    /** Returns an array of at least so many words, and up to twice as many, which may hold anything. */
     public int[] take(int words) {
-        int shift = Math.max(LEAST_SHIFT, 32 - Integer.numberOfLeadingZeros(Math.max(words, 1) - 1));
-        if (shift > MOST_SHIFT) {
+        return takeSnug(words > MOST_WORDS ? words : 2 * Integer.highestOneBit(Math.max(words, 2) - 1));
+    }
+
+    /** Does the same with at most a quarter more, for an array that may stay for long. It is less likely to find a spare one. */
+    int[] takeSnug(int words) {
+        if (words > MOST_WORDS) {
             return new int[(int) Math.min(5L * words / 4, LONGEST_ARRAY)];
         }
-        int[] array = own.poll(shift);
-        array = array.length > 0 ? array : takeShared(shift);
-        return array.length > 0 ? array : new int[1 << shift];
+        int length = SpareArrays.lengthFor(Math.max(words, LEAST_WORDS));
+        int[] array = own.poll(length);
+        array = array.length > 0 ? array : takeShared(length);
+        return array.length > 0 ? array : new int[length];
     }
 
     public void give(int[] array) {
-        int shift = Integer.numberOfTrailingZeros(array.length);
-        if (shift < LEAST_SHIFT || shift > MOST_SHIFT || array.length != 1 << shift) {
+        if (array.length < LEAST_WORDS
+                || array.length > MOST_WORDS
+                || array.length != SpareArrays.lengthFor(array.length)) {
             return;
         }
         own.add(array);
@@ -65,9 +70,9 @@ public final class BlockPool {
         }
     }
 
-    private static synchronized int[] takeShared(int shift) {
+    private static synchronized int[] takeShared(int length) {
         SpareArrays spares = shared.get();
-        return spares == null ? NONE : spares.poll(shift);
+        return spares == null ? NONE : spares.poll(length);
     }
 
     private static synchronized void share(int[] array) {

@@ -243,7 +243,7 @@ public final class Blocks {
         if (entryWords > BlockPool.LONGEST_ARRAY - ENTRIES) {
             throw new OutOfMemoryError("a request has more words than fit in an array");
         }
-        int page = addPage(BlockPool.ofThisThread().take(ENTRIES + entryWords));
+        int page = addPage(BlockPool.ofThisThread().takeSnug(ENTRIES + entryWords));
         records[page * RECORD + BLOCK_WORDS] = pages[page].length;
         return page;
     }

@@ -21,6 +21,25 @@ class BlocksTest {
     }
 
     @Test
+    void aLargeBlockHasAtMostAQuarterMore() {
+        for (int words = 8 << 10; words < 1 << 22; words += words / 16) {
+            long block = blocks.allocate(words);
+            int[] page = blocks.array(block);
+            assertThat(page.length).isBetween(Blocks.ENTRIES + words, (Blocks.ENTRIES + words) * 5 / 4);
+            blocks.free(block);
+        }
+    }
+
+    @Test
+    void aLargeBlocksPageIsUsedAgain() {
+        long block = blocks.allocate(32 << 10);
+        int[] page = blocks.array(block);
+        blocks.free(block);
+
+        assertThat(blocks.array(blocks.allocate(32 << 10))).isSameAs(page);
+    }
+
+    @Test
     void blocksNeverOverlapAndTheirPagesGoBack() {
         var random = new Random(1);
         List<Long> live = new ArrayList<>();
