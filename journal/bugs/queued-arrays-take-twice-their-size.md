@@ -21,4 +21,4 @@ Room for a header in each power of two would have mended this program alone. Cou
 
 **Test.** That case is unchanged, and peaks at 32.4 MB. `BlocksTest.aLargeBlockHasAtMostAQuarterMore` is new.
 
-**Cost.** COST
+**Cost.** A large block finds a spare page less often, and one that grows word by word is copied more often. The 420 schedules have the same traces as before.
