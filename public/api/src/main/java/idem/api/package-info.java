@@ -14,7 +14,9 @@
  * idem.api.InputFile} or a {@link idem.api.Split},
  * or a record, sealed interface of records, array,
  * {@code List}, {@code Set}, {@code Map}, {@code Optional} or {@code Future} of values. Collections arrive as mutable
- * copies that iterate in the sender's order. References to active objects are not values.
+ * copies that iterate in the sender's order, and that find and place keys as the sender's did. So a sorted map stays sorted,
+ * and its comparator must be a value too: a record, an enum constant or one of the JDK's plain orders, but not a lambda. An
+ * object that is in a value twice arrives as two copies. References to active objects are not values.
  *
  * <h2>Serving order</h2>
  *

@@ -1,5 +1,8 @@
 package idem.reference;
 
+import idem.verifier.runtime.KeyOrder;
+import java.util.AbstractMap;
+import java.util.Objects;
 import idem.api.Future;
 import idem.api.RequestFailedException;
 import idem.verifier.runtime.StableMap;
@@ -47,7 +50,7 @@ final class Decoder {
     @Nullable
     Object value() {
         int tag = word();
-        filledTables |= tag == Tags.SET || tag == Tags.MAP;
+        filledTables |= tag == Tags.SET || tag == Tags.MAP || tag == Tags.ORDERED_SET || tag == Tags.ORDERED_MAP;
         if (tag < 0) {
             return named(1);
         }
@@ -68,6 +71,8 @@ final class Decoder {
             case Tags.LIST -> fill(new ArrayList<>());
             case Tags.SET -> fill(StableSet.withRoomFor(source.words()[nextWord]));
             case Tags.MAP -> map();
+            case Tags.ORDERED_SET -> KeyOrder.newSet(order(), fill(new ArrayList<>()));
+            case Tags.ORDERED_MAP -> KeyOrder.newMap(order(), entries());
             case Tags.OPTIONAL -> Optional.ofNullable(value());
             case Tags.READY_FUTURE -> ready();
             case Tags.NAMED_FUTURE -> named(4);
@@ -134,7 +139,7 @@ final class Decoder {
         return array;
     }
 
-    private Object fill(Collection<@Nullable Object> collection) {
+    private <C extends Collection<@Nullable Object>> C fill(C collection) {
         for (int left = word(); left > 0; left--) {
             collection.add(value());
         }
@@ -147,6 +152,18 @@ final class Decoder {
             map.put(value(), value());
         }
         return map;
+    }
+
+    private List<?> order() {
+        return (List<?>) Objects.requireNonNull(value());
+    }
+
+    private List<Map.Entry<?, ?>> entries() {
+        List<Map.Entry<?, ?>> entries = new ArrayList<>();
+        for (int left = word(); left > 0; left--) {
+            entries.add(new AbstractMap.SimpleImmutableEntry<>(value(), value()));
+        }
+        return entries;
     }
 
     private String string() {

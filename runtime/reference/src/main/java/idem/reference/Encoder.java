@@ -1,5 +1,6 @@
 package idem.reference;
 
+import idem.verifier.runtime.KeyOrder;
 import idem.api.RequestFailedException;
 import idem.api.spi.Misuse;
 import idem.api.spi.NamedFuture;
@@ -113,9 +114,9 @@ final class Encoder {
             case Object[] array ->
                 word(Tags.ARRAY).type(array.getClass().getComponentType()).elements(Arrays.asList(array), depth);
             case List<?> list -> word(Tags.LIST).elements(list, depth);
-            case Set<?> set -> word(Tags.SET).elements(set, depth);
+            case Set<?> set -> tagAndOrder(set, depth).elements(set, depth);
             case Map<?, ?> map ->
-                word(Tags.MAP).counted(map.size(), map.entrySet(), entry -> {
+                tagAndOrder(map, depth).counted(map.size(), map.entrySet(), entry -> {
                     tagged(entry.getKey(), depth + 1);
                     tagged(entry.getValue(), depth + 1);
                 });
@@ -135,6 +136,15 @@ final class Encoder {
         }
         word(Tags.FIRST_PRIMITIVE_ARRAY + Tags.PRIMITIVES.indexOf(type.getComponentType()));
         primitiveArray(value);
+    }
+
+    private Encoder tagAndOrder(Object setOrMap, int depth) {
+        List<?> order = KeyOrder.of(setOrMap);
+        if (order.isEmpty()) {
+            return word(setOrMap instanceof Set ? Tags.SET : Tags.MAP);
+        }
+        word(setOrMap instanceof Set ? Tags.ORDERED_SET : Tags.ORDERED_MAP).tagged(order, depth + 1);
+        return this;
     }
 
     private void elements(Collection<?> elements, int depth) {

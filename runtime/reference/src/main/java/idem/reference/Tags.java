@@ -24,6 +24,8 @@ final class Tags {
     static final int LOCAL_DATE = 30;
     static final int INSTANT = 31;
     static final int UNIQUE_ID = 32;
+    static final int ORDERED_SET = 33;
+    static final int ORDERED_MAP = 34;
 
     /** In the order of their boxes' tags, and of their arrays'. */
     static final List<Class<?>> PRIMITIVES = List.of(

@@ -68,6 +68,10 @@ final class TapedWords {
             }
             case Tags.LIST, Tags.SET -> values(words[at++]);
             case Tags.MAP -> values(2L * words[at++]);
+            case Tags.ORDERED_SET, Tags.ORDERED_MAP -> {
+                value();
+                values((tag == Tags.ORDERED_MAP ? 2L : 1L) * words[at++]);
+            }
             case Tags.OPTIONAL, Tags.READY_FUTURE -> value();
             case Tags.NAMED_FUTURE -> named.add(futures.named(twoWords(), twoWords()));
             case Tags.FAILURE -> at = words.length;

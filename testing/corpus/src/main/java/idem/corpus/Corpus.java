@@ -54,6 +54,7 @@ public final class Corpus {
                 BrokenKeys.class,
                 LivelyCollections.class,
                 TravellingKeys.class,
+                TravellingOrders.class,
                 HiddenWaits.class,
                 Overflows.class,
                 Tasks.class,

@@ -1,5 +1,6 @@
 package idem.corpus;
 
+import java.util.AbstractMap;
 import idem.api.Future;
 import idem.api.Merged;
 import idem.api.Program;
@@ -40,14 +41,22 @@ final class LivelyCollections {
         }
     }
 
-    /** {@return a view of the keys below 6 in a tree whose comparator runs {@code onCompare} once the view is made} */
-    static SortedMap<Integer, Integer> head(Supplier<Boolean> onCompare) {
+    /**
+     * {@return a view of the keys below 6 in a tree whose comparator runs {@code onCompare} once the view is made} Such a
+     * comparator can't travel, so the view shows only the entries.
+     */
+    static Map<Integer, Integer> head(Supplier<Boolean> onCompare) {
         boolean[] armed = {false};
         var tree = new TreeMap<Integer, Integer>((a, b) -> armed[0] && onCompare.get() ? b - a : a - b);
         IntStream.range(0, 10).forEach(i -> tree.put(i, i));
         SortedMap<Integer, Integer> head = tree.headMap(6);
         armed[0] = true;
-        return head;
+        return Collections.unmodifiableMap(new AbstractMap<>() {
+            @Override
+            public Set<Entry<Integer, Integer>> entrySet() {
+                return head.entrySet();
+            }
+        });
     }
 
     static Set<Integer> claiming(int size) {

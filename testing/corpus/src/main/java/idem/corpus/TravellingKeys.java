@@ -192,7 +192,7 @@ final class TravellingKeys {
 
         @Override
         Object make(Port port) {
-            Cargo sent = new Cargo(Set.of(), new TreeMap<>(), Set.of(), Set.of(List.of()));
+            Cargo sent = new Cargo(Set.of(), Map.of(), Set.of(), Set.of(List.of()));
             Cargo back = port.turnAround(sent).get();
             return Stream.of(
                                     back.spies(),
@@ -204,12 +204,18 @@ final class TravellingKeys {
         }
     }
 
-    @Ends("merged 3")
+    record NeverEqual() implements Comparator<Object> {
+        @Override
+        public int compare(Object left, Object right) {
+            return 1;
+        }
+    }
+
+    @Ends("merged 30")
     public static final class OutOfATreeThatHoldsRepeats extends Voyage {
         @Override
         Object make(Port port) {
-            Comparator<Object> neverEqual = (_, _) -> 1;
-            Set<List<Cover>> repeats = new TreeSet<>(neverEqual);
+            Set<List<Cover>> repeats = new TreeSet<>(new NeverEqual());
             IntStream.range(0, 30).forEach(i -> repeats.add(List.of(Cover.values()[i % 3])));
             return port.inspect(new Cargo(Set.of(), Map.of(), Set.of(), repeats))
                     .get();

@@ -53,6 +53,18 @@ public final class Misuse {
         return inValue("only values can travel between active objects");
     }
 
+    /** {@return the exception for a sorted set or map that is sent, and whose comparator can't go with it} */
+    public static RuntimeException comparatorIsNoValue() {
+        return inValue("a sorted map or set can't travel with this comparator; make the comparator a record or an enum,"
+                + " or the keys Comparable, or send a LinkedHashMap or LinkedHashSet of its content");
+    }
+
+    /** {@return the exception for a view that is sent, and leaves its lookups to a set or map of the program's own class} */
+    public static RuntimeException ownTable() {
+        return inValue("a view of a map or set of the program's own class can't travel, since its copy would not have that"
+                + " class's methods; send a LinkedHashMap or LinkedHashSet of its content");
+    }
+
     /** {@return the exception for a collection that is sent, and yields more or fewer elements than it claims} */
     public static RuntimeException miscounted() {
         return inValue("a collection's size() differs from the number of its elements; check its comparator");

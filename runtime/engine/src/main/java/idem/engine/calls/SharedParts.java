@@ -239,8 +239,7 @@ public final class SharedParts {
                 }
             } else if (mayBePart(tag)) {
                 return findOrDecode(values, in);
-            } else if (tag == Values.SET
-                    || tag == Values.MAP
+            } else if (Values.isSetOrMap(tag)
                     || tag == Values.READY_FUTURE
                     || Values.isNamedFuture(tag)) {
                 privateParts++;

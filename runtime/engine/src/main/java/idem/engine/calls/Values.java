@@ -1,5 +1,8 @@
 package idem.engine.calls;
 
+import java.util.AbstractMap;
+import java.util.Objects;
+import idem.verifier.runtime.KeyOrder;
 import idem.api.Future;
 import idem.api.RequestFailedException;
 import idem.api.Sender;
@@ -60,6 +63,8 @@ public final class Values {
     public static final int LOCAL_DATE = 30;
     public static final int INSTANT = 31;
     public static final int UNIQUE_ID = 32;
+    public static final int ORDERED_SET = 33;
+    public static final int ORDERED_MAP = 34;
 
     /** The length of a named future, with its tag. */
     static final int NAMED_FUTURE_WORDS = 5;
@@ -143,6 +148,10 @@ public final class Values {
         return parts == null ? decode(in) : parts.read(this, in);
     }
 
+    static boolean isSetOrMap(int tag) {
+        return tag == SET || tag == MAP || tag == ORDERED_SET || tag == ORDERED_MAP;
+    }
+
     static boolean isPrimitiveArray(int tag) {
         return tag >= ARRAY_OF + BOOLEAN && tag <= ARRAY_OF + DOUBLE;
     }
@@ -172,6 +181,8 @@ public final class Values {
             case LIST -> readList(in);
             case SET -> readSet(in);
             case MAP -> readMap(in);
+            case ORDERED_SET -> readOrderedSet(in);
+            case ORDERED_MAP -> readOrderedMap(in);
             case OPTIONAL -> Optional.ofNullable(read(in));
             case READY_FUTURE -> new Ready<>(read(in));
             default -> {
@@ -244,10 +255,16 @@ public final class Values {
             throw Misuse.notAValue();
         }
         switch (value) {
-            case List<?> list -> writeElements(LIST, list, out, depth);
-            case Set<?> set -> writeElements(SET, set, out, depth);
+            case List<?> list -> {
+                out.putInt(LIST);
+                writeElements(list, out, depth);
+            }
+            case Set<?> set -> {
+                writeOrder(set, SET, ORDERED_SET, out, depth);
+                writeElements(set, out, depth);
+            }
             case Map<?, ?> map -> {
-                out.putInt(MAP);
+                writeOrder(map, MAP, ORDERED_MAP, out, depth);
                 int left = map.size();
                 out.putInt(left);
                 for (Map.Entry<?, ?> entry : map.entrySet()) {
@@ -288,8 +305,17 @@ public final class Values {
         }
     }
 
-    private void writeElements(int tag, Collection<?> elements, WordWriter out, int depth) {
-        out.putInt(tag);
+    private void writeOrder(Object table, int plainTag, int orderedTag, WordWriter out, int depth) {
+        List<?> order = KeyOrder.of(table);
+        if (order.isEmpty()) {
+            out.putInt(plainTag);
+        } else {
+            out.putInt(orderedTag);
+            write(order, out, depth);
+        }
+    }
+
+    private void writeElements(Collection<?> elements, WordWriter out, int depth) {
         int left = elements.size();
         out.putInt(left);
         for (Object element : elements) {
@@ -371,6 +397,29 @@ public final class Values {
             map.put(readKey(in), read(in));
         }
         return map;
+    }
+
+    private Object readOrderedSet(WordReader in) {
+        List<?> order = readOrder(in);
+        List<@Nullable Object> elements = new ArrayList<>(in.peek());
+        for (int left = in.getInt(); left > 0; left--) {
+            elements.add(readKey(in));
+        }
+        return KeyOrder.newSet(order, elements);
+    }
+
+    private Object readOrderedMap(WordReader in) {
+        List<?> order = readOrder(in);
+        List<Map.Entry<?, ?>> entries = new ArrayList<>(in.peek());
+        for (int left = in.getInt(); left > 0; left--) {
+            entries.add(new AbstractMap.SimpleImmutableEntry<>(readKey(in), read(in)));
+        }
+        return KeyOrder.newMap(order, entries);
+    }
+
+    /** A comparator is the program's code too, so it is read as a key is. */
+    private List<?> readOrder(WordReader in) {
+        return (List<?>) Objects.requireNonNull(readKey(in));
     }
 
     private static BigInteger readBigInteger(WordReader in) {

@@ -40,6 +40,10 @@ abstract class LinkedTable<K, V> extends LinkedHashMap<K, V> {
         firstLength = Integer.highestOneBit(Math.clamp(capacity - 1L, 1, Buckets.MAX_LENGTH - 1)) * 2;
     }
 
+    final boolean isInAccessOrder() {
+        return inAccessOrder;
+    }
+
     final @Nullable Node<K, V> nodeOf(@Nullable Object key) {
         return count == 0 ? null : nodeOf(hash(key), key);
     }

@@ -76,7 +76,7 @@ public class StableSet<E> extends LinkedHashSet<E> {
         }
     }
 
-    private final class Reversed extends AbstractSet<E> implements SequencedSet<E> {
+    final class Reversed extends AbstractSet<E> implements SequencedSet<E> {
         @Override
         public SequencedSet<E> reversed() {
             return StableSet.this;

@@ -1,5 +1,9 @@
 package idem.verifier.runtime;
 
+import java.util.AbstractSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -17,6 +21,38 @@ public class StableTreeMap<K, V> extends TreeMap<K, V> {
 
     private transient @Nullable NavigableMap<K, V> descending;
 
+    /** Shows the JDK's copying constructor all that it asks a sorted map for. */
+    @SuppressWarnings("serial")
+    private static final class Listed extends TreeMap<Object, Object> {
+        private final List<? extends Map.Entry<?, ?>> entries;
+
+        Listed(@Nullable Comparator<Object> order, List<? extends Map.Entry<?, ?>> entries) {
+            super(order);
+            this.entries = entries;
+        }
+
+        @Override
+        public int size() {
+            return entries.size();
+        }
+
+        @Override
+        public Set<Map.Entry<Object, Object>> entrySet() {
+            return new AbstractSet<>() {
+                @Override
+                public int size() {
+                    return entries.size();
+                }
+
+                @Override
+                @SuppressWarnings("unchecked")
+                public Iterator<Map.Entry<Object, Object>> iterator() {
+                    return (Iterator<Map.Entry<Object, Object>>) entries.iterator();
+                }
+            };
+        }
+    }
+
     public StableTreeMap() {}
 
     public StableTreeMap(@Nullable Comparator<? super K> order) {
@@ -29,6 +65,12 @@ public class StableTreeMap<K, V> extends TreeMap<K, V> {
 
     public StableTreeMap(SortedMap<K, ? extends V> entries) {
         super(entries);
+    }
+
+    /** Makes a tree of entries that are in order already, and compares none of them. */
+    static StableTreeMap<Object, Object> ofSorted(
+            @Nullable Comparator<Object> order, List<? extends Map.Entry<?, ?>> entries) {
+        return new StableTreeMap<>(new Listed(order, entries));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package idem.verifier.runtime;
 
+import java.util.AbstractMap;
+import java.util.List;
 import idem.verifier.heap.Layout;
 import idem.verifier.heap.RawFields;
 import java.util.Collection;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public class StableTreeSet<E> extends TreeSet<E> {
     private static final long serialVersionUID = 1;
     private static final long MAP = Layout.of(TreeSet.class).offsetOf("m");
+
+    /** The value that the JDK's set gives each key of its map. */
+    private static final Object PRESENT = Objects.requireNonNull(new StableTreeSet<>(List.of(0)).map().get(0));
 
     public StableTreeSet() {
         this(new StableTreeMap<E, Object>());
@@ -38,6 +43,14 @@ public class StableTreeSet<E> extends TreeSet<E> {
 
     private StableTreeSet(NavigableMap<E, Object> map) {
         RawFields.putReference(this, MAP, map);
+    }
+
+    /** Makes a tree of elements that are in order already, and compares none of them. */
+    static StableTreeSet<Object> ofSorted(@Nullable Comparator<Object> order, List<?> elements) {
+        var entries = elements.stream()
+                .map(element -> new AbstractMap.SimpleImmutableEntry<>(element, PRESENT))
+                .toList();
+        return new StableTreeSet<>(StableTreeMap.ofSorted(order, entries));
     }
 
     @Override

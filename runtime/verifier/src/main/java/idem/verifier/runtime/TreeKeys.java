@@ -54,6 +54,10 @@ final class TreeKeys<K> extends AbstractSet<K> implements NavigableSet<K> {
         this.inner = inner;
     }
 
+    NavigableMap<K, ?> map() {
+        return map;
+    }
+
     @Override
     public Iterator<K> iterator() {
         return map instanceof TreeRange ? new RangeIterator<>(inner.iterator()) : inner.iterator();

@@ -67,6 +67,10 @@ final class TreeRange<K, V> extends AbstractMap<K, V> implements NavigableMap<K,
         this.inner = inner;
     }
 
+    StableTreeMap<K, V> tree() {
+        return tree;
+    }
+
     @Override
     public int size() {
         int changes = RawFields.getInt(Objects.requireNonNull(tree), CHANGES);

@@ -1,5 +1,7 @@
 package idem.verifier.wiring;
 
+import java.util.Objects;
+import idem.verifier.runtime.KeyOrder;
 import idem.api.Future;
 import idem.api.InputFile;
 import idem.api.Sender;
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class ValueCopy {
     private final List<InputFile> files = new ArrayList<>();
     private @Nullable Object stranger;
+    private @Nullable String objection;
     private final @Nullable Object[] arguments;
 
     /** Throws as a call between objects would if a value is cyclic or too deep, or a collection miscounts itself. */
@@ -56,6 +59,12 @@ final class ValueCopy {
         return stranger;
     }
 
+    /** Returns why the {@link #stranger} is not a value, if its class does not explain that. */
+    @Nullable
+    String objection() {
+        return objection;
+    }
+
     private @Nullable Object copy(@Nullable Object value, int depth) {
         if (stranger != null) {
             return null;
@@ -76,12 +85,24 @@ final class ValueCopy {
                     || TableValues.contains(record.getClass()) -> copyRecord(record, depth);
             case Identified _ -> reject(value);
             case List<?> list -> copyEach(list.size(), list, part);
-            case Set<?> set -> new ListedSet(copyEach(set.size(), set, part));
+            case Set<?> set -> new ListedSet(copyOrder(set, part), copyEach(set.size(), set, part));
             case Map<?, ?> map ->
-                new ListedMap(copyEach(map.size(), map.entrySet(), entry -> copyEntry((Map.Entry<?, ?>) entry, part)));
+                new ListedMap(copyOrder(map, part), copyEach(map.size(), map.entrySet(), entry -> copyEntry((Map.Entry<?, ?>) entry, part)));
             case Optional<?> optional -> optional.map(part);
             default -> reject(value);
         };
+    }
+
+    private List<?> copyOrder(Object table, UnaryOperator<@Nullable Object> part) {
+        List<?> order;
+        try {
+            order = KeyOrder.of(table);
+        } catch (IllegalArgumentException misuse) {
+            reject(table);
+            objection = misuse.getMessage();
+            return List.of();
+        }
+        return order.isEmpty() ? order : (List<?>) Objects.requireNonNullElse(part.apply(order), List.of());
     }
 
     private static boolean canBeElement(Class<?> type) {
@@ -153,11 +174,18 @@ final class ValueCopy {
 
     /** Can only be counted and iterated, so it hashes nothing. Its class lets it stand in a {@code HashSet[]}. */
     @SuppressWarnings("serial")
-    private static final class ListedSet extends LinkedHashSet<@Nullable Object> {
+    private static final class ListedSet extends LinkedHashSet<@Nullable Object> implements KeyOrder.Described {
+        private final List<?> order;
         private final List<@Nullable Object> elements;
 
-        ListedSet(List<@Nullable Object> elements) {
+        ListedSet(List<?> order, List<@Nullable Object> elements) {
+            this.order = order;
             this.elements = elements;
+        }
+
+        @Override
+        public List<?> keyOrder() {
+            return order;
         }
 
         @Override
@@ -173,11 +201,18 @@ final class ValueCopy {
 
     /** The same for a map. */
     @SuppressWarnings("serial")
-    private static final class ListedMap extends LinkedHashMap<Object, Object> {
+    private static final class ListedMap extends LinkedHashMap<Object, Object> implements KeyOrder.Described {
+        private final List<?> order;
         private final Set<?> entries;
 
-        ListedMap(List<@Nullable Object> entries) {
-            this.entries = new ListedSet(entries);
+        ListedMap(List<?> order, List<@Nullable Object> entries) {
+            this.order = order;
+            this.entries = new ListedSet(List.of(), entries);
+        }
+
+        @Override
+        public List<?> keyOrder() {
+            return order;
         }
 
         @Override

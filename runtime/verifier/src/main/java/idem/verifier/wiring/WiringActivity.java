@@ -98,7 +98,7 @@ final class WiringActivity extends WiredActivity {
         }
         ValueCopy copy = new ValueCopy(arguments);
         if (copy.stranger() != null) {
-            refuseNonValue(method, copy.stranger());
+            refuseNonValue(method, copy.stranger(), copy.objection());
         }
         copy.files().forEach(input::noteHandedOver);
         WiringFuture<?> future = method.getReturnType() == void.class ? null : new WiringFuture<>(futures++);
@@ -178,7 +178,14 @@ final class WiringActivity extends WiredActivity {
         return new IllegalStateException(problem);
     }
 
-    private void refuseNonValue(Method method, Object stranger) {
+    private void refuseNonValue(Method method, Object stranger, @Nullable String objection) {
+        if (objection != null) {
+            findings.refuseHere(
+                    RefusalCode.NOT_A_VALUE,
+                    "the wiring sends a map or set that is not a value in a call of " + method.getName(),
+                    objection);
+            return;
+        }
         StateCopy copy = new StateCopy(stranger, statics);
         if (!copy.references().isEmpty() || !copy.publishers().isEmpty() || copy.uncopyable() != null) {
             findings.refuseHere(
