@@ -30,4 +30,9 @@ final class ColumnNames {
         }
         return simple.toString();
     }
+
+    /** {@return whether these are a table's of keys and values, where each row holds another kind of thing} */
+    static boolean areOfSettings(List<String> columns) {
+        return matching(columns, "key").length > 0 && matching(columns, "value").length > 0;
+    }
 }

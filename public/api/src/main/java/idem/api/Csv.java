@@ -1,5 +1,6 @@
 package idem.api;
 
+import idem.api.spi.DecimalMarks;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -15,7 +16,7 @@ import java.util.stream.IntStream;
  * <p>Fields are separated by commas, semicolons, tabs or bars, and may be in double quotes. Rows that have nothing but
  * spaces and separators are passed over, and so is a title above a header whose columns were named to {@link #open}.
  * Whatever could be misread, such as a short row or a number that has two readings, throws {@link
- * InvalidInputException} with the file and the line.
+ * InvalidInputException} with the file and the line. {@link InputFile#withDecimalMark} chooses a reading.
  */
 public final class Csv extends Table {
     private static final byte NOT_SAMPLED = 0;
@@ -28,9 +29,16 @@ public final class Csv extends Table {
     private final CsvHeader header;
     private final CsvScanner rows;
     private final int width;
+
+    /** A file of one column has nothing between its fields, whatever its header says. */
     private final boolean commaSeparated;
+
+    private final byte declaredMark;
     private final byte[] columnMarks;
+
+    /** The one mark that fits all the numbers in the first rows, if any. It only spares a search for decimal commas. */
     private byte decimalMark;
+
     private boolean soughtDecimalCommas;
     private boolean hasDecimalCommas;
     private long row;
@@ -40,7 +48,8 @@ public final class Csv extends Table {
         this.header = header;
         this.rows = rows;
         this.width = header.columns().size();
-        this.commaSeparated = header.separator() == ',';
+        this.commaSeparated = header.separator() == ',' && width > 1;
+        this.declaredMark = MarkedFile.markOf(file);
         this.columnMarks = new byte[width];
         this.decimalMark = decimalMark;
         this.row = firstRow - 1;
@@ -166,9 +175,10 @@ public final class Csv extends Table {
 
     @Override
     double numberAt(int field, String column) {
-        byte mark = commaSeparated ? NumberStyle.POINT : decimalMark(field);
+        boolean presumed = commaSeparated && declaredMark == NumberStyle.UNKNOWN;
+        byte mark = presumed ? NumberStyle.POINT : decimalMark(field);
         double value = Numerals.decimal(rows.window(), rows.start(field), rows.end(field), mark);
-        if (Double.isNaN(value) || (commaSeparated && hasThreePlaces(field) && hasDecimalCommas())) {
+        if (Double.isNaN(value) || (presumed && hasThreePlaces(field) && hasDecimalCommas())) {
             value = Double.parseDouble(plainNumber(field, column, "a finite decimal number"));
         }
         if (!Double.isFinite(value)) {
@@ -182,7 +192,7 @@ public final class Csv extends Table {
         return new BigDecimal(plainNumber(field, column, "a decimal number"));
     }
 
-    /** Reads a whole number such as 1.0, 1e3 or "1,000", unless it may have lost digits or mean another. */
+    /** Reads a whole number such as 1.0, 1e3 or "1,000", unless it may have lost digits. */
     private long styledLong(int field, String column) {
         String rule = "a whole number of at most 64 bits";
         String plain = plainNumber(field, column, rule);
@@ -196,30 +206,38 @@ public final class Csv extends Table {
         if ((value.scale() < 0 && value.abs().compareTo(SHORTENED_BY_SPREADSHEETS) >= 0)
                 || (plain.contains(".") && value.abs().compareTo(EXACT_IN_A_DOUBLE) >= 0)) {
             throw mustBe(column, "a whole number in plain digits, since this form may have lost its last ones");
-        } else if (plain.matches("[-+]?[1-9]\\d{0,2}\\.000") && decimalMark(field) == NumberStyle.UNKNOWN) {
-            throw ambiguous(field, column);
         }
         return whole;
     }
 
-    /** {@return a field's number as Java writes it} Where commas separate the fields, a point never groups thousands. */
+    /** {@return a field's number as Java writes it} */
     private String plainNumber(int field, String column, String rule) {
         String text = textAt(field);
         Optional<String> withPoint = NumberStyle.plain(text, NumberStyle.POINT);
         Optional<String> withComma = NumberStyle.plain(text, NumberStyle.COMMA);
         if (withPoint.isEmpty() && withComma.isEmpty()) {
             throw mustBe(column, rule);
-        } else if (withPoint.isPresent() && (withPoint.equals(withComma) || (commaSeparated && !text.contains(",")))) {
-            if (withComma.isPresent() && !withPoint.equals(withComma) && hasDecimalCommas()) {
+        } else if (withPoint.equals(withComma)) {
+            return withPoint.orElseThrow();
+        } else if (commaSeparated && declaredMark == NumberStyle.UNKNOWN) {
+            if (withPoint.isEmpty()) {
+                throw mustBe(
+                        column,
+                        rule + " with a decimal point, since commas separate the fields (or "
+                                + declaring("comma") + ")");
+            }
+            // Only its own column can say that the comma in "1,250" groups thousands.
+            boolean doubtful = withComma.isPresent() && (text.contains(",") || hasDecimalCommas());
+            if (doubtful && decimalMark(field) != NumberStyle.POINT) {
                 throw ambiguous(field, column);
             }
             return withPoint.get();
-        } else if (commaSeparated && withPoint.isEmpty()) {
-            throw mustBe(column, rule + " with a decimal point, since commas separate the fields");
-        } else if (decimalMark(field) == NumberStyle.POINT) {
-            return withPoint.orElseThrow(() -> mustBe(column, rule + " with a decimal point, as in the first rows"));
-        } else if (decimalMark(field) == NumberStyle.COMMA && !commaSeparated) {
-            return withComma.orElseThrow(() -> mustBe(column, rule + " with a decimal comma, as in the first rows"));
+        }
+        byte mark = decimalMark(field);
+        if (mark != NumberStyle.UNKNOWN) {
+            String why = declaredMark == mark ? ", as declared" : ", as in the first rows";
+            return (mark == NumberStyle.POINT ? withPoint : withComma)
+                    .orElseThrow(() -> mustBe(column, rule + " with a decimal " + NumberStyle.nameOf(mark) + why));
         } else if (withPoint.isPresent() && withComma.isPresent()) {
             throw ambiguous(field, column);
         }
@@ -227,8 +245,12 @@ public final class Csv extends Table {
     }
 
     private InvalidInputException ambiguous(int field, String column) {
-        return invalid(column + " is " + shownAt(field) + ", and nothing shows whether that has decimals or thousands;"
-                + " save the file without thousands separators, and with other than three decimals");
+        return invalid(column + " is " + shownAt(field) + ", and nothing shows whether that has decimals or thousands; "
+                + declaring("point") + " or =comma");
+    }
+
+    private String declaring(String mark) {
+        return "declare the decimal mark with --set " + DecimalMarks.KEY + ":" + file.name() + "=" + mark;
     }
 
     private InvalidInputException wrongWidth() {
@@ -236,44 +258,29 @@ public final class Csv extends Table {
         String line = IntStream.range(0, rows.fields()).mapToObj(rows::text).collect(Collectors.joining(separator));
         String advice = rows.fields() < width
                 ? ""
-                : row == 0 && width == 1
-                        ? "; remove any title above the header"
-                        : "; put quotes around a field that has the separator in it";
+                : width == 1 && NumberStyle.plain(line, NumberStyle.COMMA).isPresent()
+                        ? "; remove any title above the header or, if that is one number, " + declaring("comma")
+                        : row == 0 && width == 1
+                                ? "; remove any title above the header"
+                                : "; put quotes around a field that has the separator in it";
         return invalid("expected " + width + " fields, found " + rows.fields() + " in " + quoted(line) + advice);
     }
 
-    /** {@return the file's mark, if there is sound evidence that it is this column's} */
+    /** {@return the declared mark, or else the only one that fits the column} */
     private byte decimalMark(int field) {
         if (columnMarks[field] == NOT_SAMPLED) {
-            boolean shown = markOfFile() != NumberStyle.UNKNOWN
-                    && witnesses(field)
-                            .anyMatch(column -> NumberStyle.markOf(header.rowsBelow(file), column) == decimalMark);
-            columnMarks[field] = shown ? decimalMark : NumberStyle.UNKNOWN;
+            columnMarks[field] = declaredMark != NumberStyle.UNKNOWN || ColumnNames.areOfSettings(header.columns())
+                    ? declaredMark
+                    : NumberStyle.markOf(header.rowsBelow(file), field);
         }
         return columnMarks[field];
     }
 
-    /**
-     * {@return the columns that may show a column's mark} Where commas separate the fields it can only be the point, and
-     * any column of numbers confirms that. In another table of keys and values, each row holds another kind of thing.
-     */
-    private IntStream witnesses(int field) {
-        if (commaSeparated) {
-            return IntStream.range(0, width)
-                    .filter(column ->
-                            column == field || !NumberStyle.has(header.rowsBelow(file), column, NumberStyle.PADDED));
-        }
-        return has("key") && has("value") ? IntStream.empty() : IntStream.of(field);
-    }
-
-    /** {@return whether a column of numbers clearly has decimal commas, and nothing in the first rows has a decimal point} */
+    /** {@return whether the first rows show a decimal comma} */
     private boolean hasDecimalCommas() {
         if (!soughtDecimalCommas) {
             soughtDecimalCommas = true;
-            for (int column = 0; column < width && !hasDecimalCommas && markOfFile() == NumberStyle.COMMA; column++) {
-                hasDecimalCommas = NumberStyle.has(header.rowsBelow(file), column, NumberStyle.CLEAR_COMMA)
-                        && NumberStyle.markOf(header.rowsBelow(file), column) == NumberStyle.COMMA;
-            }
+            hasDecimalCommas = markOfFile() != NumberStyle.POINT && NumberStyle.showComma(header.rowsBelow(file));
         }
         return hasDecimalCommas;
     }

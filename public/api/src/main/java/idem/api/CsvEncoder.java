@@ -27,10 +27,19 @@ final class CsvEncoder implements TableWriter.Encoder {
     private final boolean zipped;
     private final CRC32 checksum = new CRC32();
     private long length;
+    private long rowsWritten;
+
+    /** Whether a reader will take a point for a decimal point only in a column that shows it to be one. */
+    private boolean mustShowPoints;
+
+    /** The columns that have shown that, in the rows that a reader samples. */
+    private final boolean[] showsPoint;
 
     CsvEncoder(List<Field> fields, boolean zipped) {
         this.fields = fields;
         this.zipped = zipped;
+        mustShowPoints = fields.size() == 1;
+        showsPoint = new boolean[fields.size()];
     }
 
     @Override
@@ -54,10 +63,11 @@ final class CsvEncoder implements TableWriter.Encoder {
     @Override
     public byte[] encode(List<Values> columns, int rows) {
         StringBuilder text = new StringBuilder();
-        for (int row = 0; row < rows; row++) {
+        mustShowPoints = mustShowPoints || hasTextWithDecimalComma(columns, rows);
+        for (int row = 0; row < rows; row++, rowsWritten++) {
             int start = text.length();
             for (int at = 0; at < fields.size(); at++) {
-                append(text, fields.get(at), columns.get(at), row);
+                append(text, at, columns.get(at), row);
                 text.append(at + 1 < fields.size() ? ',' : '\n');
             }
             if (text.length() - start == fields.size()) {
@@ -79,11 +89,39 @@ final class CsvEncoder implements TableWriter.Encoder {
                         .array();
     }
 
-    private static void append(StringBuilder text, Field field, Values column, int row) {
-        if (!column.isNull(row)) {
-            String value = column.text(row, field);
-            text.append(field.kind() == Kind.TEXT ? escaped(value) : value);
+    private boolean hasTextWithDecimalComma(List<Values> columns, int rows) {
+        for (int at = 0; at < fields.size(); at++) {
+            Field field = fields.get(at);
+            for (int row = 0; field.kind() == Kind.TEXT && row < Math.min(rows, NumberStyle.SAMPLED_ROWS - rowsWritten); row++) {
+                if (NumberStyle.needsComma(columns.get(at).text(row, field))) {
+                    return true;
+                }
+            }
         }
+        return false;
+    }
+
+    private void append(StringBuilder text, int at, Values column, int row) {
+        if (column.isNull(row)) {
+            return;
+        }
+        Field field = fields.get(at);
+        String value = column.text(row, field);
+        if (field.kind() == Kind.TEXT) {
+            text.append(escaped(value));
+            return;
+        }
+        text.append(value);
+        if (mustShowPoints && !showsPoint[at] && value.contains(".") && field.kind() != Kind.TIMESTAMP) {
+            // Unlike one more zero, an exponent leaves a decimal's scale as it is.
+            text.append(NumberStyle.plain(value, NumberStyle.COMMA).isPresent() ? "E0" : "");
+            showsPoint[at] = rowsWritten < NumberStyle.SAMPLED_ROWS && !namesAreKeyAndValue();
+        }
+    }
+
+    /** In such a table, one row shows nothing of another's mark. */
+    private boolean namesAreKeyAndValue() {
+        return ColumnNames.areOfSettings(fields.stream().map(Field::name).toList());
     }
 
     /** Quotes whatever a reader could take for a null, for padding, or for a separator of any kind. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CsvHeaderSearch {
     private static final String SEPARATORS = ",;\t|";
+    private static final String COMMA_LAST = ";\t|,";
     private static final int MAX_ROWS_ABOVE = 100;
     private static final int ROWS_TO_FIT = 100;
 
@@ -56,7 +57,9 @@ final class CsvHeaderSearch {
             throw new InvalidInputException(file.name(), lines, "sep= must name a comma, a semicolon, a tab or a bar");
         }
         long start = preamble.group().getBytes(UTF_8).length;
-        for (byte separator : (declared == null ? SEPARATORS : declared).getBytes(UTF_8)) {
+        // A file of one column takes the first, which must not cut its numbers in two.
+        String tried = MarkedFile.markOf(file) == NumberStyle.COMMA ? COMMA_LAST : SEPARATORS;
+        for (byte separator : (declared == null ? tried : declared).getBytes(UTF_8)) {
             scan(new CsvScanner(file, start, file.size(), lines, separator, true, 1), separator);
         }
         if (candidates.isEmpty()) {

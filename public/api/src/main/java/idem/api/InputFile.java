@@ -6,7 +6,7 @@ import java.io.InputStream;
  * Bytes that can be read at any position. It is a value, so an object can keep it, and send it to another or to a task. A file
  * of the run's {@link Input} holds only its name and its bounds, so that costs the same whatever its size.
  */
-public sealed interface InputFile permits HeldFile, StoredFile {
+public sealed interface InputFile permits HeldFile, MarkedFile, StoredFile {
     /** {@return a file that holds {@code content} itself, which must not change afterwards} */
     static InputFile of(String name, byte[] content) {
         return new HeldFile(name, content);
@@ -39,6 +39,24 @@ public sealed interface InputFile permits HeldFile, StoredFile {
      * @throws IllegalArgumentException if any of them is beyond the end
      */
     InputFile range(long position, long length);
+
+    /**
+     * {@return the same file, whose numbers a {@link Table} of CSV reads with this decimal mark and no other}
+     *
+     * @param mark a point or a comma
+     * @throws InvalidInputException if the other one has been declared, as whoever runs the program can do
+     */
+    default InputFile withDecimalMark(char mark) {
+        if (mark != NumberStyle.POINT && mark != NumberStyle.COMMA) {
+            throw new IllegalArgumentException("a decimal mark is a point or a comma, not " + mark);
+        } else if (MarkedFile.markOf(this) == NumberStyle.UNKNOWN) {
+            return new MarkedFile(this, (byte) mark);
+        } else if (MarkedFile.markOf(this) != mark) {
+            throw new InvalidInputException(
+                    name(), "is read with a decimal " + NumberStyle.nameOf((byte) mark) + ", but the other mark is declared for it");
+        }
+        return this;
+    }
 
     /** {@return a buffered stream of its bytes} Its reads come back short only at the end, and it need not be closed. */
     default InputStream stream() {

@@ -1,5 +1,6 @@
 package idem.api;
 
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,17 +15,16 @@ final class NumberStyle {
 
     static final int ALL_COLUMNS = -1;
 
-    /** A day or a code such as 04.10. A spreadsheet writes no number so. */
-    static final Pattern PADDED = Pattern.compile("\\h*+0\\d+\\..*");
+    /** How many rows may show a mark. */
+    static final int SAMPLED_ROWS = 1_000;
 
-    /** A number such as 0,25 or 12,05 or 1.234,5, which unlike 1,2 is hardly a list. */
-    static final Pattern CLEAR_COMMA = Pattern.compile("\\h*+[-+]?(?:0,\\d|\\d++,0|[\\d.]+\\.\\d{3},)\\d+\\h*");
+    /** Such as 1,2,3, beside which 1,2 is a list too. */
+    private static final Pattern LIST = Pattern.compile("\\h*+\\d++(?:,\\d++){2,}+\\h*+");
 
-    private static final int SAMPLED_ROWS = 1_000;
     private static final int MAX_CHARS = 1_100;
     private static final Pattern WITH_POINT = form("\\.", ",");
     private static final Pattern WITH_COMMA = form(",", ".");
-    private static final Pattern MISSING = Pattern.compile("(?i)\\h*+(?:#?n/?a|nan|null|none|\\\\N|-|)\\h*+");
+    private static final Pattern MISSING = Pattern.compile("(?i)\\h*+(?:#?n/?a|nan|[-+]?inf(?:inity)?|null|none|\\\\N|-|)\\h*+");
 
     private NumberStyle() {}
 
@@ -58,18 +58,37 @@ final class NumberStyle {
         return notPoint == notComma ? UNKNOWN : notComma ? POINT : COMMA;
     }
 
-    /** {@return whether a column has a field of this form in the first rows} */
-    static boolean has(CsvScanner rows, int column, Pattern form) {
+    /** {@return whether a number in the first rows can only have a decimal comma, other than in a column of lists} */
+    static boolean showComma(CsvScanner rows) {
+        BitSet withCommas = new BitSet();
+        BitSet withLists = new BitSet();
         try {
             for (int row = 0; row < SAMPLED_ROWS && rows.next(); row++) {
-                if (column < rows.fields() && form.matcher(rows.text(column)).matches()) {
-                    return true;
+                for (int field = 0; field < rows.fields(); field++) {
+                    String text = rows.text(field);
+                    if (needsComma(text)) {
+                        withCommas.set(field);
+                    } else if (LIST.matcher(text).matches() && plain(text, POINT).isEmpty()) {
+                        withLists.set(field);
+                    }
                 }
             }
         } catch (InvalidInputException _) {
             // The broken row is refused when the cursor gets there.
         }
-        return false;
+        withCommas.andNot(withLists);
+        return !withCommas.isEmpty();
+    }
+
+    /** {@return whether {@code text} is a number only if its comma is the decimal mark} */
+    static boolean needsComma(String text) {
+        return text.contains(",")
+                && plain(text, COMMA).isPresent()
+                && plain(text, POINT).isEmpty();
+    }
+
+    static String nameOf(byte mark) {
+        return mark == POINT ? "point" : "comma";
     }
 
     /** {@return the number as Java writes it, if {@code text} is one whose decimal mark is {@code mark}} */

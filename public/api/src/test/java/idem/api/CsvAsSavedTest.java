@@ -75,7 +75,7 @@ class CsvAsSavedTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             x;y/n1.234;1          | nothing shows whether that has decimals or thousands
             x;y/n1,234;1          | nothing shows whether that has decimals or thousands
-            x;y/n1.5;1,5/n1.234;1 | nothing shows whether that has decimals or thousands
+            x;y/n1.5;1/n1,5;1/n1.234;1 | nothing shows whether that has decimals or thousands
             x,y/n"1,234",1        | nothing shows whether that has decimals or thousands
             x,y/n"12,5",1         | with a decimal point, since commas separate the fields
             x,y/n"1,23,4",1       | must be a finite decimal number

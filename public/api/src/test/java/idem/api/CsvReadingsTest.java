@@ -1,5 +1,9 @@
 package idem.api;
 
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -27,6 +31,15 @@ class CsvReadingsTest {
             key;value/nlayers;1,2/nlimit;250,000                  ! t.csv:3: value is "250,000"
             Key;Value/nrate;1,5/nfactor;1.125                     ! t.csv:3: value is "1.125"
             name;value/nlimit;250.000/nversion;4.10/nzone;north   ! t.csv:2: value is "250.000"
+            value/n250.000/n120.000                               ! t.csv:2: value is "250.000"
+            sep=,/nvalue/n1.250                                   ! t.csv:3: value is "1.250"
+            value/n"1,250"                                        ! t.csv:2: value is "1,250"
+            zone,value/n4.10,"1,250"                              ! t.csv:2: value is "1,250"
+            value,share/n"250,000",0.25/n"120,000",1              ! t.csv:2: value is "250,000"
+            day,value,share/n04.10,"1,250",0.5                    ! t.csv:2: value is "1,250"
+            rate,value/n"12,5",1.250/n"0,1",2.500                 ! t.csv:2: value is "1.250"
+            zone,share,value/n4.10,"0,25",250.000                 ! t.csv:2: value is "250.000"
+            key,value/nlimit,250.000/nzone,north/nshare,"0,25"    ! t.csv:2: value is "250.000"
             sep=;/nvalue/n250.000                                 ! t.csv:3: value is "250.000"
             Value, EUR;Zone/n1,5;north/n2,5;south                 ! t.csv:1: either "," or ";" could separate the fields
             Sum of,Value,/nvalue,id,name/n1,2,a                   ! t.csv:1: either this line or line 2 could be the header
@@ -43,12 +56,14 @@ class CsvReadingsTest {
     @CsvSource(delimiter = '!', quoteCharacter = '`', textBlock = """
             key;value/nrate;1,5/nfactor;0.125            ! [1.5, 0.125]
             id;value/n1;1,5/n2;1.234E+05                 ! [1.5, 123400.0]
-            value/n1.125/n2.375                          ! [1.125, 2.375]
+            value/n1.125/n2.5                            ! [1.125, 2.5]
+            value/n250.000/n1.000.000                    ! [250000.0, 1000000.0]
+            zone;value/n4.10;250.000/n4.20;1,5           ! [250000.0, 1.5]
+            zone,value/n4.10,1.000                       ! [1.0]
             zone;value/nnorth;250.000/nsouth;1,5         ! [250000.0, 1.5]
             zone;value/nnorth;250.000/nsouth;1.000.000   ! [250000.0, 1000000.0]
             zone;value/n4.10;1.250/nsouth;0.5            ! [1.25, 0.5]
             zone;value/n4.10;2,5                         ! [2.5]
-            sep=,/nvalue/n1.250                          ! [1.25]
             sep=;/nvalue/n1,5                            ! [1.5]
             "sep=,"/nvalue,a;b/n1,2;3                    ! [1.0]
             value,a;b/n1,2                               ! [1.0]
@@ -57,11 +72,9 @@ class CsvReadingsTest {
             Value/n/nid,value/n1,2                       ! [2.0]
             ,kind,value/n0,value,100/n1,value,250        ! [100.0, 250.0]
             kind,value,/nvalue,1,x/ncost,2,y             ! [1.0, 2.0]
-            value,share/n"250,000",0.25/n"120,000",1     ! [250000.0, 120000.0]
-            perils,value/n"1,2",1.250/n"0,1",2.500       ! [1.25, 2.5]
+            value,share/n"250,000",1/n"1,120,000",1      ! [250000.0, 1120000.0]
             perils,value/n"0,12",1.250/n"1,2,3",2.500    ! [1.25, 2.5]
             share,value/n"0,25",1.250/n"0,5",0.125       ! [1.25, 0.125]
-            day,value,share/n04.10,"1,250",0.5           ! [1250.0]
             value,kind/n1,value/n2,cost                  ! [1.0, 2.0]
             """)
     void readsWhatHasOneReading(String text, String values) {
@@ -69,9 +82,81 @@ class CsvReadingsTest {
         assertThat(Arrays.toString(inSplits(text))).isEqualTo(values);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', quoteCharacter = '`', textBlock = """
+            , ! value/n250.000/n1,5                   ! [250000.0, 1.5]
+            . ! value/n250.000/n"1,250"               ! [250.0, 1250.0]
+            , ! zone,value/n4.10,"1,250"/n4.20,1.000  ! [1.25, 1000.0]
+            . ! share,value/n"0,25",250.000           ! [250.0]
+            , ! key;value/nlimit;250.000              ! [250000.0]
+            , ! zone;value/nnorth;250.000/nsouth;4.10 ! with a decimal comma, as declared
+            . ! zone;value/nnorth;1,5                 ! with a decimal point, as declared
+            , ! zone,value/nnorth,0.5                 ! with a decimal comma, as declared
+            """)
+    void aDeclaredMarkIsTheOnlyOne(char mark, String text, String outcome) {
+        InputFile file = file(text).withDecimalMark(mark);
+        if (outcome.startsWith("[")) {
+            assertThat(Arrays.toString(Table.open(file, "value").numbers("value"))).isEqualTo(outcome);
+            assertThat(Arrays.toString(inSplits(file))).isEqualTo(outcome);
+        } else {
+            assertThatThrownBy(() -> inSplits(file)).hasMessageContaining(outcome);
+        }
+    }
+
+    @Test
+    void twoDeclarationsMustAgree() {
+        InputFile declared = file("value").withDecimalMark(',');
+        assertThat(declared.withDecimalMark(',')).isSameAs(declared);
+        assertThatThrownBy(() -> declared.withDecimalMark('.')).isInstanceOf(InvalidInputException.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, value", "1500, value", "0, value note", "1500, note value", "0, key value"})
+    void whatAWriterWroteReadsBack(int emptyRows, String columns) {
+        List<BigDecimal> amounts = Stream.of("250.000", "-1.125", "0.500", "120.000").map(BigDecimal::new).toList();
+        for (boolean exact : List.of(true, false)) {
+            Column amount = exact ? Column.decimal("value", 9, 3) : Column.float64("value");
+            List<String> names = List.of(columns.split(" "));
+            TableWriter writer = TableWriter.of(
+                    "t.csv",
+                    names.stream().map(name -> name.equals("value") ? amount : Column.text(name)).toArray(Column[]::new));
+            for (int row = -emptyRows; row < amounts.size(); row++) {
+                for (String name : names) {
+                    var _ = !name.equals("value")
+                            ? writer.add("0,25")
+                            : row < 0
+                                    ? writer.addNull()
+                                    : exact ? writer.add(amounts.get(row)) : writer.add(amounts.get(row).doubleValue() + 0.125);
+                }
+                writer.endRow();
+            }
+            List<BigDecimal> read = new ArrayList<>();
+            for (Table rows = Table.open(InputFile.of("t.csv", writer.finish())); rows.next(); ) {
+                if (!rows.isEmpty("value")) {
+                    read.add(exact ? rows.decimal("value") : BigDecimal.valueOf(rows.number("value") - 0.125).setScale(3));
+                }
+            }
+            assertThat(read).isEqualTo(amounts);
+        }
+    }
+
+    @Test
+    void aWriterAddsAnExponentOnlyWhereAReaderNeedsOne() {
+        assertThat(written(1.125, 2.375)).isEqualTo("value\n1.125E0\n2.375\n");
+        assertThat(written(0.5, 2.375)).isEqualTo("value\n0.5\n2.375\n");
+        Table rows = Table.open(file(written(1.125, 2.375, Double.NEGATIVE_INFINITY)));
+        assertThat(rows.next() && rows.next() && rows.number("value") == 2.375).isTrue();
+    }
+
+    private static String written(double... values) {
+        TableWriter writer = TableWriter.of("t.csv", Column.float64("value"));
+        Arrays.stream(values).forEach(value -> writer.add(value).endRow());
+        return new String(writer.finish(), UTF_8);
+    }
+
     @Test
     void aWholeNumberTakesNoMarkFromAnotherColumn() {
-        for (String text : new String[] {"zone;n/n4.10;1.000", "zone,n/n4.10,1.000/nsouth,2"}) {
+        for (String text : new String[] {"zone;n/n4.10;1.000", "zone,n/n4.10,\"1,000\"", "n/n1.000"}) {
             assertThatThrownBy(() -> Table.open(file(text)).longIntegers("n"))
                     .hasMessageContaining("decimals or thousands");
         }
@@ -125,7 +210,11 @@ class CsvReadingsTest {
     }
 
     private static double[] inSplits(String text) {
-        return Table.splits(file(text), 1, "value").stream()
+        return inSplits(file(text));
+    }
+
+    private static double[] inSplits(InputFile file) {
+        return Table.splits(file, 1, "value").stream()
                 .flatMapToDouble(split -> Arrays.stream(Table.open(split).numbers("value")))
                 .toArray();
     }

@@ -1,5 +1,6 @@
 package idem.verifier;
 
+import idem.verifier.graph.SentTrees;
 import idem.api.Input;
 import idem.api.InvalidInputException;
 import idem.api.Program;
@@ -118,10 +119,12 @@ public final class Verifier {
 
     private void judgeSpawns(CheckedCode code, ProgramLoader loader, Interfaces interfaces) {
         Spawns spawns = new Spawns(loader, interfaces);
-        code.classes().keySet().stream()
+        List<byte[]> classFiles = code.classes().keySet().stream()
                 .map(source::classFile)
                 .filter(Objects::nonNull)
-                .forEach(classFile -> spawns.judge(classFile, code::reaches));
+                .toList();
+        classFiles.forEach(classFile -> spawns.judge(classFile, code::reaches));
+        classFiles.forEach(classFile -> SentTrees.judge(classFile, code::reaches, interfaces));
     }
 
     private CheckedProgram checkAll() {

@@ -363,6 +363,54 @@ final class TravellingOrders {
         }
     }
 
+    @Ends("refused: not-a-value")
+    public static final class LambdaInPlainSight extends Voyage {
+        @Override
+        Object make(Port port) {
+            return port.tally(new TreeSet<>(Comparator.comparing(String::length).reversed()));
+        }
+    }
+
+    @Ends("refused: not-a-value")
+    public static final class LambdaForATask extends Voyage {
+        @Override
+        Object make(Port port) {
+            Set<String> words = new TreeSet<>(String::compareToIgnoreCase);
+            return Idem.task((Set<String> sent) -> sent.size(), words);
+        }
+    }
+
+    @Ends("refused: not-a-value")
+    public static final class LambdaInAReply extends Voyage {
+        interface Sorter {
+            Future<Map<String, Integer>> sort();
+        }
+
+        static final class ByLengths implements Sorter {
+            @Override
+            public Future<Map<String, Integer>> sort() {
+                Map<String, Integer> sorted = new TreeMap<>(Comparator.comparingInt(String::length));
+                sorted.put("USD", 1);
+                return Future.of(sorted);
+            }
+        }
+
+        @Override
+        Object make(Port port) {
+            return Idem.spawn(Sorter.class, (Integer _) -> new ByLengths(), 0).sort();
+        }
+    }
+
+    @Ends("log = [USD, euro]")
+    public static final class LambdaThatStaysHome extends Voyage {
+        @Override
+        Object make(Port port) {
+            Set<String> words = new TreeSet<>(Comparator.comparing(String::length));
+            words.addAll(WORDS);
+            return port.tally(new LinkedHashSet<>(Future.of(words).get())).get();
+        }
+    }
+
     @Ends("log = [comparator, comparator, comparator, comparator, class, class, class, values, values, values]")
     @SuppressWarnings({"unchecked", "rawtypes"})
     public static final class WhatCannotTravel extends Voyage {

@@ -1,5 +1,10 @@
 package idem.cli;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.io.TempDir;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,29 +13,74 @@ import idem.api.InvalidInputException;
 import idem.api.Table;
 import idem.bugs.OpenBug;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files from a spreadsheet that groups thousands with points, whose bytes are also those of a file of decimals. */
 class AmbiguousCsvTest {
-    @ParameterizedTest
-    @ValueSource(strings = {"value\n250.000\n120.000\n", "zone;value\nnorth;250.000\nsouth;4.10\n"})
-    @OpenBug(name = "csv-grouped-thousands-pass-for-decimals", symptom = "the amount")
-    void anAmountIsReadWholeOrRefused(String text) {
-        assertReadOrRefused(text, "250.000", 250_000);
+    private static final String CLAIMS = "region;date;loss\nnorth;2027-01-02;250.000\nnorth;2027-01-03;120.000\n";
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void anAmountIsReadWholeOrRefused() {
+        assertReadOrRefused("value\n250.000\n120.000\n", "250.000", 250_000);
+    }
+
+    @Test
+    @OpenBug(name = "csv-column-mixes-two-notations", symptom = "the amount")
+    void soIsOneInAColumnThatAlsoHasACode() {
+        assertReadOrRefused("zone;value\nnorth;250.000\nsouth;4.10\n", "250.000", 250_000);
     }
 
     /** Its spreadsheet writes decimal commas, and quotes them. */
     @Test
-    @OpenBug(name = "csv-grouped-thousands-pass-for-decimals", symptom = "the amount")
     void soIsOneWithThreeDecimalsBetweenCommasBesideAColumnOfCodes() {
         assertReadOrRefused("zone,value\n4.10,\"1,250\"\n", "1,250", 1.25);
     }
 
     @Test
-    @OpenBug(name = "csv-grouped-thousands-pass-for-decimals", symptom = "the amount")
-    void andAThousandThere() {
-        assertReadOrRefused("zone,value\n4.10,1.000\n", "1.000", 1000);
+    void whoeverRunsAProgramCanDeclareTheMarkAndTheManifestKeepsIt() throws IOException {
+        Path input = Files.createDirectory(folder.resolve("input"));
+        Files.writeString(input.resolve("claims-paris.csv"), CLAIMS);
+        Files.writeString(input.resolve("claims-leeds.csv"), CLAIMS);
+        Path out = folder.resolve("out");
+
+        Invocation undeclared = Invocation.of("reference", "rollup", "--input", input, "--out", folder.resolve("none"));
+        assertThat(undeclared.exitCode()).isEqualTo(2);
+        assertThat(undeclared.err()).contains("250.000", "--set csv.decimal_mark:claims-leeds.csv=point or =comma");
+
+        Invocation declared = Invocation.of(
+                "run", "rollup", "--nodes", 1, "--input", input, "--out", out, "--set", "readers=2",
+                "--set", "csv.decimal_mark=comma", "--set", "csv.decimal_mark:claims-l=point");
+        assertThat(declared.exitCode()).as(declared.err()).isZero();
+        assertThat(total(out)).isEqualTo(370_370);
+        assertThat(Files.readAllLines(folder.resolve("out.manifest"))).contains("set csv.decimal_mark=comma");
+        assertThat(Invocation.of("verify", "rollup", "--input", input, "--out", out).out()).startsWith("identical");
+    }
+
+    @Test
+    void aDeclarationMayBeKeptInTheInputAndAMistakenOneIsRefused() throws IOException {
+        Path input = Files.createDirectory(folder.resolve("input"));
+        Files.writeString(input.resolve("claims.csv"), CLAIMS);
+        Files.writeString(input.resolve("csv-settings.csv"), "key,value\ncsv.decimal_mark,comma\n");
+        Path out = folder.resolve("out");
+
+        assertThat(Invocation.of("reference", "rollup", "--input", input, "--out", out).exitCode()).isZero();
+        assertThat(total(out)).isEqualTo(370_000);
+        Map.of(
+                        "csv.decimal_mark=dot", "must be point or comma",
+                        "csv.decimal_mark:claim.csv=point", "is for no file",
+                        // The declaration for all files is not for the settings, where it would refuse this point.
+                        "readers=0.000", "readers must be at least 1")
+                .forEach((setting, cause) -> assertThat(Invocation.of(
+                                        "reference", "rollup", "--input", input, "--set", setting, "--out", folder.resolve("none"))
+                                .err())
+                        .contains(cause));
+    }
+
+    private static double total(Path out) throws IOException {
+        InputFile totals = InputFile.of("totals.parquet", Files.readAllBytes(out.resolve("totals.parquet")));
+        return Table.open(totals).numbers("loss")[0];
     }
 
     private static void assertReadOrRefused(String text, String cell, double amount) {

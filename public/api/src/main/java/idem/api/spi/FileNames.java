@@ -16,8 +16,13 @@ public final class FileNames {
             }
         }
         return files.stream()
-                .filter(file -> spellings.stream().anyMatch(file::equalsIgnoreCase))
+                .filter(file -> isSpelling(file, name))
                 .toList();
+    }
+
+    /** {@return whether {@code file} is {@code name} in any capitals, perhaps with {@code .gz} added} */
+    public static boolean isSpelling(String file, String name) {
+        return file.equalsIgnoreCase(name) || file.equalsIgnoreCase(name + ".gz");
     }
 
     /** {@return the one match, or {@code name} itself if there is none} */

@@ -5,6 +5,10 @@ public final class Misuse {
     /** How many levels a value may nest. The limit makes a cyclic value an error rather than a stack overflow. */
     public static final int MAX_VALUE_DEPTH = 500;
 
+    /** What to do about a sorted set or map whose comparator is not a value. */
+    public static final String FOR_A_COMPARATOR = "make the comparator a record or an enum, or the keys Comparable, or send"
+            + " a LinkedHashMap or LinkedHashSet of the content";
+
     private static final int MOST_FRAMES_PER_LEVEL = 16;
 
     private Misuse() {}
@@ -55,8 +59,7 @@ public final class Misuse {
 
     /** {@return the exception for a sorted set or map that is sent, and whose comparator can't go with it} */
     public static RuntimeException comparatorIsNoValue() {
-        return inValue("a sorted map or set can't travel with this comparator; make the comparator a record or an enum,"
-                + " or the keys Comparable, or send a LinkedHashMap or LinkedHashSet of its content");
+        return inValue("a sorted map or set can't travel with this comparator; " + FOR_A_COMPARATOR);
     }
 
     /** {@return the exception for a view that is sent, and leaves its lookups to a set or map of the program's own class} */

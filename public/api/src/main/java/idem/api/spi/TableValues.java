@@ -14,6 +14,7 @@ public final class TableValues {
     public static final List<String> NAMES = List.of(
             "idem.api.InputFile",
             "idem.api.HeldFile",
+            "idem.api.MarkedFile",
             STORED_FILE,
             "idem.api.Split",
             "idem.api.CsvSplit",

@@ -32,6 +32,11 @@ public final class Interfaces {
     private static final int MOST_REQUESTS_AND_PARAMETERS = 1_500;
 
     private final Set<List<Class<?>>> judged = new HashSet<>();
+
+    /** Each request's name and descriptor, after the name of its interface, and after that of a class that serves it. */
+    private final Set<List<String>> requests = new HashSet<>();
+
+    private final Set<List<String>> served = new HashSet<>();
     private final List<Refusal> refusals = new ArrayList<>();
 
     /** {@return whether the interface has more requests than the engine can generate code for} */
@@ -45,6 +50,16 @@ public final class Interfaces {
 
     public List<Refusal> refusals() {
         return refusals;
+    }
+
+    /** Says whether a method, by its name and descriptor, is a request of an interface that has been judged. */
+    boolean isRequest(String internalName, String signature) {
+        return requests.contains(List.of(internalName.replace('/', '.'), signature));
+    }
+
+    /** Says the same of a method of the class behind such an interface. */
+    boolean isServedBy(String internalName, String signature) {
+        return served.contains(List.of(internalName.replace('/', '.'), signature));
     }
 
     /** Judges the objects of a graph. */
@@ -81,6 +96,9 @@ public final class Interfaces {
             boolean request = Modifier.isAbstract(method.getModifiers()) && !OF_OBJECT.contains(signature(method));
             if (request && !(merged && OF_MERGED.contains(signature(method)))) {
                 judgeRequest(method, merged, bindings, location);
+                String signature = method.getName() + org.objectweb.asm.Type.getMethodDescriptor(method);
+                requests.add(List.of(type.getName(), signature));
+                served.add(List.of(behind.getName(), signature));
             }
         }
         if (merged) {

@@ -77,18 +77,18 @@ record SpawnSite(
                         && handle.getName().equals(name));
     }
 
-    private static boolean isSpawn(String owner, String name) {
+    static boolean isSpawn(String owner, String name) {
         return owner.equals(IDEM) && (name.equals(SPAWN) || name.equals(TASK));
     }
 
-    private static List<AbstractInsnNode> producers(MethodNode method, Frame<SourceValue> frame, int fromTop) {
+    static List<AbstractInsnNode> producers(MethodNode method, Frame<SourceValue> frame, int fromTop) {
         Set<AbstractInsnNode> producers = frame.getStack(frame.getStackSize() - fromTop).insns;
         return producers.stream()
                 .sorted(Comparator.comparingInt(method.instructions::indexOf))
                 .toList();
     }
 
-    private static Frame<SourceValue>[] frames(ClassNode owner, MethodNode method) {
+    static Frame<SourceValue>[] frames(ClassNode owner, MethodNode method) {
         SourceInterpreter throughVariables = new SourceInterpreter(Opcodes.ASM9) {
             @Override
             public SourceValue copyOperation(AbstractInsnNode instruction, SourceValue value) {
@@ -108,7 +108,7 @@ record SpawnSite(
         }
     }
 
-    private static String locationOf(ClassNode owner, AbstractInsnNode instruction) {
+    static String locationOf(ClassNode owner, AbstractInsnNode instruction) {
         for (AbstractInsnNode at = instruction; at != null && owner.sourceFile != null; at = at.getPrevious()) {
             if (at instanceof LineNumberNode line) {
                 return owner.sourceFile + ":" + line.line;

@@ -1,5 +1,7 @@
 package idem.verifier.wiring;
 
+import idem.api.spi.DecimalMarks;
+import org.jspecify.annotations.Nullable;
 import idem.api.Input;
 import idem.api.InputFile;
 import idem.api.spi.FileNames;
@@ -36,11 +38,14 @@ final class WiringInput extends Anonymous implements Input, InputReader {
     private final Map<String, FileContent> opened = new ConcurrentHashMap<>();
     private final SortedMap<String, FileContent> handedOver = new TreeMap<>();
     private final AtomicLong allowedBytes = new AtomicLong();
+    private @Nullable DecimalMarks decimalMarks;
 
     WiringInput(Input files, WiringActivity activity, WiringRun.Listener listener) {
         super("input");
         this.files = files;
-        names = List.copyOf(files.files());
+        names = files.files().stream()
+                .filter(name -> !FileNames.isSpelling(name, DecimalMarks.FILE))
+                .toList();
         names.forEach(name -> namesInAnyCapitals
                 .computeIfAbsent(name, _ -> new ArrayList<>(1))
                 .add(name));
@@ -68,7 +73,7 @@ final class WiringInput extends Anonymous implements Input, InputReader {
     @Override
     public InputFile file(String name) {
         String found = FileNames.choose(spellingsOf(name), name);
-        return InputReader.file(found, opened.computeIfAbsent(found, this::open).size());
+        return decimalMarks().applyTo(InputReader.file(found, opened.computeIfAbsent(found, this::open).size()));
     }
 
     @Override
@@ -93,6 +98,16 @@ final class WiringInput extends Anonymous implements Input, InputReader {
 
     RunInput handedOver() {
         return new RunInput(handedOver);
+    }
+
+    private DecimalMarks decimalMarks() {
+        if (decimalMarks == null) {
+            String table = FileNames.choose(files.files(), DecimalMarks.FILE);
+            decimalMarks = files.has(table)
+                    ? new DecimalMarks(fromHost(table, () -> files.file(table)), names)
+                    : new DecimalMarks();
+        }
+        return decimalMarks;
     }
 
     private List<String> spellingsOf(String name) {

@@ -1,7 +1,8 @@
 package idem.cli.program;
 
+import idem.api.spi.DecimalMarks;
+import idem.api.spi.FileNames;
 import idem.api.Csv;
-import idem.api.InputFile;
 import idem.api.InvalidInputException;
 import idem.cli.command.CommandException;
 import idem.cluster.transport.Sha256;
@@ -21,7 +22,8 @@ import java.util.stream.Stream;
 
 /**
  * An input whose {@code settings.csv} has the values of {@code --set} in place of its own. Its other rows and columns stay, and
- * so does its separator, which says how its numbers are written.
+ * so does its separator, which says how its numbers are written. Decimal marks are no business of the program's, so they
+ * go to {@link DecimalMarks#FILE} in the same way.
  */
 public final class SettingsOverlay implements RandomAccessInput {
     private static final String FILE = "settings.csv";
@@ -31,7 +33,7 @@ public final class SettingsOverlay implements RandomAccessInput {
     private final RandomAccessInput base;
     private final boolean takesKeysLiterally;
     private final List<String> files;
-    private final byte[] table;
+    private final Map<String, byte[]> tables = new TreeMap<>();
 
     public SettingsOverlay(RandomAccessInput base, Map<String, String> settings) {
         this(base, settings, false);
@@ -40,13 +42,14 @@ public final class SettingsOverlay implements RandomAccessInput {
     private SettingsOverlay(RandomAccessInput base, Map<String, String> settings, boolean takesKeysLiterally) {
         this.base = base;
         this.takesKeysLiterally = takesKeysLiterally;
-        Optional<InputFile> own = base.has(FILE) ? Optional.of(base.file(FILE)) : Optional.empty();
-        files = Stream.concat(
-                        base.files().stream().filter(file -> own.isEmpty() || !isSpellingOfSettings(file)),
-                        Stream.of(FILE))
+        settings.entrySet().stream()
+                .collect(Collectors.groupingBy(
+                        setting -> DecimalMarks.isKey(setting.getKey().strip()) ? DecimalMarks.FILE : FILE,
+                        Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first, LinkedHashMap::new)))
+                .forEach((name, rows) -> tables.put(name, merge(name, rows).getBytes(StandardCharsets.UTF_8)));
+        files = Stream.concat(base.files().stream().filter(file -> !isReplaced(file)), tables.keySet().stream())
                 .sorted()
                 .toList();
-        table = merge(own, settings).getBytes(StandardCharsets.UTF_8);
     }
 
     /**
@@ -56,7 +59,7 @@ public final class SettingsOverlay implements RandomAccessInput {
     static Optional<SettingsOverlay> literal(
             RandomAccessInput base, Map<String, String> settings, Map<String, String> recordedHashes) {
         return Optional.of(new SettingsOverlay(base, settings, true))
-                .filter(overlay -> Sha256.of(overlay.table).equals(recordedHashes.get(FILE)));
+                .filter(overlay -> overlay.hashes(Map.of()).entrySet().stream().allMatch(recordedHashes.entrySet()::contains));
     }
 
     @Override
@@ -66,22 +69,22 @@ public final class SettingsOverlay implements RandomAccessInput {
 
     @Override
     public FileContent open(String file) {
-        return file.equals(FILE) ? FileContent.of(table) : base.open(file);
+        return tables.containsKey(file) ? FileContent.of(tables.get(file)) : base.open(file);
     }
 
     /** Turns the hashes of the base's files into those of what a program sees. */
     SortedMap<String, String> hashes(Map<String, String> ofBase) {
         SortedMap<String, String> hashes = new TreeMap<>(ofBase);
         hashes.keySet().retainAll(files);
-        hashes.put(FILE, Sha256.of(table));
+        tables.forEach((name, table) -> hashes.put(name, Sha256.of(table)));
         return hashes;
     }
 
-    private static boolean isSpellingOfSettings(String file) {
-        return file.equalsIgnoreCase(FILE) || file.equalsIgnoreCase(FILE + ".gz");
+    private boolean isReplaced(String file) {
+        return tables.keySet().stream().anyMatch(name -> FileNames.isSpelling(file, name));
     }
 
-    private String merge(Optional<InputFile> own, Map<String, String> settings) {
+    private String merge(String name, Map<String, String> settings) {
         List<String> columns = List.of(KEY, VALUE);
         List<Map<String, String>> rows = new ArrayList<>();
         Map<String, Map<String, String>> wanted = new LinkedHashMap<>();
@@ -93,8 +96,8 @@ public final class SettingsOverlay implements RandomAccessInput {
         Map<String, Map<String, String>> unused = new LinkedHashMap<>(wanted);
         Map<String, InvalidInputException> misspelt = new HashMap<>();
         char separator = ',';
-        if (own.isPresent()) {
-            Csv csv = Csv.open(base, FILE, KEY, VALUE);
+        if (base.has(name)) {
+            Csv csv = Csv.open(base, name, KEY, VALUE);
             separator = csv.separator();
             columns = Stream.concat(
                             columns.stream(),
