@@ -223,8 +223,8 @@ public final class Csv extends Table {
             if (withPoint.isEmpty()) {
                 throw mustBe(
                         column,
-                        rule + " with a decimal point, since commas separate the fields (or "
-                                + declaring("comma") + ")");
+                        rule + " with a decimal point, since commas separate the fields (or " + declaring("comma")
+                                + ")");
             }
             // Only its own column can say that the comma in "1,250" groups thousands.
             boolean doubtful = withComma.isPresent() && (text.contains(",") || hasDecimalCommas());

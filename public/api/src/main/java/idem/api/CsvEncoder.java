@@ -92,7 +92,9 @@ final class CsvEncoder implements TableWriter.Encoder {
     private boolean hasTextWithDecimalComma(List<Values> columns, int rows) {
         for (int at = 0; at < fields.size(); at++) {
             Field field = fields.get(at);
-            for (int row = 0; field.kind() == Kind.TEXT && row < Math.min(rows, NumberStyle.SAMPLED_ROWS - rowsWritten); row++) {
+            for (int row = 0;
+                    field.kind() == Kind.TEXT && row < Math.min(rows, NumberStyle.SAMPLED_ROWS - rowsWritten);
+                    row++) {
                 if (NumberStyle.needsComma(columns.get(at).text(row, field))) {
                     return true;
                 }

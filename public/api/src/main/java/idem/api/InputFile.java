@@ -53,7 +53,9 @@ public sealed interface InputFile permits HeldFile, MarkedFile, StoredFile {
             return new MarkedFile(this, (byte) mark);
         } else if (MarkedFile.markOf(this) != mark) {
             throw new InvalidInputException(
-                    name(), "is read with a decimal " + NumberStyle.nameOf((byte) mark) + ", but the other mark is declared for it");
+                    name(),
+                    "is read with a decimal " + NumberStyle.nameOf((byte) mark)
+                            + ", but the other mark is declared for it");
         }
         return this;
     }

@@ -24,7 +24,8 @@ final class NumberStyle {
     private static final int MAX_CHARS = 1_100;
     private static final Pattern WITH_POINT = form("\\.", ",");
     private static final Pattern WITH_COMMA = form(",", ".");
-    private static final Pattern MISSING = Pattern.compile("(?i)\\h*+(?:#?n/?a|nan|[-+]?inf(?:inity)?|null|none|\\\\N|-|)\\h*+");
+    private static final Pattern MISSING =
+            Pattern.compile("(?i)\\h*+(?:#?n/?a|nan|[-+]?inf(?:inity)?|null|none|\\\\N|-|)\\h*+");
 
     private NumberStyle() {}
 
@@ -68,7 +69,8 @@ final class NumberStyle {
                     String text = rows.text(field);
                     if (needsComma(text)) {
                         withCommas.set(field);
-                    } else if (LIST.matcher(text).matches() && plain(text, POINT).isEmpty()) {
+                    } else if (LIST.matcher(text).matches()
+                            && plain(text, POINT).isEmpty()) {
                         withLists.set(field);
                     }
                 }

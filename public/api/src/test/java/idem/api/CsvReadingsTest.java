@@ -1,14 +1,14 @@
 package idem.api;
 
-import java.math.BigDecimal;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -96,7 +96,8 @@ class CsvReadingsTest {
     void aDeclaredMarkIsTheOnlyOne(char mark, String text, String outcome) {
         InputFile file = file(text).withDecimalMark(mark);
         if (outcome.startsWith("[")) {
-            assertThat(Arrays.toString(Table.open(file, "value").numbers("value"))).isEqualTo(outcome);
+            assertThat(Arrays.toString(Table.open(file, "value").numbers("value")))
+                    .isEqualTo(outcome);
             assertThat(Arrays.toString(inSplits(file))).isEqualTo(outcome);
         } else {
             assertThatThrownBy(() -> inSplits(file)).hasMessageContaining(outcome);
@@ -113,27 +114,37 @@ class CsvReadingsTest {
     @ParameterizedTest
     @CsvSource({"0, value", "1500, value", "0, value note", "1500, note value", "0, key value"})
     void whatAWriterWroteReadsBack(int emptyRows, String columns) {
-        List<BigDecimal> amounts = Stream.of("250.000", "-1.125", "0.500", "120.000").map(BigDecimal::new).toList();
+        List<BigDecimal> amounts = Stream.of("250.000", "-1.125", "0.500", "120.000")
+                .map(BigDecimal::new)
+                .toList();
         for (boolean exact : List.of(true, false)) {
             Column amount = exact ? Column.decimal("value", 9, 3) : Column.float64("value");
             List<String> names = List.of(columns.split(" "));
             TableWriter writer = TableWriter.of(
                     "t.csv",
-                    names.stream().map(name -> name.equals("value") ? amount : Column.text(name)).toArray(Column[]::new));
+                    names.stream()
+                            .map(name -> name.equals("value") ? amount : Column.text(name))
+                            .toArray(Column[]::new));
             for (int row = -emptyRows; row < amounts.size(); row++) {
                 for (String name : names) {
                     var _ = !name.equals("value")
                             ? writer.add("0,25")
                             : row < 0
                                     ? writer.addNull()
-                                    : exact ? writer.add(amounts.get(row)) : writer.add(amounts.get(row).doubleValue() + 0.125);
+                                    : exact
+                                            ? writer.add(amounts.get(row))
+                                            : writer.add(amounts.get(row).doubleValue() + 0.125);
                 }
                 writer.endRow();
             }
             List<BigDecimal> read = new ArrayList<>();
             for (Table rows = Table.open(InputFile.of("t.csv", writer.finish())); rows.next(); ) {
                 if (!rows.isEmpty("value")) {
-                    read.add(exact ? rows.decimal("value") : BigDecimal.valueOf(rows.number("value") - 0.125).setScale(3));
+                    read.add(
+                            exact
+                                    ? rows.decimal("value")
+                                    : BigDecimal.valueOf(rows.number("value") - 0.125)
+                                            .setScale(3));
                 }
             }
             assertThat(read).isEqualTo(amounts);

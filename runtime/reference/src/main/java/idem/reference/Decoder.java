@@ -1,10 +1,8 @@
 package idem.reference;
 
-import idem.verifier.runtime.KeyOrder;
-import java.util.AbstractMap;
-import java.util.Objects;
 import idem.api.Future;
 import idem.api.RequestFailedException;
+import idem.verifier.runtime.KeyOrder;
 import idem.verifier.runtime.StableMap;
 import idem.verifier.runtime.StableSet;
 import java.lang.reflect.Array;
@@ -13,11 +11,13 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;

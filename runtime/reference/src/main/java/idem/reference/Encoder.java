@@ -1,11 +1,11 @@
 package idem.reference;
 
-import idem.verifier.runtime.KeyOrder;
 import idem.api.RequestFailedException;
 import idem.api.spi.Misuse;
 import idem.api.spi.NamedFuture;
 import idem.api.spi.Ready;
 import idem.verifier.program.ValueTooLargeError;
+import idem.verifier.runtime.KeyOrder;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.math.BigDecimal;

@@ -1,6 +1,5 @@
 package idem.verifier;
 
-import idem.verifier.graph.SentTrees;
 import idem.api.Input;
 import idem.api.InvalidInputException;
 import idem.api.Program;
@@ -10,6 +9,7 @@ import idem.verifier.graph.Interfaces;
 import idem.verifier.graph.Node;
 import idem.verifier.graph.Publishers;
 import idem.verifier.graph.Senders;
+import idem.verifier.graph.SentTrees;
 import idem.verifier.graph.Spawns;
 import idem.verifier.heap.StaticObjects;
 import idem.verifier.input.RecordedInput;

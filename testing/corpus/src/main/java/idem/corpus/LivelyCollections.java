@@ -1,11 +1,11 @@
 package idem.corpus;
 
-import java.util.AbstractMap;
 import idem.api.Future;
 import idem.api.Merged;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
+import java.util.AbstractMap;
 import java.util.AbstractSet;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -143,7 +143,9 @@ final class TravellingOrders {
                     List.of(Peril.HAIL, Peril.WIND));
             perils.add(EnumSet.of(Peril.HAIL), List.of(Peril.FLOOD, Peril.WIND), true);
             Trials<DayOfWeek> days = Trials.of(
-                    List.of(() -> new EnumMap<>(DayOfWeek.class)), List.of(), List.of(DayOfWeek.FRIDAY, DayOfWeek.MONDAY));
+                    List.of(() -> new EnumMap<>(DayOfWeek.class)),
+                    List.of(),
+                    List.of(DayOfWeek.FRIDAY, DayOfWeek.MONDAY));
             days.add(EnumSet.noneOf(DayOfWeek.class), List.of(DayOfWeek.FRIDAY, DayOfWeek.MONDAY), true);
             return new Cargo(
                     wordTrials(),
@@ -191,8 +193,8 @@ final class TravellingOrders {
         List<String> outcomes() {
             List<String> outcomes = new ArrayList<>();
             List.of(words, amounts, perils, days, periods).forEach(trials -> outcomes.addAll(trials.outcomes()));
-            numbers.forEach(number -> outcomes.add(number.map(Double::doubleToRawLongBits) + " "
-                    + number.map(sign -> Math.copySign(1, sign))));
+            numbers.forEach(number -> outcomes.add(
+                    number.map(Double::doubleToRawLongBits) + " " + number.map(sign -> Math.copySign(1, sign))));
             return outcomes;
         }
 

@@ -1,10 +1,5 @@
 package idem.cli;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Map;
-import org.junit.jupiter.api.io.TempDir;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,7 +7,12 @@ import idem.api.InputFile;
 import idem.api.InvalidInputException;
 import idem.api.Table;
 import idem.bugs.OpenBug;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Files from a spreadsheet that groups thousands with points, whose bytes are also those of a file of decimals. */
 class AmbiguousCsvTest {
@@ -50,12 +50,26 @@ class AmbiguousCsvTest {
         assertThat(undeclared.err()).contains("250.000", "--set csv.decimal_mark:claims-leeds.csv=point or =comma");
 
         Invocation declared = Invocation.of(
-                "run", "rollup", "--nodes", 1, "--input", input, "--out", out, "--set", "readers=2",
-                "--set", "csv.decimal_mark=comma", "--set", "csv.decimal_mark:claims-l=point");
+                "run",
+                "rollup",
+                "--nodes",
+                1,
+                "--input",
+                input,
+                "--out",
+                out,
+                "--set",
+                "readers=2",
+                "--set",
+                "csv.decimal_mark=comma",
+                "--set",
+                "csv.decimal_mark:claims-l=point");
         assertThat(declared.exitCode()).as(declared.err()).isZero();
         assertThat(total(out)).isEqualTo(370_370);
         assertThat(Files.readAllLines(folder.resolve("out.manifest"))).contains("set csv.decimal_mark=comma");
-        assertThat(Invocation.of("verify", "rollup", "--input", input, "--out", out).out()).startsWith("identical");
+        assertThat(Invocation.of("verify", "rollup", "--input", input, "--out", out)
+                        .out())
+                .startsWith("identical");
     }
 
     @Test
@@ -65,7 +79,9 @@ class AmbiguousCsvTest {
         Files.writeString(input.resolve("csv-settings.csv"), "key,value\ncsv.decimal_mark,comma\n");
         Path out = folder.resolve("out");
 
-        assertThat(Invocation.of("reference", "rollup", "--input", input, "--out", out).exitCode()).isZero();
+        assertThat(Invocation.of("reference", "rollup", "--input", input, "--out", out)
+                        .exitCode())
+                .isZero();
         assertThat(total(out)).isEqualTo(370_000);
         Map.of(
                         "csv.decimal_mark=dot", "must be point or comma",
@@ -73,7 +89,14 @@ class AmbiguousCsvTest {
                         // The declaration for all files is not for the settings, where it would refuse this point.
                         "readers=0.000", "readers must be at least 1")
                 .forEach((setting, cause) -> assertThat(Invocation.of(
-                                        "reference", "rollup", "--input", input, "--set", setting, "--out", folder.resolve("none"))
+                                        "reference",
+                                        "rollup",
+                                        "--input",
+                                        input,
+                                        "--set",
+                                        setting,
+                                        "--out",
+                                        folder.resolve("none"))
                                 .err())
                         .contains(cause));
     }

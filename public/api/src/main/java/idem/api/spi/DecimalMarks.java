@@ -55,7 +55,8 @@ public final class DecimalMarks {
     public InputFile applyTo(InputFile file) {
         boolean isSettings = FileNames.isSpelling(file.name(), PROGRAMS_SETTINGS);
         return byPrefix.descendingMap().entrySet().stream()
-                .filter(mark -> mark.getKey().isEmpty() ? !isSettings : file.name().startsWith(mark.getKey()))
+                .filter(mark ->
+                        mark.getKey().isEmpty() ? !isSettings : file.name().startsWith(mark.getKey()))
                 .findFirst()
                 .map(mark -> file.withDecimalMark(mark.getValue()))
                 .orElse(file);

@@ -15,9 +15,7 @@ public final class FileNames {
                 return List.of(spelling);
             }
         }
-        return files.stream()
-                .filter(file -> isSpelling(file, name))
-                .toList();
+        return files.stream().filter(file -> isSpelling(file, name)).toList();
     }
 
     /** {@return whether {@code file} is {@code name} in any capitals, perhaps with {@code .gz} added} */

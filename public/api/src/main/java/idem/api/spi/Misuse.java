@@ -6,8 +6,9 @@ public final class Misuse {
     public static final int MAX_VALUE_DEPTH = 500;
 
     /** What to do about a sorted set or map whose comparator is not a value. */
-    public static final String FOR_A_COMPARATOR = "make the comparator a record or an enum, or the keys Comparable, or send"
-            + " a LinkedHashMap or LinkedHashSet of the content";
+    public static final String FOR_A_COMPARATOR =
+            "make the comparator a record or an enum, or the keys Comparable, or send"
+                    + " a LinkedHashMap or LinkedHashSet of the content";
 
     private static final int MOST_FRAMES_PER_LEVEL = 16;
 
@@ -64,8 +65,9 @@ public final class Misuse {
 
     /** {@return the exception for a view that is sent, and leaves its lookups to a set or map of the program's own class} */
     public static RuntimeException ownTable() {
-        return inValue("a view of a map or set of the program's own class can't travel, since its copy would not have that"
-                + " class's methods; send a LinkedHashMap or LinkedHashSet of its content");
+        return inValue(
+                "a view of a map or set of the program's own class can't travel, since its copy would not have that"
+                        + " class's methods; send a LinkedHashMap or LinkedHashSet of its content");
     }
 
     /** {@return the exception for a collection that is sent, and yields more or fewer elements than it claims} */

@@ -239,9 +239,7 @@ public final class SharedParts {
                 }
             } else if (mayBePart(tag)) {
                 return findOrDecode(values, in);
-            } else if (Values.isSetOrMap(tag)
-                    || tag == Values.READY_FUTURE
-                    || Values.isNamedFuture(tag)) {
+            } else if (Values.isSetOrMap(tag) || tag == Values.READY_FUTURE || Values.isNamedFuture(tag)) {
                 privateParts++;
             }
             return values.decode(in);

@@ -126,7 +126,7 @@ class ValuesTest {
         assertThat(tapeOf(new BigDecimal("2.56")).written()).containsExactly(11, 2, 2, 0x0001);
         assertThat(tapeOf(Float.intBitsToFloat(0xFFC00001)).written()).containsExactly(7, 0x7FC00000);
         assertThat(tapeOf(Map.of(1, Optional.empty())).written()).containsExactly(17, 1, 5, 1, 18, 0);
-        assertThat(tapeOf(new TreeSet<>(Set.of(7))).written())
+        assertThat(tapeOf(new TreeSet<>(List.of(7))).written())
                 .containsExactly(33, 15, 1, 9, 6, 0x006f0073, 0x00740072, 0x00640065, 1, 5, 7);
         int[] name = tapeOf(Colour.class.getName()).written();
         long hash = Fold.words(0, name, 1, name.length);

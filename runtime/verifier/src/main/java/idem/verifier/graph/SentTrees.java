@@ -54,7 +54,8 @@ public final class SentTrees {
 
     private void judge() {
         for (AbstractInsnNode instruction : method.instructions) {
-            if (givesAComparator(instruction) && operand(instruction, 1).stream().allMatch(this::isLambda)) {
+            if (givesAComparator(instruction)
+                    && operand(instruction, 1).stream().allMatch(this::isLambda)) {
                 trees.addAll(operand(instruction, 2));
             }
         }

@@ -1,6 +1,5 @@
 package idem.verifier.runtime;
 
-import java.util.stream.Stream;
 import idem.api.spi.Misuse;
 import idem.verifier.heap.Layout;
 import idem.verifier.heap.RawFields;
@@ -18,6 +17,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +58,9 @@ public final class KeyOrder {
     private static final ClassValue<Optional<View>> VIEW_OF_CLASS = new ClassValue<>() {
         @Override
         protected Optional<View> computeValue(Class<?> type) {
-            return VIEWS.stream().filter(view -> view.type.isAssignableFrom(type)).findAny();
+            return VIEWS.stream()
+                    .filter(view -> view.type.isAssignableFrom(type))
+                    .findAny();
         }
     };
 
@@ -69,7 +71,8 @@ public final class KeyOrder {
         protected Boolean computeValue(Class<?> type) {
             return Stream.of(type.getMethods())
                     .anyMatch(method -> LOOKUPS.contains(method.getName())
-                            && method.getDeclaringClass().getClassLoader() == type.getClassLoader());
+                            && type.getClassLoader()
+                                    .equals(method.getDeclaringClass().getClassLoader()));
         }
     };
 
@@ -121,8 +124,10 @@ public final class KeyOrder {
             case EnumMap<?, ?> map -> ordinal(field(map, EnumMap.class, "keyType"));
             case EnumSet<?> set -> ordinal(field(set, EnumSet.class, "elementType"));
             case Object _
-            when VIEW_OF_CLASS.get(table.getClass()).orElse(null) instanceof View view ->
-                of(RawFields.getReference(table, view.offset()), takesKeys && view.takesKeys());
+            when VIEW_OF_CLASS.get(table.getClass()).isPresent() -> {
+                View view = VIEW_OF_CLASS.get(table.getClass()).orElseThrow();
+                yield of(RawFields.getReference(table, view.offset()), takesKeys && view.takesKeys());
+            }
             case SortedMap<?, ?> map -> sorted(map.comparator());
             case SortedSet<?> set -> sorted(set.comparator());
             default -> List.of();

@@ -1,11 +1,11 @@
 package idem.verifier.runtime;
 
-import java.util.AbstractMap;
-import java.util.List;
 import idem.verifier.heap.Layout;
 import idem.verifier.heap.RawFields;
+import java.util.AbstractMap;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -21,7 +21,8 @@ public class StableTreeSet<E> extends TreeSet<E> {
     private static final long MAP = Layout.of(TreeSet.class).offsetOf("m");
 
     /** The value that the JDK's set gives each key of its map. */
-    private static final Object PRESENT = Objects.requireNonNull(new StableTreeSet<>(List.of(0)).map().get(0));
+    private static final Object PRESENT =
+            Objects.requireNonNull(new StableTreeSet<>(List.of(0)).map().get(0));
 
     public StableTreeSet() {
         this(new StableTreeMap<E, Object>());

@@ -1,7 +1,5 @@
 package idem.verifier.wiring;
 
-import java.util.Objects;
-import idem.verifier.runtime.KeyOrder;
 import idem.api.Future;
 import idem.api.InputFile;
 import idem.api.Sender;
@@ -13,6 +11,7 @@ import idem.verifier.heap.Layout;
 import idem.verifier.heap.RawFields;
 import idem.verifier.program.WiringFuture;
 import idem.verifier.runtime.Identified;
+import idem.verifier.runtime.KeyOrder;
 import java.lang.reflect.Array;
 import java.util.AbstractMap;
 import java.util.ArrayList;
@@ -21,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -87,7 +87,9 @@ final class ValueCopy {
             case List<?> list -> copyEach(list.size(), list, part);
             case Set<?> set -> new ListedSet(copyOrder(set, part), copyEach(set.size(), set, part));
             case Map<?, ?> map ->
-                new ListedMap(copyOrder(map, part), copyEach(map.size(), map.entrySet(), entry -> copyEntry((Map.Entry<?, ?>) entry, part)));
+                new ListedMap(
+                        copyOrder(map, part),
+                        copyEach(map.size(), map.entrySet(), entry -> copyEntry((Map.Entry<?, ?>) entry, part)));
             case Optional<?> optional -> optional.map(part);
             default -> reject(value);
         };

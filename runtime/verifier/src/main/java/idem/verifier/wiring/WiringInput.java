@@ -1,9 +1,8 @@
 package idem.verifier.wiring;
 
-import idem.api.spi.DecimalMarks;
-import org.jspecify.annotations.Nullable;
 import idem.api.Input;
 import idem.api.InputFile;
+import idem.api.spi.DecimalMarks;
 import idem.api.spi.FileNames;
 import idem.api.spi.Gzip;
 import idem.api.spi.InputReader;
@@ -24,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The input as a program sees it: only while it is being wired, and with nothing of the host showing through. Any thread may read an open file. */
 final class WiringInput extends Anonymous implements Input, InputReader {
@@ -73,7 +73,9 @@ final class WiringInput extends Anonymous implements Input, InputReader {
     @Override
     public InputFile file(String name) {
         String found = FileNames.choose(spellingsOf(name), name);
-        return decimalMarks().applyTo(InputReader.file(found, opened.computeIfAbsent(found, this::open).size()));
+        return decimalMarks()
+                .applyTo(InputReader.file(
+                        found, opened.computeIfAbsent(found, this::open).size()));
     }
 
     @Override

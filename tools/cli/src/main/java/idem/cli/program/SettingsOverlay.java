@@ -1,9 +1,9 @@
 package idem.cli.program;
 
-import idem.api.spi.DecimalMarks;
-import idem.api.spi.FileNames;
 import idem.api.Csv;
 import idem.api.InvalidInputException;
+import idem.api.spi.DecimalMarks;
+import idem.api.spi.FileNames;
 import idem.cli.command.CommandException;
 import idem.cluster.transport.Sha256;
 import idem.verifier.input.FileContent;
@@ -45,7 +45,8 @@ public final class SettingsOverlay implements RandomAccessInput {
         settings.entrySet().stream()
                 .collect(Collectors.groupingBy(
                         setting -> DecimalMarks.isKey(setting.getKey().strip()) ? DecimalMarks.FILE : FILE,
-                        Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first, LinkedHashMap::new)))
+                        Collectors.toMap(
+                                Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first, LinkedHashMap::new)))
                 .forEach((name, rows) -> tables.put(name, merge(name, rows).getBytes(StandardCharsets.UTF_8)));
         files = Stream.concat(base.files().stream().filter(file -> !isReplaced(file)), tables.keySet().stream())
                 .sorted()
@@ -59,7 +60,8 @@ public final class SettingsOverlay implements RandomAccessInput {
     static Optional<SettingsOverlay> literal(
             RandomAccessInput base, Map<String, String> settings, Map<String, String> recordedHashes) {
         return Optional.of(new SettingsOverlay(base, settings, true))
-                .filter(overlay -> overlay.hashes(Map.of()).entrySet().stream().allMatch(recordedHashes.entrySet()::contains));
+                .filter(overlay ->
+                        overlay.hashes(Map.of()).entrySet().stream().allMatch(recordedHashes.entrySet()::contains));
     }
 
     @Override
