@@ -33,10 +33,9 @@ public final class Interfaces {
 
     private final Set<List<Class<?>>> judged = new HashSet<>();
 
-    /** Each request's name and descriptor, after the name of its interface, and after that of a class that serves it. */
+    /** Each request's name and descriptor, after the name of its interface. */
     private final Set<List<String>> requests = new HashSet<>();
 
-    private final Set<List<String>> served = new HashSet<>();
     private final List<Refusal> refusals = new ArrayList<>();
 
     /** {@return whether the interface has more requests than the engine can generate code for} */
@@ -55,11 +54,6 @@ public final class Interfaces {
     /** Says whether a method, by its name and descriptor, is a request of an interface that has been judged. */
     boolean isRequest(String internalName, String signature) {
         return requests.contains(List.of(internalName.replace('/', '.'), signature));
-    }
-
-    /** Says the same of a method of the class behind such an interface. */
-    boolean isServedBy(String internalName, String signature) {
-        return served.contains(List.of(internalName.replace('/', '.'), signature));
     }
 
     /** Judges the objects of a graph. */
@@ -98,7 +92,6 @@ public final class Interfaces {
                 judgeRequest(method, merged, bindings, location);
                 String signature = method.getName() + org.objectweb.asm.Type.getMethodDescriptor(method);
                 requests.add(List.of(type.getName(), signature));
-                served.add(List.of(behind.getName(), signature));
             }
         }
         if (merged) {

@@ -93,7 +93,7 @@ public final class SentTrees {
 
     private boolean sendsATree(AbstractInsnNode instruction) {
         if (instruction.getOpcode() == Opcodes.ARETURN) {
-            return interfaces.isServedBy(owner.name, method.name + method.desc)
+            return owner.interfaces.stream().anyMatch(type -> interfaces.isRequest(type, method.name + method.desc))
                     && operand(instruction, 1).stream()
                             .anyMatch(producer -> producer instanceof MethodInsnNode call
                                     && call.owner.equals("idem/api/Future")
