@@ -15,9 +15,12 @@ public final class FileNames {
                 return List.of(spelling);
             }
         }
-        return files.stream()
-                .filter(file -> spellings.stream().anyMatch(file::equalsIgnoreCase))
-                .toList();
+        return files.stream().filter(file -> isSpelling(file, name)).toList();
+    }
+
+    /** {@return whether {@code file} is {@code name} in any capitals, perhaps with {@code .gz} added} */
+    public static boolean isSpelling(String file, String name) {
+        return file.equalsIgnoreCase(name) || file.equalsIgnoreCase(name + ".gz");
     }
 
     /** {@return the one match, or {@code name} itself if there is none} */

@@ -15,7 +15,6 @@ import idem.cluster.node.Machine.Hosted;
 import idem.cluster.node.disk.ClusterNotes;
 import idem.cluster.node.disk.DataFolder;
 import idem.cluster.node.disk.DiskReader;
-import idem.cluster.node.disk.SpillFolder;
 import idem.cluster.node.jit.WarmUp;
 import idem.cluster.node.memory.MemoryGuard;
 import idem.cluster.node.memory.SmallHeapMode;
@@ -63,10 +62,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -74,13 +69,6 @@ import org.slf4j.LoggerFactory;
 
 /** A running node: a {@link ClusterMember} on real sockets, files and threads. Closing it is like killing its process: it tells nobody, and the cluster notices. */
 public final class Node implements AutoCloseable {
-    /**
-     * Lets logs outgrow the heap, which cut a simulated run's commits from 34 to 6. It is off since it gained the main job nothing in
-     * ample heaps, and slowed it by half where nodes shared one disk. Turn it on where heaps are small for the traffic, and each node has
-     * a fast disk of its own. See journal/spilling-the-logs.md.
-     */
-    private static final boolean SPILLS_LOGS = Boolean.getBoolean("idem.spill");
-
     private final ProgramCache programs = new ProgramCache();
     private final ReplayProcess replays = new ReplayProcess();
     private final RewireProcess rewiring = new RewireProcess();
@@ -90,15 +78,6 @@ public final class Node implements AutoCloseable {
     private final Workers workers;
     private final UncommittedBudget uncommittedBudget = new UncommittedBudget();
     private final HostSettings limits;
-    private final ExecutorService spillWriter = new ThreadPoolExecutor(
-            0,
-            1,
-            5,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("spill").daemon().factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
-    private final SpillFolder spills;
     private final ClusterMember member;
     private final Watchdog watchdog;
     private final WarmUp warmUp;
@@ -186,7 +165,6 @@ public final class Node implements AutoCloseable {
         this.transport = transport;
         workers = new Workers(settings.cores(), System::nanoTime);
         limits = HostSettings.of(workers.cores(), Runtime.getRuntime().maxMemory());
-        spills = data.openSpills(limits.spillBytes(), spillWriter, System::nanoTime);
         var who = new NodeIdentity(
                 transport.self().life(),
                 data.identity().folder(),
@@ -293,7 +271,6 @@ public final class Node implements AutoCloseable {
         member.close();
 
         workers.close();
-        spillWriter.shutdown();
         input.close();
         data.close();
     }
@@ -312,12 +289,8 @@ public final class Node implements AutoCloseable {
                 System::nanoTime,
                 limits,
                 code -> cache.load(code, log, files::readerOf));
-        SpillFolder.Session spilled = spills.open();
         if (settings.ownsProcess()) {
             host.whenRestartIsNeeded(why -> reasonToRestart = why);
-            if (SPILLS_LOGS) {
-                host.spillTo(spilled);
-            }
         }
         host.join(uncommittedBudget);
         host.useRoom(workers.roomOf(share));
@@ -326,7 +299,6 @@ public final class Node implements AutoCloseable {
                 share, host::tick, new MemoryGuard.Ward(host::passingBytes, host::shelteredBytes, host::outOfMemory));
         return new Machine.Hosted(host, () -> {
             files.close();
-            spilled.close();
             workers.forget(run, share);
             if (host.hasRunOutOfStack()) {
                 watchdog.stackRanOut();
@@ -369,23 +341,12 @@ public final class Node implements AutoCloseable {
     private Map<String, Long> counters(long run) {
         Map<String, Long> counters = new TreeMap<>(transport.counters());
         counters.putAll(input.counters());
-        counters.put("spilled_bytes", spills.everWrittenBytes());
         member.hosts().ifPresent(hosts -> counters.putAll(hosts.counters(run)));
         return counters;
     }
 
     private Optional<String> breakdown() {
-        return workers.lostCore()
-                .or(member.replicas()::lostLock)
-                .or(() -> Optional.ofNullable(reasonToRestart))
-                .or(this::spillsInTheWay);
-    }
-
-    /** Only a commit frees spilled logs, and that may be waiting for their room. Voters go last, and one by one. */
-    private Optional<String> spillsInTheWay() {
-        int nodesAhead = 1 + member.membership().directory().voters().indexOf(settings.address());
-        return Optional.of("its disk is full, and holds messages that only a checkpoint would free")
-                .filter(_ -> spills.isStale(nodesAhead) && member.hasUnwritableDisk());
+        return workers.lostCore().or(member.replicas()::lostLock).or(() -> Optional.ofNullable(reasonToRestart));
     }
 
     private final class RealMachine implements Machine, LinkListener {

@@ -2,6 +2,7 @@ package idem.verifier.wiring;
 
 import idem.api.Input;
 import idem.api.InputFile;
+import idem.api.spi.DecimalMarks;
 import idem.api.spi.FileNames;
 import idem.api.spi.Gzip;
 import idem.api.spi.InputReader;
@@ -22,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The input as a program sees it: only while it is being wired, and with nothing of the host showing through. Any thread may read an open file. */
 final class WiringInput extends Anonymous implements Input, InputReader {
@@ -36,11 +38,14 @@ final class WiringInput extends Anonymous implements Input, InputReader {
     private final Map<String, FileContent> opened = new ConcurrentHashMap<>();
     private final SortedMap<String, FileContent> handedOver = new TreeMap<>();
     private final AtomicLong allowedBytes = new AtomicLong();
+    private @Nullable DecimalMarks decimalMarks;
 
     WiringInput(Input files, WiringActivity activity, WiringRun.Listener listener) {
         super("input");
         this.files = files;
-        names = List.copyOf(files.files());
+        names = files.files().stream()
+                .filter(name -> !FileNames.isSpelling(name, DecimalMarks.FILE))
+                .toList();
         names.forEach(name -> namesInAnyCapitals
                 .computeIfAbsent(name, _ -> new ArrayList<>(1))
                 .add(name));
@@ -68,7 +73,9 @@ final class WiringInput extends Anonymous implements Input, InputReader {
     @Override
     public InputFile file(String name) {
         String found = FileNames.choose(spellingsOf(name), name);
-        return InputReader.file(found, opened.computeIfAbsent(found, this::open).size());
+        return decimalMarks()
+                .applyTo(InputReader.file(
+                        found, opened.computeIfAbsent(found, this::open).size()));
     }
 
     @Override
@@ -93,6 +100,16 @@ final class WiringInput extends Anonymous implements Input, InputReader {
 
     RunInput handedOver() {
         return new RunInput(handedOver);
+    }
+
+    private DecimalMarks decimalMarks() {
+        if (decimalMarks == null) {
+            String table = FileNames.choose(files.files(), DecimalMarks.FILE);
+            decimalMarks = files.has(table)
+                    ? new DecimalMarks(fromHost(table, () -> files.file(table)), names)
+                    : new DecimalMarks();
+        }
+        return decimalMarks;
     }
 
     private List<String> spellingsOf(String name) {
