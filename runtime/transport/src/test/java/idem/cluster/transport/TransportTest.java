@@ -56,7 +56,8 @@ class TransportTest {
         for (int i = 0; i < bodies.size(); i++) {
             Ends.Heard heard = b.next();
             assertThat(heard.label()).isEqualTo(new Label(7, i, 0));
-            assertThat(heard.from()).isEqualTo(a.transport().self());
+            Peer sender = a.transport().self();
+            assertThat(heard.from()).isEqualTo(new Peer(sender.address(), sender.life(), Principal.ROUTED));
             assertThat(Arrays.equals(heard.body(), bodies.get(i))).isTrue();
         }
     }
