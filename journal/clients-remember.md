@@ -38,6 +38,23 @@ This replaced the first leader's draw in `begun-…`. The file `submitted` stays
 
 A local cluster's nodes now get a folder for their state in the same place, as `--state` gives one. The Helm chart has a second volume. Both copy the earlier notes once.
 
+## Cost
+
+Creating a position's file, syncing its folder and deleting the last took a median of 0.22 ms, and 0.77 ms at worst in 200 tries. That is paid only by a reply that follows a change.
+These are medians in ms for `hello` through a Python client, on three local nodes that share four cores of a busy machine. The builds took turns.
+
+| build | until it is accepted | until it has ended |
+| --- | --- | --- |
+| `505b6631` | 91, 105, 94 | 270, 296, 307 |
+| with the memory | 105, 92, 100 | 294, 283, 277 |
+
+The difference is within the noise.
+
+## On real processes
+
+Three servers and four workers ran on a grid with TLS. Four clients shared one memory, and made 131 submissions and 454 listings while servers were killed six times. None was refused, and one file was left.
+In a shorter run, every folder was then restored. With the nodes' files in `/dev/shm` removed, `runs`, the dashboard and the Python client refused, and `status` warned. Another user's recovery ended that.
+
 ## Left
 
 - A client that has never seen the later state, without an archive.
