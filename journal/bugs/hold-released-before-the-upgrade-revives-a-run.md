@@ -20,3 +20,5 @@ If a client of another history held the deleted run again for the same reason, w
 **Cost.** An import reads the folder once more if its log of changes has a hold. Each hold from before the upgrade leaves a range in the tombstones. No format or protocol changes.
 
 **Open** as `old-holds-go-by-the-clock`. `HoldsOfVersion020Test.evenIfThatClientsClockWasBehind` is expected to fail. It shows the lost run, and not the one that stays.
+
+**Ended** by taking that fix out: [a doubtful hold now stands, and is listed](../restores-and-fences.md#old-holds-and-erased-workers).

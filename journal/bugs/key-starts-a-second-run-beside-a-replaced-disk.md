@@ -23,3 +23,5 @@ A cluster that was never recovered bars nothing. It has forgotten no run, and a 
 
 **Open** as `erased-worker-frees-a-forgotten-key`, for the latter. `LedgerTest.aWorkerThatKnewMoreBarsNewKeysHoweverManyGoAfterIt` is expected to fail. It passed once `Roster.forget` kept such a record. That was undone, since it changes
 what a stored entry means: voters of two builds would make different ledgers of one log. It needs a new protocol and format.
+
+**Ended** with [format 11](../restores-and-fences.md#old-holds-and-erased-workers).

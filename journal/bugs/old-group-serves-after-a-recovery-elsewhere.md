@@ -41,3 +41,5 @@ Only a witness outside these machines breaks the second assumption. That is what
 **The old voters now call too.** The proof did not cover a recovered server that is up, in reach and in their ledger, but has no leader to call them. A leader whose group has been down now calls every such server, and serves no client until each
 call has ended (`RollCall`). A node that has heard of a later era answers nothing while it stops. `MissedRecoveryTest.votersThatStartAgainCallItBeforeTheyServe` fails without that.
 It delays the first answer by up to 2 s for every 64 servers that are silent. A server that takes longer can't be told from a dead one. The tester's script still shows the bug, since nothing recovered is up in it.
+
+**Ended** by giving up the first assumption: a recovery now [fences the old group or is refused](../restores-and-fences.md#fencing).

@@ -26,3 +26,5 @@ the rule on an old disk may be shorter than the latest, and would delete early.
 **That argument did not cover servers that were up.** One that did not vote heard of a hold or a cancel about a second after the client, so a recovery from it undid them. Both now wait until every live server has synced them, or has failed to in 2 s.
 Both cases of `ConfirmedChangesTest` fail without that. What is left is a disk that was out of reach or unwritable then, or is restored from before. To cover the first, no hold could be confirmed while any server is down, and nothing covers the second.
 Drains are another matter: a new control group knows none, from whichever disks, as [the manual](../../docs/recovery.md) says.
+
+**Ended** as a loss: [deletions wait for an operator, and the witness keeps holds and cancels](../restores-and-fences.md).

@@ -28,3 +28,5 @@ A majority that was *stopped* is fenced, since a recovery outlasts its leases.
 `LostGroupTest.aMajorityThatWasOnlyCutOffIsFencedWhenItIsMetAndItsRunsCanBeAdded` shows that both sides' runs are kept once they meet.
 
 **Cost.** After a pause of 15 s, or a leap of the wall clock by as much, a voter gets a new replica, or the group holds an election. If no majority has run throughout and another voter is dead, they [wait for it](a-majority-waits-for-one-dead-voter.md), as after a stop of that length.
+
+**Ended** by giving up the second assumption: a recovery now [fences the old group or is refused](../restores-and-fences.md#fencing).

@@ -205,7 +205,7 @@ class Dealing:
         time.sleep(5)
         saved, surviving = told_saved(self.lab.events), self.lab.intact_copies(faults.others(lost))
         require(saved, "D16", "the data folders", *(f"--data={self.lab.data(node)}" for node in faults.others(lost[:1])))
-        self.lab.note("recovered", done=self.recover(*faults.others(lost)))
+        self.lab.note("recovered", done=self.recover(*faults.others(lost), destroyed=lost))
         self.lab.note("new_group", t0=t0)
         require({result for result in saved if surviving[result[2]]}, "D17", "the first recovery")
         faults.start(lost)

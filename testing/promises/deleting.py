@@ -49,6 +49,7 @@ class Deleting:
         self.lab.note("recovered", done=self.recover())
         self.lab.note("new_group", t0=t0)
         self.lab.note("amnesia", t0=t0)
+        self.lab.ask("retention", "off", "--confirm", must="D70", why="only its hold was to keep a run")
         self.lab.ask("delete", held, staged=True)
 
     def finished_run(self: Any, client: str) -> str | None:

@@ -55,12 +55,12 @@ class Queueing:
         self.lab.kill(*lost)
         left = [node for node in self.members if node not in lost]
         if interrupted:
-            first = self.lab.ask("cluster recover", *map(self.lab.address, left), client="operator", dies=True,
+            first = self.lab.ask("cluster recover", *map(self.lab.address, left), *self.as_destroyed(lost), client="operator", dies=True,
                                  until=lambda: any(os.path.exists(f"{self.lab.data(node)}/era") for node in left))
             if first["rc"] != "killed":
                 raise RuntimeError("the recovery ended before it could be interrupted")
             time.sleep(5)
-        self.lab.note("recovered", done=self.recover(*left))
+        self.lab.note("recovered", done=self.recover(*left, destroyed=lost))
         self.lab.note("new_group", t0=t0)
         for run in queued[len(queued) // 2:]:
             self.lab.ask("wait", run, out=True, job=job, must="D65", why="it had been queued before a recovery")

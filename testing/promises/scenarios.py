@@ -501,9 +501,12 @@ class Scenarios(Faults, Access, Archiving, Bundled, Dealing, Deleting, Expecting
 
     # Recoveries.
 
-    def recover(self, *nodes):
-        return any(self.lab.ask("cluster recover", *map(self.lab.address, nodes), client="operator", limit=200)["rc"] == 0
-                   for _ in range(3))
+    def as_destroyed(self, nodes):
+        return [f"--destroyed={self.lab.address(node)}" for node in nodes]
+
+    def recover(self, *nodes, destroyed=()):
+        words = [*map(self.lab.address, nodes), *self.as_destroyed(destroyed)]
+        return any(self.lab.ask("cluster recover", *words, client="operator", limit=200)["rc"] == 0 for _ in range(3))
 
     def recovered(self, minutes):
         """A sound cluster is recovered. Then most voters are lost, the rest recover, and the lost return with their disks."""
@@ -514,7 +517,7 @@ class Scenarios(Faults, Access, Archiving, Bundled, Dealing, Deleting, Expecting
         self.say("lost_majority", lost)
         self.lab.kill(*lost)
         time.sleep(5)
-        self.lab.note("recovered", done=self.recover(*(node for node in self.members if node not in lost)))
+        self.lab.note("recovered", done=self.recover(*(node for node in self.members if node not in lost), destroyed=lost))
         self.lab.note("new_group", t0=t0)
         self.must_save("D17", "the cluster had been recovered")
         [self.lab.start(node) for node in lost]
@@ -524,7 +527,9 @@ class Scenarios(Faults, Access, Archiving, Bundled, Dealing, Deleting, Expecting
         time.sleep(10)
 
     def recovered_apart(self, minutes):
-        """Two nodes that are cut off are recovered, and both sides save. Once they meet, one group must have all of it."""
+        """Two nodes that are cut off are recovered, on the false word that the others are destroyed, and both sides save.
+
+        Without that word the recovery must be refused. Once the sides meet, one group must have all of it."""
         time.sleep(10)
         t0, apart = self.lab.now(), self.members[-2:]
         self.say("partition", apart)
@@ -532,7 +537,9 @@ class Scenarios(Faults, Access, Archiving, Bundled, Dealing, Deleting, Expecting
         self.clients.places = lambda: []
         with self.without_submissions():
             side = dict(client="apart", at=apart[0])
-            self.lab.note("recovered", done=any(self.lab.ask("cluster recover", limit=200, **side)["rc"] == 0 for _ in range(3)))
+            self.lab.note("unfenced", rc=self.lab.ask("cluster recover", limit=200, staged=True, **side)["rc"])
+            words = self.as_destroyed(self.members[:-2])
+            self.lab.note("recovered", done=any(self.lab.ask("cluster recover", *words, limit=200, **side)["rc"] == 0 for _ in range(3)))
             self.must_save("D17", "its side had been recovered", **side)
             self.must_save("D7", "three of five voters were together", client="behind", at=self.members[0])
             self.lab.heal(cut)
@@ -553,14 +560,15 @@ class Scenarios(Faults, Access, Archiving, Bundled, Dealing, Deleting, Expecting
         self.lab.kill(*lost)
         for _ in range(3):
             seconds = rng.uniform(8, 20)
-            command = self.lab.in_background(lambda: self.lab.ask("cluster recover", client="operator", limit=seconds, dies=True))
+            command = self.lab.in_background(lambda: self.lab.ask("cluster recover", *self.as_destroyed(lost), client="operator",
+                                                                  limit=seconds, dies=True))
             command.join(rng.uniform(0.6, 1) * seconds)
             self.say("kill", [node := rng.choice(left)])
             self.lab.kill(node)
             self.lab.start(node)
             command.join()
         time.sleep(8)
-        self.lab.note("recovered", done=self.recover(*left))
+        self.lab.note("recovered", done=self.recover(*left, destroyed=lost))
         self.must_save("D17", "the cluster had been recovered")
         self.restart(rng, lost, gap=3)
         self.healed()

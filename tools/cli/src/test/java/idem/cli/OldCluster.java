@@ -84,6 +84,8 @@ record OldCluster(Path folder, Path shown) {
             }
             Files.move(file, file.resolveSibling(replace(file.getFileName().toString(), any, changes)));
         }
+        // An earlier test may have run this very cluster on one of those ports.
+        Backups.reboot(folder);
         return this;
     }
 

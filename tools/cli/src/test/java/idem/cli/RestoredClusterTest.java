@@ -1,12 +1,15 @@
 package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
+import idem.cluster.consensus.ratis.RestartMarkerFile;
 import idem.cluster.store.Folders;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +50,23 @@ class RestoredClusterTest {
         idem(0, "cluster", "down");
         assertThat(idem(0, "cluster", "up").err()).doesNotContain("restore");
         assertThat(idem(0, "submit", "hello").err()).contains("is run 1003");
+    }
+
+    @Test
+    void norDoTheyIfTheClustersFolderGoesBackTooAndTheMachineStaysUp() throws IOException {
+        assumeThat(RestartMarkerFile.usualFolder()).isNotNull();
+        idem(0, "cluster", "up", "--nodes", 1, "--heap", "256m", "--cores", 1);
+        idem(0, "cluster", "down");
+        Folders.copy(data(0), folder.resolve("backup"));
+        idem(0, "cluster", "up");
+        idem(0, "submit", "hello");
+        idem(0, "cluster", "down");
+        Backups.restoreWithTheNotes(folder.resolve("backup"), data(0));
+
+        assertThat(idem(0, "cluster", "up").err()).contains("after a restore", "idem cluster recover");
+        assertThat(idem(0, "cluster", "recover").out()).contains("kept the control group");
+        idem(0, "cluster", "down");
+        assertThat(idem(0, "cluster", "up").err()).doesNotContain("restore");
     }
 
     private Path data(int node) {

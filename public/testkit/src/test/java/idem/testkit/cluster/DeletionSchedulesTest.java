@@ -55,7 +55,7 @@ class DeletionSchedulesTest {
                 60,
                 () -> world.history.ledger().lastRun() == 2
                         && world.history.ledger().running().isEmpty());
-        var _ = client.ask(new Request.Hold("held", "audit", 1), Reply.Done.class)
+        var _ = client.ask(new Request.Hold("held", "audit"), Reply.Done.class)
                 .thenCompose(_ -> client.ask(new Request.Retain(100_000, false), Reply.Done.class));
 
         assertThat(scene.await("the deletion", 200, () -> world.history.run().isEmpty()))
@@ -63,7 +63,7 @@ class DeletionSchedulesTest {
         scene.pass(1900);
         assertThat(client.results).isNotEmpty().allMatch(result -> world.copiesOf(result.sha256()) == 3);
 
-        var _ = client.ask(new Request.Hold("held", "", 2), Reply.Done.class);
+        var _ = client.ask(new Request.Hold("held", ""), Reply.Done.class);
         scene.await("empty disks", 60, () -> world.servers.stream().allMatch(server -> server.disk.blobs.isEmpty()));
         assertThat(world.servers)
                 .allMatch(server -> server.disk.index.readAll().records().size() == 1);

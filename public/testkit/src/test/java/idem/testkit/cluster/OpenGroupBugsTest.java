@@ -156,6 +156,28 @@ class OpenGroupBugsTest {
         restoreEveryVoter(0, _ -> {});
     }
 
+    /** The simulator fails any second history. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void norDoVotersWhoseFoldersAllGoBackWhileSomeMachinesStayUp(int stayingUp) {
+        Scene scene = idle(3);
+        World world = scene.world;
+        List<ModelDisk> backups =
+                world.servers.stream().map(server -> server.disk.copy()).toList();
+        assertCommits(scene);
+        scene.pass(3);
+
+        for (int i = 0; i < backups.size(); i++) {
+            world.kill(world.servers.get(i), i < stayingUp);
+            world.servers.get(i).disk = backups.get(i);
+            takeBackTheClustersFolder(world.servers.get(i));
+        }
+        scene.pass(60);
+        world.servers.forEach(world::boot);
+
+        scene.pass(15);
+    }
+
     private static void takeBackTheClustersFolder(Server server) {
         server.growth = ReconfigurationMarker.NONE;
         server.progress = NotedProgress.NONE;

@@ -1,5 +1,6 @@
 package idem.cluster.access;
 
+import idem.cluster.ledger.Deletions;
 import idem.cluster.ledger.Safeguards;
 import idem.cluster.protocol.Request;
 import idem.cluster.transport.Principal;
@@ -49,7 +50,9 @@ public record Change(
             case Request.Retain rule ->
                 "set retention to "
                         + (rule.keepMs() == 0 ? "off" : TimeUnit.MILLISECONDS.toSeconds(rule.keepMs()) + "s")
-                        + (rule.awaitsArchive() ? ", sparing what is not archived" : "");
+                        + (rule.awaitsArchive() ? ", sparing what is not archived" : "")
+                        + (rule.confirms() == Deletions.NOT_SUSPENDED ? "" : ", confirming it and the holds");
+            case Request.SuspendDeletions _ -> "suspend deletions for a recovery";
             case Request.Archived archived ->
                 "report runs as archived: "
                         + Collections.frequency(archived.isWhole().values(), true);

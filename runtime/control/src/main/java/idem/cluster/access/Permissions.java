@@ -75,6 +75,7 @@ public final class Permissions {
                     Request.EnterGeneration _,
                     Request.FoundGroup _,
                     Request.AcceptRestore _,
+                    Request.SuspendDeletions _,
                     Request.Unanswered _,
                     Request.ConfirmGroup _,
                     Request.AdmitOtherFoundings _,

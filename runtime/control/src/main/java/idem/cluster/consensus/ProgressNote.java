@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A voter's note of how far the group has committed, kept apart from its data folder. It shows that the data has gone back even if every
- * voter's has, and then keeps the cluster closed until a recovery has accepted the loss. It is thread-safe, and never blocks, since the
+ * voter's has, and then keeps the cluster closed until a recovery has accepted the loss. A copy is in the node's {@link RestartMarker},
+ * which shows as much if the note's folder has gone back too, and the machine has stayed up. It is thread-safe, and never blocks, since the
  * folder may be a shared one that hangs.
  */
 public final class ProgressNote {
     private final VoterDisk disk;
     private final Function<CommitWatermark, Set<Long>> draws;
+    private final Copy copy;
     private final RoundBatcher writes;
     private final DistinctLog log = new DistinctLog();
 
@@ -32,12 +34,22 @@ public final class ProgressNote {
     private CommitWatermark wanted = CommitWatermark.NONE;
     private volatile NotedProgress written = NotedProgress.NONE;
 
-    /** @param draws gives those of all the leaders up to a mark, or none */
-    ProgressNote(VoterDisk disk, Function<CommitWatermark, Set<Long>> draws) {
+    /** Keeps the note's mark in the machine's memory. */
+    interface Copy {
+        void keep(CommitWatermark mark) throws IOException;
+    }
+
+    /**
+     * @param draws gives those of all the leaders up to a mark, or none
+     * @param remembered what an earlier process gave to its {@code copy}
+     */
+    ProgressNote(VoterDisk disk, Function<CommitWatermark, Set<Long>> draws, NotedProgress remembered, Copy copy) {
+        this.copy = copy;
         this.disk = disk;
         this.draws = draws;
         writes = new RoundBatcher(() -> Tasks.call(this::write, disk.io()));
-        inherited = disk.progress();
+        NotedProgress onDisk = disk.progress();
+        inherited = onDisk.mark().log().isBefore(remembered.mark().log()) ? remembered : onDisk;
         hasVoted = !inherited.equals(NotedProgress.NONE);
     }
 
@@ -94,6 +106,7 @@ public final class ProgressNote {
         NotedProgress note = due();
         if (!note.equals(written)) {
             try {
+                copy.keep(note.mark());
                 disk.keepProgress(note);
             } catch (IOException e) {
                 log.report("could not note this voter's progress outside its data folder, and clients are answered"

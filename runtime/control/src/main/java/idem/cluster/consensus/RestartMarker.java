@@ -2,16 +2,18 @@ package idem.cluster.consensus;
 
 import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.protocol.CommitWatermark;
+import idem.cluster.protocol.NotedProgress;
 import idem.verifier.stored.Tag;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a node leaves in its machine's memory for its next process. No restore of a disk takes that back, so it is either
  * the latest or gone.
  *
- * @param mark one that the disk has synced under the latest leader
- * @param lineage the leaders up to that one
+ * @param mark that of the {@link ProgressNote}
+ * @param lineage the leaders up to that mark, once a replica has applied them
  */
 public record RestartMarker(
         @Tag(1) ReconfigurationMarker growth,
@@ -25,6 +27,17 @@ public record RestartMarker(
 
     public RestartMarker with(ReconfigurationMarker next) {
         return new RestartMarker(next, mark, lineage);
+    }
+
+    /** Moves the mark, and drops a lineage that ends with another leader. */
+    RestartMarker at(CommitWatermark next) {
+        return new RestartMarker(growth, next, lineage != null && lineage.latestDraw() == next.draw() ? lineage : null);
+    }
+
+    NotedProgress progress() {
+        return mark == null
+                ? NotedProgress.NONE
+                : new NotedProgress(mark, lineage == null ? Set.of() : lineage.draws());
     }
 
     /** Returns its mark, if the history up to that is sure to have passed through an earlier one. */

@@ -63,7 +63,7 @@ public final class WatermarkStore {
         retryAtNs = loop.nanoTime();
         memoDueNs = retryAtNs;
         latest = new AtomicReference<>(synced);
-        progress = new ProgressNote(disk, this::drawsUpTo);
+        progress = new ProgressNote(disk, this::drawsUpTo, memo.progress(), this::remember);
         NotedProgress noted = progress.inherited().note();
         if (drawsUpTo(synced).isEmpty()
                 && noted.mark().draw() == synced.draw()
@@ -166,16 +166,22 @@ public final class WatermarkStore {
         }
     }
 
-    /** Takes the leaders that a replica has applied. It writes the memo once for each new leader. */
+    /** Takes the leaders that a replica has applied. They are added to the memo once its mark is of the latest of them. */
     void noteLeaders(LeaderHistory applied) throws IOException {
         synchronized (noting) {
-            CommitWatermark now = synced;
             CommitWatermark noted = memo.mark();
-            if (applied.latestDraw() == now.draw()
-                    && (noted == null || noted.draw() != now.draw())
-                    && !contradicts(applied)) {
-                keepMemo(new RestartMarker(growth, now, applied));
+            if (noted == null || noted.draw() != applied.latestDraw()) {
+                // A new voter of an idle group has had no cause to write a note.
+                progress.follow(synced);
+            } else if (memo.lineage() == null && !contradicts(applied)) {
+                keepMemo(new RestartMarker(growth, noted, applied));
             }
+        }
+    }
+
+    private void remember(CommitWatermark noted) throws IOException {
+        synchronized (noting) {
+            keepMemo(memo.at(noted).with(growth));
         }
     }
 

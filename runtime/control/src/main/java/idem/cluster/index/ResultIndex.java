@@ -2,6 +2,7 @@ package idem.cluster.index;
 
 import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.IndexUpdate;
+import idem.cluster.ledger.KnownRun;
 import idem.cluster.ledger.Lifecycle;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunStarts;
@@ -233,9 +234,7 @@ public final class ResultIndex implements ResultNames {
     /** Notes durably that some runs have been deleted. Their blobs are still named until the next {@link #compact}. */
     public void keepTombstones(Tombstones more) throws IOException {
         if (!tombstones.include(more)) {
-            append(noting(more.yieldingToHoldsOn(knowledge.entrySet().stream()
-                    .map(run -> run.getValue().about(run.getKey()))
-                    .toList())));
+            append(noting(more.withHoldsOn(standingRuns())));
         }
         // Another thread may have written them, and not yet synced them.
         file.sync();
@@ -293,18 +292,15 @@ public final class ResultIndex implements ResultNames {
             unreadable = Reading.oneByOne(file, this::learn).unreadable();
         }
         IndexSummary summary = summary();
-        return new Request.UpdateIndex(node, positions(), summary.known(), summary.whole(), tombstones, holds());
+        return new Request.UpdateIndex(
+                node, positions(), summary.known(), summary.whole(), tombstones.withHoldsOn(standingRuns()));
     }
 
-    private List<Request.Hold> holds() {
-        List<Request.Hold> holds = new ArrayList<>();
-        knowledge.forEach((identity, run) -> {
-            Lifecycle known = run.lifecycle();
-            if (known.hasUnnamedHold()) {
-                holds.add(new Request.Hold(identity, known.hold(), known.holdChangedAtMs()));
-            }
-        });
-        return holds;
+    private List<KnownRun> standingRuns() {
+        return knowledge.entrySet().stream()
+                .map(run -> run.getValue().about(run.getKey()))
+                .filter(run -> !tombstones.cover(run.identity(), run.lifecycle().serial()))
+                .toList();
     }
 
     public IndexSummary summary() {

@@ -286,6 +286,7 @@ public final class Leadership implements BlobCatalogue {
             case Request.Restore restore ->
                 recovery.commit(new Entry.Restore(restore.run(), null, restore.start(), restore.moreFollows(), true));
             case Request.Listing listing -> recovery.list(listing);
+            case Request.SuspendDeletions _ -> deletions.suspend();
             case Request.Unanswered silent -> recovery.commit(new Entry.Unanswered(silent.nodes()));
             case Request.ConfirmGroup asked -> recovery.confirm(asked.generation());
             case Request.AdmitOtherFoundings _ -> registrar.admitOtherFoundings();
@@ -476,6 +477,7 @@ public final class Leadership implements BlobCatalogue {
                 ledger.deletions().tombstones(),
                 ledger.deletions().rule().keepMs(),
                 ledger.deletions().rule().awaitsArchive(),
+                ledger.deletions().suspension(),
                 ledger.roster().lineage(),
                 ledger.version()));
     }

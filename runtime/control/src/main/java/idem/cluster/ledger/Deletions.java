@@ -10,12 +10,22 @@ import org.jspecify.annotations.Nullable;
  * The ledger's part in deleting runs.
  *
  * @param recent the identities of the latest to have gone, by which a request that is sent again is known
+ * @param suspension a random number that names the latest recovery, until an operator has confirmed the holds and the rule, and otherwise
+ *     {@link #NOT_SUSPENDED}. No run is deleted meanwhile, since that recovery may have lost a hold or a change of the rule.
  */
 public record Deletions(
         @Tag(1) Tombstones tombstones,
         @Tag(2) List<String> recent,
-        @Tag(3) RetentionRule rule) {
-    public static final Deletions NONE = new Deletions(Tombstones.NONE, List.of(), RetentionRule.OFF);
+        @Tag(3) RetentionRule rule,
+        @Tag(4) long suspension) {
+    public static final long NOT_SUSPENDED = 0;
+
+    public static final Deletions NONE = new Deletions(Tombstones.NONE, List.of(), RetentionRule.OFF, NOT_SUSPENDED);
+
+    /** Says what a suspension means, and how to end it. */
+    public static final String WHILE_SUSPENDED =
+            "no run is deleted until an operator has confirmed the holds and the retention rule,"
+                    + " since a recovery may have lost changes to them; `idem retention` shows both, and how to confirm them";
 
     private static final int MOST_RECENT = 256;
 
@@ -26,7 +36,10 @@ public record Deletions(
             return Optional.of(
                     "run " + run.id() + " is the twin of run " + partner.get().id() + ", and is deleted with that");
         }
-        return objectionTo(run).or(() -> partner.flatMap(Deletions::objectionTo));
+        return objectionTo(run)
+                .or(() -> partner.flatMap(Deletions::objectionTo))
+                .or(() -> Optional.of(WHILE_SUSPENDED)
+                        .filter(_ -> ledger.deletions().areSuspended()));
     }
 
     private static Optional<String> objectionTo(RunRecord run) {
@@ -65,7 +78,8 @@ public record Deletions(
         var next = new Deletions(
                 tombstones.plus(more),
                 List.copyOf(all.subList(Math.max(0, all.size() - MOST_RECENT), all.size())),
-                rule);
+                rule,
+                suspension);
         return next.safeguards().archive().equals(safeguards().archive()) ? next : next.withNothingArchived();
     }
 
@@ -79,6 +93,25 @@ public record Deletions(
     }
 
     Deletions under(RetentionRule next) {
-        return new Deletions(tombstones, recent, safeguards().hasArchive() ? next.awaitingArchive() : next);
+        return new Deletions(tombstones, recent, safeguards().hasArchive() ? next.awaitingArchive() : next, suspension);
+    }
+
+    /** Says whether the leader may move the rule's clock. What was reported before the cluster knew its archive may be in any other. */
+    public boolean ruleRuns() {
+        boolean awaitsReports = rule.awaitsArchive() && (!safeguards().archive().isSet() || rule.hasUncheckedReports());
+        return rule.isOn() && !awaitsReports && !areSuspended();
+    }
+
+    public boolean areSuspended() {
+        return suspension != NOT_SUSPENDED;
+    }
+
+    Deletions suspendedAs(long next) {
+        return new Deletions(tombstones, recent, rule, next);
+    }
+
+    Deletions after(Entry.Retain change) {
+        return under(rule.keeping(change.keepMs(), change.awaitsArchive()))
+                .suspendedAs(change.confirms() == suspension ? NOT_SUSPENDED : suspension);
     }
 }

@@ -34,9 +34,17 @@ public sealed interface Entry {
     @Tag(50)
     record Leave(@Tag(1) int node) implements Entry {}
 
-    /** Retires those of the nodes that are still suspected. */
+    /**
+     * Retires those of the nodes that are still suspected.
+     *
+     * @param keepsAhead whether the record of a worker that bars new keys is safe from erasure; false in logs before format 11
+     */
     @Tag(51)
-    record Forget(@Tag(1) List<Integer> nodes) implements Entry {}
+    record Forget(@Tag(1) List<Integer> nodes, @Tag(2) boolean keepsAhead) implements Entry {
+        public Forget(List<Integer> nodes) {
+            this(nodes, true);
+        }
+    }
 
     @Tag(9)
     record Remove(@Tag(1) int disk) implements Entry {}
@@ -234,23 +242,43 @@ public sealed interface Entry {
     @Tag(39)
     record AdoptHolds() implements Entry {}
 
-    /** Sets {@link Lifecycle#hold}, unless that has a later change. */
+    /** Sets {@link Lifecycle#hold}, unless that has a later change. Only logs before format 11 have it. */
     @Tag(32)
     record Hold(
             @Tag(1) String identity,
             @Tag(2) String reason,
             @Tag(3) long atMs) implements Entry {}
 
-    /** Sets the {@link RetentionRule}. */
+    /** Sets the {@link RetentionRule}, and ends the {@link Deletions#suspension} if that is the one that it {@code confirms}. */
     @Tag(33)
-    record Retain(@Tag(1) long keepMs, @Tag(2) boolean awaitsArchive) implements Entry {}
+    record Retain(
+            @Tag(1) long keepMs,
+            @Tag(2) boolean awaitsArchive,
+            @Tag(3) long confirms) implements Entry {
+        public Retain(long keepMs, boolean awaitsArchive) {
+            this(keepMs, awaitsArchive, Deletions.NOT_SUSPENDED);
+        }
+    }
 
-    /** Adds some {@code runs} to {@link RetentionRule#archived}, and takes out those that are {@code lacking}, if the {@code archive} is still the cluster's. */
+    /** Sets the {@link Deletions#suspension}. It is a recovery's first entry. */
+    @Tag(60)
+    record SuspendDeletions(@Tag(1) long suspension) implements Entry {}
+
+    /**
+     * Adds some {@code runs} to {@link RetentionRule#archived}, and takes out those that are {@code lacking}, if the {@code archive} is still the cluster's.
+     *
+     * @param isChecked see {@link RetentionRule#reportsAreChecked}
+     */
     @Tag(35)
     record Archived(
             @Tag(1) NumberRanges runs,
             @Tag(2) List<Long> lacking,
-            @Tag(3) long archive) implements Entry {}
+            @Tag(3) long archive,
+            @Tag(4) boolean isChecked) implements Entry {
+        public Archived(NumberRanges runs, List<Long> lacking, long archive) {
+            this(runs, lacking, archive, true);
+        }
+    }
 
     /** Changes the {@link Safeguards}. The time is by the leader's wall clock. */
     @Tag(36)

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -60,21 +59,15 @@ public record Holds(
         return plus(more);
     }
 
-    /** Names the holds of version 0.2.0 that a disk has for those of its runs that are {@code chosen}. */
-    static Holds unnamedOn(List<KnownRun> runs, Predicate<KnownRun> chosen) {
+    /** Names the holds of version 0.2.0 that a disk has for its runs. */
+    static Holds unnamedOn(List<KnownRun> runs) {
         var found = new Holds(new TreeMap<>(), new TreeMap<>());
         for (KnownRun run : runs) {
-            if (run.lifecycle().hasUnnamedHold() && chosen.test(run)) {
+            if (run.lifecycle().hasUnnamedHold()) {
                 found.place(unnamed(run.identity(), run.lifecycle()), run.identity(), run.partnerAmong(runs));
             }
         }
         return found;
-    }
-
-    /** Lifts the holds for one reason that version 0.2.0 placed on a run up to some time. */
-    static Holds releasingUnnamed(String identity, String reason, long upToMs) {
-        var times = new NumberRanges(List.of(new NumberRanges.Span(0, upToMs)));
-        return new Holds(new TreeMap<>(), new TreeMap<>(Map.of(drawOfUnnamed(identity, reason), times)));
     }
 
     Holds plus(Holds more) {
@@ -98,6 +91,14 @@ public record Holds(
         return byRun.getOrDefault(identity, List.of()).stream()
                 .filter(hold -> !hold.reason.isEmpty())
                 .toList();
+    }
+
+    /**
+     * Says whether a run has a hold of version 0.2.0. That version named no hold in its releases, so only clocks could show that one from a
+     * stale disk has been released. Such a hold therefore stands until an operator releases or replaces it.
+     */
+    public boolean isInDoubt(String identity) {
+        return placedOn(identity).stream().anyMatch(Hold::isOfVersion020);
     }
 
     /** Says whether a run's record shows a hold that neither stands here nor has been released. */

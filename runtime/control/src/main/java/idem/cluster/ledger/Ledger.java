@@ -73,7 +73,7 @@ public record Ledger(
             case Entry.Revive revive -> with(roster.move(revive.nodes(), NodeState.SUSPECTED, NodeState.LIVE, next));
             case Entry.Drain drain -> with(roster.drain(drain, next));
             case Entry.Leave leave -> with(roster.leave(leave.node(), next));
-            case Entry.Forget gone -> with(roster.forget(gone.nodes(), next));
+            case Entry.Forget gone -> with(roster.forget(gone, next));
             case Entry.Remove remove -> with(roster.remove(remove.disk(), next));
             case Entry.Forfeit forfeit -> with(roster.forfeit(forfeit.disk(), forfeit.inARow(), next));
             case Entry.Accounted found -> with(roster.account(found.node(), found.account(), next));
@@ -127,7 +127,8 @@ public record Ledger(
                 with(roster)
                         .without(Tombstones.NONE.with(
                                 deletions.tombstones().holds().adopting(runs)));
-            case Entry.Retain retain -> under(deletions.rule().keeping(retain.keepMs(), retain.awaitsArchive()));
+            case Entry.Retain retain -> with(deletions.after(retain));
+            case Entry.SuspendDeletions(long suspension) -> with(deletions.suspendedAs(suspension));
             case Entry.Archived archived ->
                 archived.archive() == deletions.safeguards().archive().id()
                                 && !deletions.safeguards().archive().isDisputed()
@@ -227,8 +228,11 @@ public record Ledger(
     }
 
     private Ledger under(RetentionRule rule) {
-        return new Ledger(
-                version + 1, generation, lastRun, roster, runs, moved, pieces, deletions.under(rule), commands);
+        return with(deletions.under(rule));
+    }
+
+    private Ledger with(Deletions next) {
+        return new Ledger(version + 1, generation, lastRun, roster, runs, moved, pieces, next, commands);
     }
 
     /** A recovery may add to a run that is archived, or give its number to another. */

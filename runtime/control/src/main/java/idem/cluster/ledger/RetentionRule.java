@@ -14,18 +14,20 @@ import java.util.TreeMap;
  * @param stoppedAtMs when each run, by its number, was first seen to have stopped
  * @param awaitsArchive whether it spares the runs that are not {@code archived}
  * @param archived the runs that a client has found whole in the cluster's present archive
+ * @param reportsAreChecked whether those are from clients that wait for the archive to confirm each byte, as none did before format 11
  */
 public record RetentionRule(
         @Tag(1) long keepMs,
         @Tag(2) long clockMs,
         @Tag(3) Map<Long, Long> stoppedAtMs,
         @Tag(4) boolean awaitsArchive,
-        @Tag(5) NumberRanges archived) {
+        @Tag(5) NumberRanges archived,
+        @Tag(6) boolean reportsAreChecked) {
     /**
      * A rule keeps the disks from filling. It is off by default, since it destroys saved results. Turn it on where those are
      * archived, or are not needed for long. See journal/deleting-runs.md.
      */
-    static final RetentionRule OFF = new RetentionRule(0, 0, Map.of(), false, NumberRanges.EMPTY);
+    static final RetentionRule OFF = new RetentionRule(0, 0, Map.of(), false, NumberRanges.EMPTY, false);
 
     public RetentionRule {
         archived = Objects.requireNonNullElse(archived, NumberRanges.EMPTY);
@@ -36,7 +38,8 @@ public record RetentionRule(
     }
 
     RetentionRule keeping(long millis, boolean untilArchived) {
-        return new RetentionRule(millis, clockMs, millis > 0 ? stoppedAtMs : Map.of(), untilArchived, archived);
+        return new RetentionRule(
+                millis, clockMs, millis > 0 ? stoppedAtMs : Map.of(), untilArchived, archived, reportsAreChecked);
     }
 
     RetentionRule awaitingArchive() {
@@ -44,11 +47,23 @@ public record RetentionRule(
     }
 
     RetentionRule after(Entry.Archived report) {
-        return withArchived(archived.plus(report.runs()).minus(report.lacking()));
+        NumberRanges before = report.isChecked() && !reportsAreChecked ? NumberRanges.EMPTY : archived;
+        return new RetentionRule(
+                keepMs,
+                clockMs,
+                stoppedAtMs,
+                awaitsArchive,
+                before.plus(report.runs()).minus(report.lacking()),
+                report.isChecked());
+    }
+
+    /** Says whether the runs that count as archived may lack a result there. The next report replaces them. */
+    boolean hasUncheckedReports() {
+        return !reportsAreChecked && archived.count() > 0;
     }
 
     RetentionRule withArchived(NumberRanges runs) {
-        return new RetentionRule(keepMs, clockMs, stoppedAtMs, awaitsArchive, runs);
+        return new RetentionRule(keepMs, clockMs, stoppedAtMs, awaitsArchive, runs, reportsAreChecked);
     }
 
     RetentionRule at(long nowMs, List<RunRecord> runs) {
@@ -56,7 +71,7 @@ public record RetentionRule(
         runs.stream()
                 .filter(run -> !run.isRunning())
                 .forEach(run -> stamps.put(run.id(), stoppedAtMs.getOrDefault(run.id(), nowMs)));
-        return new RetentionRule(keepMs, nowMs, stamps, awaitsArchive, archived);
+        return new RetentionRule(keepMs, nowMs, stamps, awaitsArchive, archived, reportsAreChecked);
     }
 
     boolean hasExpired(RunRecord run) {

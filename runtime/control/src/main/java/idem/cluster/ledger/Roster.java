@@ -7,12 +7,15 @@ import idem.verifier.stored.Tag;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -97,6 +100,20 @@ public record Roster(
         return new ReplicationPolicy(sites, unknown.size(), awaitedMachines, nextVoters);
     }
 
+    /** Says, for the address of each of some nodes, whether a server is there that is a voter, or may have become one since. */
+    public static Map<Address, Boolean> mayVoteAmong(Collection<NodeRecord> nodes) {
+        return nodes.stream()
+                .collect(Collectors.toMap(
+                        NodeRecord::address, node -> node.isServer() && node.isAskedInRecovery(), Boolean::logicalOr));
+    }
+
+    /** Does as {@link #mayVoteAmong}. A node that missed a recovery, and has not joined since, is no voter of this group. */
+    public Map<Address, Boolean> mayVote() {
+        Map<Address, Boolean> all = new HashMap<>(mayVoteAmong(disks));
+        missed.forEach(address -> all.putIfAbsent(address, false));
+        return all;
+    }
+
     public List<NodeRecord> changedSince(long version) {
         return disks.stream().filter(disk -> disk.changedAt() > version).toList();
     }
@@ -171,18 +188,22 @@ public record Roster(
         return change(disk -> moving.contains(disk.node()) && disk.standing() == from, disk -> disk.with(to, version));
     }
 
-    /** Also erases the workers that were forgotten before, once they are many. The last record stays, since it gives the next number. */
-    Roster forget(List<Integer> nodes, long version) {
+    /**
+     * Also erases the workers that were forgotten before, once they are many. The last record stays, since it gives the next number. So does
+     * that of a worker which knew of a forgotten run, since only that record keeps the run's key from starting another.
+     */
+    Roster forget(Entry.Forget gone, long version) {
         List<NodeRecord> kept = disks.stream()
                 .filter(disk -> disk.isServer()
                         || !disk.standing().isRetired()
                         || disk.standing() == NodeState.REMOVED
+                        || (gone.keepsAhead() && disk.vanishedAheadSinceRecovery(lineage))
                         || disk.equals(disks.getLast()))
                 .toList();
         Roster rest = disks.size() - kept.size() < ERASED_AT_ONCE
                 ? this
                 : new Roster(history, lineage, lives, kept, missed, version, restored);
-        return rest.move(nodes, NodeState.SUSPECTED, NodeState.FORGOTTEN, version);
+        return rest.move(gone.nodes(), NodeState.SUSPECTED, NodeState.FORGOTTEN, version);
     }
 
     Roster drain(Entry.Drain drain, long version) {

@@ -67,15 +67,9 @@ public record Tombstones(
         return cover(run.identity(), run.lifecycle().serial());
     }
 
-    /** Adds the holds of version 0.2.0 on those of a disk's runs that would otherwise go. No leader may have heard of them. */
-    public Tombstones yieldingToHoldsOn(List<KnownRun> runs) {
-        return with(holds.plus(Holds.unnamedOn(
-                runs, run -> cover(run.identity(), run.lifecycle().serial()))));
-    }
-
-    /** See {@link Holds#releasingUnnamed}. */
-    public Tombstones releasingUnnamed(String identity, String reason, long upToMs) {
-        return with(holds.plus(Holds.releasingUnnamed(identity, reason, upToMs)));
+    /** Adds the holds of version 0.2.0 that one disk's records show. No leader may have heard of them. */
+    public Tombstones withHoldsOn(List<KnownRun> runs) {
+        return with(holds.plus(Holds.unnamedOn(runs)));
     }
 
     public boolean include(Tombstones others) {

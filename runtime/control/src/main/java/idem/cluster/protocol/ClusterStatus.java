@@ -1,9 +1,12 @@
 package idem.cluster.protocol;
 
 import idem.cluster.ledger.CommandId;
+import idem.cluster.ledger.Deletions;
+import idem.cluster.ledger.HoldsAndCancels;
 import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.NumberRanges;
+import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.Safeguards;
 import idem.cluster.ledger.SubmitStamp;
 import idem.cluster.ledger.Tombstones;
@@ -13,6 +16,8 @@ import idem.cluster.transport.Secrets;
 import idem.engine.run.Phase;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * The cluster as its leader sees it.
@@ -25,6 +30,7 @@ import java.util.Optional;
  * @param forgottenRuns the runs that some disk knows, and the control group does not
  * @param behind the identities of runs that the control group knows, but with fewer results than a disk, or without their end
  * @param keepMs see {@link idem.cluster.ledger.RetentionRule#keepMs}
+ * @param suspension see {@link Deletions#suspension}
  * @param version of the ledger
  */
 public record ClusterStatus(
@@ -42,6 +48,7 @@ public record ClusterStatus(
         Tombstones tombstones,
         long keepMs,
         boolean retentionAwaitsArchive,
+        long suspension,
         LeaderHistory lineage,
         long version) {
     /** A run as a disk knows it. Another may have been given its number since. */
@@ -61,6 +68,27 @@ public record ClusterStatus(
     /** Returns the numbers of the runs that have been deleted. Another history may have given one to another run. */
     public NumberRanges deleted() {
         return tombstones.numbers();
+    }
+
+    public boolean deletionsAreSuspended() {
+        return suspension != Deletions.NOT_SUSPENDED;
+    }
+
+    /** Lists the runs that have a hold which is {@link idem.cluster.ledger.Holds#isInDoubt in doubt}. */
+    public List<RunStatus> doubtfullyHeld() {
+        return runs.stream()
+                .filter(run -> tombstones.holds().isInDoubt(run.identity()))
+                .toList();
+    }
+
+    /** Returns what a witness keeps for a recovery. */
+    public HoldsAndCancels holdsAndCancels() {
+        SortedMap<String, RunListing.Stop> cancelled = new TreeMap<>();
+        runs.stream()
+                .filter(run -> run.phase() == Phase.CANCELLED)
+                .forEach(run -> cancelled.put(
+                        run.identity(), new RunListing.Stop(Phase.CANCELLED, null, run.error(), run.results())));
+        return new HoldsAndCancels(tombstones.holds(), cancelled);
     }
 
     public Safeguards safeguards() {

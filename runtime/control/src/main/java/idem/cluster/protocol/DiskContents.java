@@ -6,6 +6,7 @@ import idem.cluster.ledger.Tombstones;
 import idem.cluster.transport.Address;
 import idem.engine.ports.BlobRef;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
  *
  * @param copies the hashes of its durable blobs, whose bytes have not been checked
  * @param nodes the addresses of the members that it knows of
+ * @param mayVote for each address of which it has a record, whether a server of the present control group may be there
  * @param lastRun the highest number that it knows to have been given out or skipped
  * @param unreadable the files and folders that could not be read whole
  */
@@ -24,10 +26,11 @@ public record DiskContents(
         Tombstones tombstones,
         Set<String> copies,
         List<Address> nodes,
+        Map<Address, Boolean> mayVote,
         long lastRun,
         List<String> unreadable) {
     public DiskContents(List<RunListing> runs, Set<String> copies, List<Address> nodes) {
-        this(runs, RunStarts.NONE, Tombstones.NONE, copies, nodes, 0, List.of());
+        this(runs, RunStarts.NONE, Tombstones.NONE, copies, nodes, Map.of(), 0, List.of());
     }
 
     /** Adds another {@link InventoryPart} of the same folder. */
@@ -38,14 +41,21 @@ public record DiskContents(
                 tombstones.plus(more.tombstones),
                 Stream.concat(copies.stream(), more.copies.stream()).collect(Collectors.toSet()),
                 Stream.concat(nodes.stream(), more.nodes.stream()).distinct().toList(),
+                mayVoteByAnyOf(Stream.of(mayVote, more.mayVote)),
                 Math.max(lastRun, more.lastRun),
                 Stream.concat(unreadable.stream(), more.unreadable.stream())
                         .distinct()
                         .toList());
     }
 
+    /** Adds up several values of {@link #mayVote}. Any of them may be the latest, so one that names a server wins. */
+    public static Map<Address, Boolean> mayVoteByAnyOf(Stream<Map<Address, Boolean>> sources) {
+        return sources.flatMap(source -> source.entrySet().stream())
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Boolean::logicalOr));
+    }
+
     public DiskContents with(Tombstones next) {
-        return new DiskContents(runs, starts, next, copies, nodes, lastRun, unreadable);
+        return new DiskContents(runs, starts, next, copies, nodes, mayVote, lastRun, unreadable);
     }
 
     /** Says whether this disk may have a copy of a run's blob that another has not. */

@@ -3,6 +3,7 @@ package idem.cluster.protocol;
 import idem.cluster.access.Change;
 import idem.cluster.access.ChangeIds;
 import idem.cluster.ledger.CommandId;
+import idem.cluster.ledger.Deletions;
 import idem.cluster.ledger.Holds;
 import idem.cluster.ledger.IdentitySeed;
 import idem.cluster.ledger.IndexProgress;
@@ -271,32 +272,36 @@ public sealed interface Request {
     /**
      * Keeps a run from being deleted, or with an empty reason lifts that.
      *
-     * @param atMs is given only by an index; see {@link idem.cluster.ledger.Lifecycle#holdChangedAtMs}
      * @param seen see {@link idem.cluster.ledger.Entry.ChangeHold#seen}. Null means those that stand when the request arrives.
      */
     record Hold(
             String identity,
             String reason,
-            long atMs,
             @Nullable List<Holds.Hold> seen,
             @Nullable CommandId id) implements Command {
-        public Hold(String identity, String reason, long atMs) {
-            this(identity, reason, atMs, null, null);
+        public Hold(String identity, String reason) {
+            this(identity, reason, null, null);
         }
 
         /** Makes one that lifts no hold placed after a status, however late it is sent again. */
         public static Hold after(ClusterStatus status, String identity, String reason) {
-            return new Hold(identity, reason, 0, status.tombstones().holds().placedOn(identity), status.newCommandId());
+            return new Hold(identity, reason, status.tombstones().holds().placedOn(identity), status.newCommandId());
         }
     }
 
-    /** Sets the {@link idem.cluster.ledger.RetentionRule}. */
+    /** See {@link idem.cluster.ledger.Entry.Retain}. */
     record Retain(
-            long keepMs, boolean awaitsArchive, @Nullable CommandId id) implements Command {
+            long keepMs,
+            boolean awaitsArchive,
+            long confirms,
+            @Nullable CommandId id) implements Command {
         public Retain(long keepMs, boolean awaitsArchive) {
-            this(keepMs, awaitsArchive, null);
+            this(keepMs, awaitsArchive, Deletions.NOT_SUSPENDED, null);
         }
     }
+
+    /** Begins a {@link Deletions#suspension}, as every recovery does. */
+    record SuspendDeletions() implements ForLeader {}
 
     /**
      * Says which of some runs, by their identities, the cluster's archive has whole. The retention rule may delete only those.
@@ -366,15 +371,13 @@ public sealed interface Request {
      * @param held how much the index has of each run as the leader lists it, by identity
      * @param known the most that it knows of each, from whichever history
      * @param whole whether it could all be read
-     * @param holds those of version 0.2.0 of which it knows no release. Others are among the tombstones.
      */
     record UpdateIndex(
             int node,
             Map<String, IndexUpdate.Position> held,
             Map<String, IndexProgress> known,
             boolean whole,
-            Tombstones tombstones,
-            List<Hold> holds)
+            Tombstones tombstones)
             implements ForLeader {}
 
     /** Gives no later run a number up to this one. */

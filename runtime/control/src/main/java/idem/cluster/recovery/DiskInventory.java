@@ -1,5 +1,6 @@
 package idem.cluster.recovery;
 
+import idem.cluster.ledger.HoldsAndCancels;
 import idem.cluster.ledger.KnownRun;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunStart;
@@ -11,7 +12,6 @@ import idem.engine.run.SavedResult;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,28 +37,31 @@ public final class DiskInventory {
 
     private List<RunListing> runs = List.of();
     private RunStarts starts = RunStarts.NONE;
-    private Tombstones stored = Tombstones.NONE;
     private Tombstones tombstones = Tombstones.NONE;
-
-    /** The identities of the runs that some disk lists without knowing of their deletion. */
-    private final Set<String> standing = new HashSet<>();
 
     /** Takes in one disk, which the results will name by the given number. */
     public void add(int disk, DiskContents contents) {
         contents.copies()
                 .forEach(sha256 ->
                         holders.computeIfAbsent(sha256, _ -> new ArrayList<>()).add(disk));
-        stored = stored.plus(contents.tombstones());
-        contents.runs().stream()
-                .filter(run -> !contents.tombstones().cover(run))
-                .forEach(run -> standing.add(run.identity()));
         listed = RunListing.byRun(Stream.concat(listed.stream(), contents.runs().stream()));
-        tombstones = stored.yieldingToHoldsOn(listed.stream()
-                .filter(run -> standing.contains(run.identity()))
-                .map(KnownRun::of)
-                .toList());
-        runs = listed.stream().filter(run -> !tombstones.cover(run)).toList();
         starts = starts.plus(contents.starts());
+        add(contents.tombstones()
+                .withHoldsOn(contents.runs().stream()
+                        .filter(run -> !contents.tombstones().cover(run))
+                        .map(KnownRun::of)
+                        .toList()));
+    }
+
+    /** Takes in what a witness has kept. It must come after the disks, since a cancel adds no run that they lack. */
+    void add(HoldsAndCancels witnessed) {
+        listed = listed.stream().map(witnessed::appliedTo).toList();
+        add(witnessed.asTombstones());
+    }
+
+    private void add(Tombstones more) {
+        tombstones = tombstones.plus(more);
+        runs = listed.stream().filter(run -> !tombstones.cover(run)).toList();
     }
 
     Tombstones tombstones() {
@@ -123,6 +126,7 @@ public final class DiskInventory {
                                 .filter(result -> !result.isMissing())
                                 .toList()),
                 all.stream().filter(agreed.negate()).toList(),
-                startOf(run));
+                startOf(run),
+                false);
     }
 }

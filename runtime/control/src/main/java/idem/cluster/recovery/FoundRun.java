@@ -18,11 +18,13 @@ import org.jspecify.annotations.Nullable;
  * @param listing has each name once. Its blobs' holders are the disks on which they were found, if any.
  * @param disputed the results for whose names the disks give more than one hash. None of them is in the listing.
  * @param start what it can begin from, if a disk knows that, and its program and input were found
+ * @param goesOn whether it is running in a control group that the recovery keeps
  */
 public record FoundRun(
         RunListing listing,
         List<SavedResult> disputed,
-        @Nullable RunStart start) {
+        @Nullable RunStart start,
+        boolean goesOn) {
     public boolean isQueued() {
         return start != null && start.isWaiting();
     }
@@ -61,7 +63,12 @@ public record FoundRun(
                 disputed.stream()
                         .filter(result -> !names.contains(result.name()))
                         .toList(),
-                start);
+                start,
+                goesOn);
+    }
+
+    FoundRun goingOn(boolean now) {
+        return new FoundRun(listing, disputed, start, now);
     }
 
     /** Says whether the run is known to have stopped, and every result that it saved was found, with its receipt. */

@@ -1,5 +1,6 @@
 package idem.cluster.recovery;
 
+import idem.cluster.ledger.HoldsAndCancels;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.RunListing;
@@ -9,6 +10,7 @@ import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.protocol.RunStatus;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
@@ -21,8 +23,10 @@ import idem.engine.run.SavedResult;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,8 +36,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BinaryOperator;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +47,7 @@ import org.jspecify.annotations.Nullable;
  * Rebuilds the control group from the disks of the nodes that answer.
  *
  * <ol>
+ *   <li>The old group is fenced through the {@link RecoveryWitness}, unless every server answers or has been named as destroyed.
  *   <li>The {@link MissingNodeProbe} are called until it is too late for them to go on by themselves.
  *   <li>Every node enters a new {@link ClusterGeneration}, which ends its part in the old group.
  *   <li>One of them founds a group of one. The others join it, and are given replicas as any spare node is.
@@ -49,6 +56,7 @@ import org.jspecify.annotations.Nullable;
  *
  * A group that still works is kept, and is only given the runs, results and ends that it lacks. One that was restored serves no client until then. No step deletes anything
  * but what had been deleted before, so a recovery that is cut short at any point can be made again.
+ * No recovery can know that it has lost no hold, so each suspends deletions until an operator has confirmed the holds.
  */
 public final class Recovery implements AutoCloseable {
     /** Long enough for restarted replicas to survey each other, to wait for the silent ones, and to hold an election. */
@@ -70,6 +78,12 @@ public final class Recovery implements AutoCloseable {
     private final MissingNodeProbe missingNodeProbe;
     /** The latest that a node or the cluster's folder knows of. */
     private final ClusterGeneration latestGeneration;
+
+    private final Set<Address> destroyed = new HashSet<>();
+    private RecoveryWitness witness = RecoveryWitness.NONE;
+
+    /** Whether the group, though it may work, is known to lack changes that other voters may have gone on from. */
+    private boolean lossIsKnown;
 
     private @Nullable Leader workingLeader;
 
@@ -95,7 +109,7 @@ public final class Recovery implements AutoCloseable {
             throws IOException, InterruptedException {
         this.transport = transport;
         this.calls = new Calls(transport);
-        this.survivors = Survivors.find(calls, nodes, _ -> true);
+        this.survivors = Survivors.find(calls, nodes, _ -> true, HoldsAndCancels.NONE);
         ConnectivityCheck.requireThisProtocol(transport, survivors.silent());
         if (survivors.nodes().isEmpty() && !survivors.unreadable().isEmpty()) {
             throw new IOException("could not read " + survivors.unreadable().getFirst()
@@ -132,6 +146,7 @@ public final class Recovery implements AutoCloseable {
             Reply reply = send(leader.address(), new Request.ConfirmGroup(latestGeneration))
                     .join();
             boolean current = latestGeneration.equals(survivors.generations().get(leader.address()));
+            lossIsKnown |= current && reply.equals(Reply.NotYet.RESTORED);
             anyServes |= reply instanceof Reply.Done;
             anyHalted |= current && isOfHaltedGroup(reply);
             if (reply instanceof Reply.Done || (current && reply.equals(Reply.NotYet.RESTORED))) {
@@ -207,8 +222,78 @@ public final class Recovery implements AutoCloseable {
         return workingLeader == null && !restored && busyLeader == null;
     }
 
-    /** Recovers, given the highest number that the caller knows a run to have had, or 0. */
+    /** Takes the operator's word that some servers will not run in the old group again. */
+    public void countAsDestroyed(Collection<Address> servers) {
+        destroyed.addAll(servers);
+    }
+
+    public void consult(RecoveryWitness outside) {
+        witness = outside;
+    }
+
+    /** Hears that the caller knows of a later state than the group's, of which the nodes that answer may have no sign. */
+    public void expectLoss() {
+        lossIsKnown = true;
+    }
+
+    /** Fails if the old group may be running where the recovery can't stop it. It changes nothing. */
+    public void requireFence() throws UnfencedServersException {
+        refuseUnless(witness::canFence);
+    }
+
+    /** Returns what the disks hold, and marks the runs that would go on. */
+    public Survivors forecast() {
+        if (needsNewGroup()) {
+            return survivors;
+        }
+        // A restored group tells nothing yet, but it has each run whose start a voter's log gives.
+        Predicate<FoundRun> goesOn =
+                status(survivors.nodes()).map(Recovery::isRunningIn).orElse(run -> run.start() != null);
+        return survivors.withRuns(survivors.runs().stream()
+                .map(run -> run.goingOn(goesOn.test(run)))
+                .toList());
+    }
+
+    private static Predicate<FoundRun> isRunningIn(ClusterStatus status) {
+        Set<String> running = status.runs().stream()
+                .filter(run -> run.phase() == Phase.RUNNING)
+                .map(RunStatus::identity)
+                .collect(Collectors.toSet());
+        return run -> running.contains(run.listing().identity());
+    }
+
+    private boolean givesUpAHistory() {
+        return workingLeader == null || lossIsKnown;
+    }
+
+    /**
+     * It is not enough that most of the known voters answer. One of their disks may be from before the voters changed, which is why
+     * they have no leader. See journal/restores-and-fences.md.
+     */
+    private void refuseUnless(BooleanSupplier isFenced) throws UnfencedServersException {
+        List<Address> unnamed = survivors.silentServers().stream()
+                .filter(node -> !destroyed.contains(node))
+                .toList();
+        if (givesUpAHistory() && !unnamed.isEmpty() && !isFenced.getAsBoolean()) {
+            throw new UnfencedServersException(unnamed, survivors.silentServers());
+        }
+    }
+
+    private void fenceOldGroup() throws UnfencedServersException {
+        requireFence();
+        if (givesUpAHistory()) {
+            boolean isFenced = witness.fence();
+            refuseUnless(() -> isFenced);
+        }
+    }
+
+    /**
+     * Recovers, given the highest number that the caller knows a run to have had, or 0.
+     *
+     * @throws UnfencedServersException before the old group has been changed
+     */
     public Report carryOut(long lastKnownRun) throws IOException, InterruptedException {
+        fenceOldGroup();
         if (restored) {
             restored = false;
             var _ = askAll(new Request.AcceptRestore()).toList();
@@ -226,6 +311,7 @@ public final class Recovery implements AutoCloseable {
                 throw e;
             }
             workingLeader = null;
+            fenceOldGroup();
             return attempt(lastKnownRun);
         }
     }
@@ -279,10 +365,13 @@ public final class Recovery implements AutoCloseable {
         Predicate<Reply.Whereabouts> joined = where -> where.generation().equals(generation) && where.disk() >= 0;
         awaitEach(nodes, invitation, joined, "join the control group");
 
+        commit(nodes, new Request.SuspendDeletions());
+
         Survivors found = Survivors.find(
                 calls,
                 Stream.concat(nodes.stream(), survivors.silent().stream()).toList(),
-                joined);
+                joined,
+                witness.holdsAndCancels());
         found = needsNewGroup() ? found.withDamageOf(survivors) : found;
         long lastRun = NUMBERS_SKIPPED
                 + found.runs().stream()
@@ -301,9 +390,14 @@ public final class Recovery implements AutoCloseable {
             announceDisputed(nodes, found.nodes(), run);
         }
         commit(nodes, new Request.EndRecovery());
+        // This comes before the listings, so that a run which stops meanwhile is listed with its end.
+        Predicate<FoundRun> goesOn =
+                isRunningIn(poll(PATIENCE, () -> status(nodes)).orElseThrow(() -> unanswered()));
         List<FoundRun> kept = new ArrayList<>();
         for (FoundRun run : found.runs()) {
-            listing(nodes, run.listing()).map(run::keptAs).ifPresent(kept::add);
+            listing(nodes, run.listing())
+                    .map(run.goingOn(goesOn.test(run))::keptAs)
+                    .ifPresent(kept::add);
         }
         kept.sort(Comparator.comparingLong(run -> run.listing().number()));
 

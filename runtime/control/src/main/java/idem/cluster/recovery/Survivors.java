@@ -1,5 +1,6 @@
 package idem.cluster.recovery;
 
+import idem.cluster.ledger.HoldsAndCancels;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.DiskContents;
@@ -32,12 +33,14 @@ import java.util.stream.Stream;
  *
  * @param generations of each node that answered
  * @param silent the other addresses that the cluster's folder, the operator or any disk names
+ * @param silentServers those of them at which a voter may be. The disks that answer may be old, so that is any but a known worker's or a removed node's.
  * @param lastRun the highest number that any disk knows to have been given out or skipped
  * @param unreadable the files that could not be read whole, each with its node
  */
 public record Survivors(
         Map<Address, ClusterGeneration> generations,
         List<Address> silent,
+        List<Address> silentServers,
         List<FoundRun> runs,
         Tombstones tombstones,
         long lastRun,
@@ -49,7 +52,8 @@ public record Survivors(
     private static final long BYTES_PER_READING = 64 << 20;
 
     /** Asks some nodes, and then those that they know of. One that is not as {@code wanted} counts as silent. */
-    static Survivors find(Calls calls, Collection<Address> first, Predicate<Reply.Whereabouts> wanted) {
+    static Survivors find(
+            Calls calls, Collection<Address> first, Predicate<Reply.Whereabouts> wanted, HoldsAndCancels witnessed) {
         Map<Address, ClusterGeneration> generations = new LinkedHashMap<>();
         List<Address> silent = new ArrayList<>();
         DiskInventory findings = new DiskInventory();
@@ -77,12 +81,17 @@ public record Survivors(
                 }
             });
         }
+        findings.add(witnessed);
         unreadable.addAll(readBack(calls, inventories, findings));
         long lastRun = inventories.values().stream()
                 .mapToLong(inventory -> inventory.contents().lastRun())
                 .max()
                 .orElse(0);
-        return new Survivors(generations, silent, findings.runs(), findings.tombstones(), lastRun, unreadable);
+        Map<Address, Boolean> mayVote = DiskContents.mayVoteByAnyOf(inventories.values().stream()
+                .map(inventory -> inventory.contents().mayVote()));
+        List<Address> servers =
+                silent.stream().filter(node -> mayVote.getOrDefault(node, true)).toList();
+        return new Survivors(generations, silent, servers, findings.runs(), findings.tombstones(), lastRun, unreadable);
     }
 
     /** Takes the copies that are corrupt or can't be read out of the findings, and names the disks that did not say. */
@@ -128,6 +137,7 @@ public record Survivors(
         return new Survivors(
                 generations,
                 silent,
+                silentServers,
                 runs,
                 tombstones,
                 lastRun,
@@ -145,7 +155,7 @@ public record Survivors(
     }
 
     Survivors withRuns(List<FoundRun> nextRuns) {
-        return new Survivors(generations, silent, nextRuns, tombstones, lastRun, unreadable);
+        return new Survivors(generations, silent, silentServers, nextRuns, tombstones, lastRun, unreadable);
     }
 
     public List<Address> nodes() {

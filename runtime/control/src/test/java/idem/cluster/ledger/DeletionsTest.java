@@ -104,6 +104,43 @@ class DeletionsTest {
     }
 
     @Test
+    void nothingGoesAfterARecoveryUntilThatVeryOneIsConfirmed() {
+        submit("asked", Phase.FINISHED);
+        submit("old", Phase.FINISHED);
+        apply(new Entry.Retain(1, false), new Entry.SuspendDeletions(7), new Entry.SuspendDeletions(9));
+
+        apply(
+                new Entry.Retain(1, false),
+                new Entry.Retain(1, false, 7),
+                new Entry.Delete("asked"),
+                new Entry.Age(0, 10),
+                new Entry.Age(10, 20));
+        assertThat(identities()).containsExactly("asked", "old");
+
+        apply(new Entry.Retain(1, false, 9), new Entry.Delete("asked"));
+        assertThat(identities()).containsExactly("old");
+        apply(new Entry.Age(20, 21));
+        assertThat(identities()).isEmpty();
+    }
+
+    @Test
+    void aReportOfAnEarlierFormatStopsTheRuleAndGoesWithTheFirstOfThisOne() {
+        apply(
+                new Entry.Safeguard(
+                        new Safeguards(Safeguards.Setting.of("/archive", 3), Safeguards.Setting.UNSET), true, 9),
+                new Entry.Retain(1, true),
+                new Entry.Archived(NumberRanges.of(List.of(1L)), List.of(), 3, false));
+        assertThat(ledger.deletions().ruleRuns()).isFalse();
+
+        apply(
+                new Entry.Archived(NumberRanges.of(List.of(2L)), List.of(), 3),
+                new Entry.Archived(NumberRanges.of(List.of(3L)), List.of(), 3));
+
+        assertThat(ledger.deletions().ruleRuns()).isTrue();
+        assertThat(ledger.deletions().rule().archived()).isEqualTo(NumberRanges.of(List.of(2L, 3L)));
+    }
+
+    @Test
     void theRuleSparesARunOfWhichADiskKnowsMore() {
         submit("stump", Phase.FAILED);
         submit("whole", Phase.FINISHED);

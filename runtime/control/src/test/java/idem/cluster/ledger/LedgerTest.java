@@ -3,7 +3,6 @@ package idem.cluster.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import idem.bugs.OpenBug;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
 import idem.engine.checkpoint.Layer;
@@ -20,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -61,8 +61,8 @@ class LedgerTest {
         }
         List<Integer> gone = IntStream.range(0, 64).boxed().toList();
         roster = roster.move(gone, NodeState.LIVE, NodeState.SUSPECTED, 2)
-                .forget(gone, 3)
-                .forget(List.of(), 4);
+                .forget(new Entry.Forget(gone), 3)
+                .forget(new Entry.Forget(List.of()), 4);
 
         roster = roster.join(worker(70, 2), 5).join(worker(139, 2), 6);
 
@@ -74,8 +74,18 @@ class LedgerTest {
     }
 
     @Test
-    @OpenBug(name = "erased-worker-frees-a-forgotten-key", symptom = "the disks that bar new keys")
     void aWorkerThatKnewMoreBarsNewKeysHoweverManyGoAfterIt() {
+        assertThat(disksThatBarKeysAfterAHundredWorkers(Entry.Forget::new)).hasSize(1);
+    }
+
+    /** Another voter may have a snapshot from after those entries. */
+    @Test
+    void aLogOfFormat10ErasesWhatItDid() {
+        assertThat(disksThatBarKeysAfterAHundredWorkers(nodes -> new Entry.Forget(nodes, false)))
+                .isEmpty();
+    }
+
+    private static List<NodeRecord> disksThatBarKeysAfterAHundredWorkers(Function<List<Integer>, Entry> forget) {
         Ledger ledger = Ledger.EMPTY
                 .apply(new Entry.TermBegun(1))
                 .apply(new Entry.EndRecovery(ClusterGeneration.FIRST))
@@ -83,13 +93,12 @@ class LedgerTest {
         for (int node = 0; node < 100; node++) {
             ledger = ledger.apply(new Entry.Join(worker(node + 1, 1)))
                     .apply(new Entry.Suspect(List.of(node)))
-                    .apply(new Entry.Forget(List.of(node)));
+                    .apply(forget.apply(List.of(node)));
         }
-
         Roster roster = ledger.roster();
-        assertThat(roster.disks().stream().filter(disk -> disk.vanishedAheadSinceRecovery(roster.lineage())))
-                .as("the disks that bar new keys")
-                .hasSize(1);
+        return roster.disks().stream()
+                .filter(disk -> disk.vanishedAheadSinceRecovery(roster.lineage()))
+                .toList();
     }
 
     @Test

@@ -23,6 +23,7 @@ import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -212,7 +213,8 @@ class DiskInventoryTest {
                 .deletions()
                 .tombstones();
         addUncommitted(0, acceptedBy(1));
-        findings.add(1, new DiskContents(List.of(), RunStarts.NONE, deleted, Set.of(), List.of(), 0, List.of()));
+        findings.add(
+                1, new DiskContents(List.of(), RunStarts.NONE, deleted, Set.of(), List.of(), Map.of(), 0, List.of()));
 
         assertThat(findings.runs()).as("the runs that come back").isEmpty();
     }
@@ -262,7 +264,8 @@ class DiskInventoryTest {
                 log.runs().stream().map(run -> run.listing().withoutStop()).toList();
         findings.add(
                 disk,
-                new DiskContents(runs, RunStarts.in(log), Tombstones.NONE, Set.of(copies), List.of(), 0, List.of()));
+                new DiskContents(
+                        runs, RunStarts.in(log), Tombstones.NONE, Set.of(copies), List.of(), Map.of(), 0, List.of()));
     }
 
     private static SavedResult chunked(List<Integer> holders, String... hashes) {

@@ -73,6 +73,7 @@ class SlowElectionTest {
                         Tombstones.NONE,
                         0,
                         false,
+                        0,
                         LeaderHistory.EMPTY,
                         0));
             default -> new Reply.Done();

@@ -1,6 +1,7 @@
 package idem.cluster.client;
 
 import idem.cluster.ledger.Checks;
+import idem.cluster.ledger.Deletions;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.RunOptions;
@@ -355,7 +356,12 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Has runs deleted once they have been over for so long, or with zero never. */
     public void retain(Duration time, boolean awaitsArchive) {
-        line.ask(new Request.Retain(time.toMillis(), awaitsArchive, line.newCommandId()), Reply.Done.class);
+        retain(time, awaitsArchive, Deletions.NOT_SUSPENDED);
+    }
+
+    /** Does the same, and lets runs be deleted again if the {@link ClusterStatus#suspension} is still the one that this {@code confirms}. */
+    public void retain(Duration time, boolean awaitsArchive, long confirms) {
+        line.ask(new Request.Retain(time.toMillis(), awaitsArchive, confirms, line.newCommandId()), Reply.Done.class);
     }
 
     /** Tells a retention rule that awaits the cluster's archive which runs are whole there. See {@link Request.Archived}. */

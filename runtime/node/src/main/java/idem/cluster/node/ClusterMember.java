@@ -10,6 +10,7 @@ import idem.cluster.leader.Leadership;
 import idem.cluster.leader.runs.RunPorts;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.Roster;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.membership.Directory;
@@ -40,6 +41,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -164,6 +166,11 @@ public final class ClusterMember implements AutoCloseable {
                         membership.directory().known().stream().map(Disk::address),
                         Stream.ofNullable(control.leadership()).flatMap(leading -> leading.ofOtherHistories().stream()))
                 .toList();
+    }
+
+    /** See {@link Roster#mayVoteAmong}. */
+    Map<Address, Boolean> mayVote() {
+        return Roster.mayVoteAmong(membership.directory().records());
     }
 
     public Optional<Hosts> hosts() {

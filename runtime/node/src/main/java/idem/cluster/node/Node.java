@@ -358,6 +358,7 @@ public final class Node implements AutoCloseable {
                             onDisk.tombstones(),
                             onDisk.copies(),
                             members,
+                            DiskContents.mayVoteByAnyOf(Stream.of(onDisk.mayVote(), member.mayVote())),
                             Math.max(onDisk.lastRun(), index.lastRun()),
                             onDisk.unreadable()),
                     part.count());

@@ -161,6 +161,7 @@ class StoringAgainTest {
                 Tombstones.NONE,
                 0,
                 false,
+                0,
                 LeaderHistory.EMPTY,
                 0));
     }

@@ -3,6 +3,7 @@ package idem.cluster.disks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.client.ClusterClient;
+import idem.cluster.node.Recoveries;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.recovery.Recovery;
 import idem.engine.run.SavedResult;
@@ -138,7 +139,7 @@ final class DamageTrial implements AutoCloseable {
     private void assertUnharmed(boolean needsRecovery) throws IOException, InterruptedException {
         if (needsRecovery) {
             site.awaitListening();
-            try (Recovery recovery = Recovery.survey(site.config, site.addresses)) {
+            try (Recovery recovery = Recoveries.survey(site.config, site.addresses)) {
                 recovery.carryOut(0);
             }
         } else {

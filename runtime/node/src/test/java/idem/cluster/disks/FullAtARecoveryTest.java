@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
+import idem.cluster.node.Recoveries;
 import idem.cluster.recovery.Recovery;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,7 +31,7 @@ public class FullAtARecoveryTest {
             site.stop(1);
             site.start(0);
             site.awaitListening();
-            try (Recovery recovery = Recovery.survey(site.config, List.of())) {
+            try (Recovery recovery = Recoveries.survey(site.config, List.of())) {
                 recovery.carryOut(0);
             }
 

@@ -3,10 +3,10 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import idem.bugs.OpenBug;
 import idem.cluster.consensus.ratis.OfflineVoterReader;
 import idem.cluster.index.IndexFollower;
 import idem.cluster.index.ResultIndex;
+import idem.cluster.ledger.Deletions;
 import idem.cluster.ledger.Lifecycle;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.Safeguards;
@@ -241,6 +241,7 @@ class DeletedRunsTest {
             cluster.start(nodes.subList(1, 3));
 
             cluster.awaitStatus(status -> status.runs().getFirst().hold().equals("audit"));
+            confirm(cluster);
             assertThatThrownBy(() -> cluster.client.delete(run)).hasMessageContaining("is held");
             cluster.client.hold(run, "");
             cluster.client.delete(run);
@@ -269,14 +270,15 @@ class DeletedRunsTest {
     }
 
     @Test
-    @OpenBug(name = "recovery-forgets-holds-and-cancels", symptom = "the hold after the recovery")
-    void aRecoveryFromAnOlderDiskKeepsAHold() throws Exception {
+    void aRecoveryThatMissedAHoldDeletesNothingUntilItIsConfirmed() throws Exception {
         try (var cluster = new InProcessCluster(root, 3)) {
-            recoverWithout(cluster, _ -> {}, run -> cluster.client.hold(run, "audit"));
+            String run = recoverWithout(cluster, _ -> {}, identity -> cluster.client.hold(identity, "audit"));
 
-            assertThat(cluster.client.status().runs().getFirst().hold())
-                    .as("the hold after the recovery")
-                    .isEqualTo("audit");
+            assertThatThrownBy(() -> cluster.client.delete(run)).hasMessage(Deletions.WHILE_SUSPENDED);
+
+            confirm(cluster);
+            cluster.client.delete(run);
+            assertThat(cluster.client.status().runs()).isEmpty();
         }
     }
 
@@ -311,12 +313,12 @@ class DeletedRunsTest {
     }
 
     @Test
-    void aReleaseLiftsNoHoldThatItDidNotKnowOfWhateverTheClocksSay() throws Exception {
+    void aReleaseLiftsNoHoldThatItDidNotKnowOf() throws Exception {
         try (var cluster = new InProcessCluster(root, 3)) {
             String run = recoverWithout(
                     cluster,
                     identity -> cluster.client.hold(identity, "audit"),
-                    identity -> cluster.carryOut(new Request.Hold(identity, "", Long.MAX_VALUE / 4)));
+                    identity -> cluster.carryOut(new Request.Hold(identity, "")));
             cluster.client.hold(run, "lawsuit");
 
             cluster.start(cluster.config.founders().subList(1, 3));
@@ -367,6 +369,7 @@ class DeletedRunsTest {
                     _ -> {},
                     identity -> cluster.carryOut(new Request.Restore(
                             new RunListing(1, identity, null, null, List.of(), List.of(), unnamed), null, false)));
+            confirm(cluster);
             cluster.client.delete(run);
 
             cluster.start(cluster.config.founders().subList(1, 3));
@@ -408,6 +411,7 @@ class DeletedRunsTest {
             File data = cluster.data(cluster.config.founders().getFirst()).toFile();
             FilenameFilter fenced = (_, name) -> name.startsWith("fenced-");
             assertThat(data.list(fenced)).isNotEmpty();
+            confirm(cluster);
 
             cluster.client.delete(run);
 
@@ -471,8 +475,13 @@ class DeletedRunsTest {
         return run;
     }
 
+    /** Lets runs be deleted again after a recovery. */
+    static void confirm(InProcessCluster cluster) {
+        cluster.client.retain(Duration.ZERO, false, cluster.client.status().suspension());
+    }
+
     static ClusterStatus recover(InProcessCluster cluster) throws IOException, InterruptedException {
-        try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+        try (Recovery recovery = Recoveries.survey(cluster.config, List.of())) {
             return recovery.carryOut(0).status();
         }
     }

@@ -3,7 +3,6 @@ package idem.cluster.node;
 import static idem.cluster.node.DeletedRunsTest.recover;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.cluster.access.Change;
 import idem.cluster.access.ChangeLog;
 import idem.cluster.index.RecordLog;
@@ -14,6 +13,7 @@ import idem.cluster.node.disk.DataFolder;
 import idem.cluster.node.disk.DiskReader;
 import idem.cluster.node.disk.FolderFormat;
 import idem.cluster.protocol.DiskContents;
+import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.recovery.DiskInventory;
 import idem.cluster.recovery.FoundRun;
@@ -30,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** A hold of version 0.2.0 outlasts a deletion unless it was released, whichever build deleted the run. The disks here come straight from that version. */
+/** A hold of version 0.2.0 outlasts a deletion and that version's releases, whatever the clocks say. The disks here come straight from that version. */
 @Execution(ExecutionMode.CONCURRENT)
 class HoldsOfVersion020Test {
     private static final long HELD_AT_MS = 1_000;
@@ -79,22 +79,41 @@ class HoldsOfVersion020Test {
         }
     }
 
+    /** Its disks are the same as if another history had held it again, by a clock that was behind. */
     @Test
-    void aRunThatWasReleasedAndDeletedStaysDeleted() throws Exception {
+    void aRunThatWasReleasedAndDeletedComesBackHeldAndIsListed() throws Exception {
         try (var cluster = new InProcessCluster(root, 3)) {
-            logRelease(cluster, deleteWhileTheLastDiskIsAway(cluster, HELD_AT_MS));
-            assertThat(runsOnDisks(cluster)).isEmpty();
+            RunStatus run = deleteWhileTheLastDiskIsAway(cluster, HELD_AT_MS);
+            logRelease(cluster, run);
 
             recoverTheLastDiskBeforeTheOthersReturn(cluster);
 
-            assertThat(recover(cluster).runs())
-                    .as("the runs that were released and deleted")
-                    .isEmpty();
+            assertThat(recover(cluster).doubtfullyHeld())
+                    .extracting(RunStatus::identity)
+                    .containsExactly(run.identity());
+            cluster.client.hold(run.identity(), "");
+            assertThat(cluster.client.status().runs()).isEmpty();
         }
     }
 
     @Test
-    void unlessAnotherHistoryHeldItAfterwards() throws Exception {
+    void aHoldStandsThoughTheLedgerHasAReleaseOfALaterDate() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            RunStatus run = holdOnTheLastDisk(cluster, HELD_AT_MS);
+            var released = new Lifecycle(cluster.client.latestSerial(), "", RELEASED_AT_MS, false);
+            cluster.carryOut(
+                    new Request.Restore(new RunListing(1, run.identity(), null, null, List.of(), List.of(), released)));
+
+            cluster.start(cluster.addresses().subList(2, 3));
+
+            cluster.awaitStatus(status -> !status.doubtfullyHeld().isEmpty());
+            cluster.client.hold(run.identity(), "lawsuit");
+            assertThat(cluster.client.status().doubtfullyHeld()).isEmpty();
+        }
+    }
+
+    @Test
+    void soDoesOneThatAnotherHistoryHeldAfterwards() throws Exception {
         try (var cluster = new InProcessCluster(root, 3)) {
             logRelease(cluster, deleteWhileTheLastDiskIsAway(cluster, RELEASED_AT_MS + 1));
 
@@ -105,7 +124,6 @@ class HoldsOfVersion020Test {
     }
 
     @Test
-    @OpenBug(name = "old-holds-go-by-the-clock", symptom = "the runs that were held again")
     void evenIfThatClientsClockWasBehind() throws Exception {
         try (var cluster = new InProcessCluster(root, 3)) {
             logRelease(cluster, deleteWhileTheLastDiskIsAway(cluster, RELEASED_AT_MS - 1));
@@ -116,6 +134,12 @@ class HoldsOfVersion020Test {
 
     private static RunStatus deleteWhileTheLastDiskIsAway(InProcessCluster cluster, long heldThereAtMs)
             throws Exception {
+        RunStatus run = holdOnTheLastDisk(cluster, heldThereAtMs);
+        cluster.client.delete(run.identity());
+        return run;
+    }
+
+    private static RunStatus holdOnTheLastDisk(InProcessCluster cluster, long heldThereAtMs) throws Exception {
         LeavingDisksTest.squares(cluster);
         RunStatus run = cluster.awaitSettled(3).runs().getFirst();
         Path index = DataFolder.indexIn(cluster.data(cluster.addresses().getLast()));
@@ -123,7 +147,6 @@ class HoldsOfVersion020Test {
         cluster.kill(cluster.addresses().subList(2, 3));
         var held = new Lifecycle(cluster.client.latestSerial(), "audit", heldThereAtMs, false);
         new ResultIndex(index).keep(List.of(new RunListing(1, run.identity(), null, null, List.of(), List.of(), held)));
-        cluster.client.delete(run.identity());
         return run;
     }
 

@@ -213,7 +213,7 @@ class LeavingDisksTest {
                 assertThat(reply).isNotEqualTo(new Reply.Done());
                 return reply instanceof Reply.NotYet(String why) && why.contains("idem cluster recover");
             });
-            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+            try (Recovery recovery = Recoveries.survey(cluster.config, List.of())) {
                 recovery.carryOut(0);
             }
             cluster.client.awaitDrained(returned);
@@ -235,7 +235,7 @@ class LeavingDisksTest {
 
             cluster.client.drain(returned, true);
             awaitObstacle(cluster, returned, "idem cluster recover");
-            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+            try (Recovery recovery = Recoveries.survey(cluster.config, List.of())) {
                 recovery.carryOut(0);
             }
             cluster.client.awaitDrained(returned);
@@ -253,7 +253,7 @@ class LeavingDisksTest {
             Address bystander = cluster.newAddress();
             cluster.start(List.of(holder, bystander));
             cluster.awaitSettled(3);
-            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+            try (Recovery recovery = Recoveries.survey(cluster.config, List.of())) {
                 assertThat(recovery.carryOut(0).kept().runs().getFirst().disputed())
                         .hasSize(2);
             }
@@ -279,7 +279,7 @@ class LeavingDisksTest {
             Files.delete(copyOf(ONLY, cluster, bystander));
             cluster.start(List.of(holder, bystander));
             cluster.awaitSettled(3);
-            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+            try (Recovery recovery = Recoveries.survey(cluster.config, List.of())) {
                 assertThat(recovery.carryOut(0).kept().runs().getFirst().disputed())
                         .hasSize(2);
             }
@@ -342,7 +342,7 @@ class LeavingDisksTest {
                 Folders.delete(cluster.data(node).resolve("control"));
             }
             cluster.start(cluster.addresses());
-            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+            try (Recovery recovery = Recoveries.survey(cluster.config, List.of())) {
                 recovery.carryOut(0);
             }
             cluster.awaitSettled(5);
@@ -371,14 +371,14 @@ class LeavingDisksTest {
             Address unseen = cluster.newAddress();
             cluster.start(List.of(unseen));
             cluster.awaitSettled(6);
-            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+            try (Recovery recovery = Recoveries.survey(cluster.config, List.of())) {
                 recovery.carryOut(0);
             }
             cluster.awaitStatus(
                     status -> status.live().stream().allMatch(node -> node.account() == DiskReconciliation.SETTLED));
             cluster.kill(List.of(unseen));
             cluster.awaitSettled(5);
-            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+            try (Recovery recovery = Recoveries.survey(cluster.config, List.of())) {
                 recovery.carryOut(0);
             }
 

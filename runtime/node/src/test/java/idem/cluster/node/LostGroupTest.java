@@ -321,7 +321,7 @@ class LostGroupTest {
     }
 
     static Recovery.Report recover(InProcessCluster cluster) throws IOException, InterruptedException {
-        try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+        try (Recovery recovery = Recoveries.survey(cluster.config, List.of())) {
             return recovery.carryOut(0);
         }
     }

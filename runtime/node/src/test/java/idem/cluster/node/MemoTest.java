@@ -1,11 +1,12 @@
 package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import idem.bugs.OpenBug;
 import idem.cluster.consensus.CachedHardState;
 import idem.cluster.consensus.ratis.RestartMarkerFile;
 import idem.cluster.recovery.Recovery;
+import idem.cluster.recovery.UnfencedServersException;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
@@ -135,21 +136,29 @@ class MemoTest {
 
     /** Their leases are kept fresh, as if their machines had been frozen, with all their clocks. To them, the third voter has merely died. */
     @Test
-    @OpenBug(name = "recovery-cannot-fence-a-cut-off-majority", symptom = "the old majority answers")
-    void aMajorityThatWasOnlySuspendedDuringARecoveryServesNobody() throws Exception {
+    void aMajorityThatIsOnlySuspendedIsNotRecoveredWithout() throws Exception {
         try (var cluster = found(3)) {
-            List<Address> suspended = recoverFromTheThirdAndStopIt(cluster);
+            cluster.record("saved");
+            List<Address> suspended = cluster.addresses().subList(0, 2);
+            cluster.kill(suspended);
+            InProcessCluster.await(() -> !cluster.answersWithin(Duration.ZERO));
+            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+                recovery.countAsDestroyed(suspended.subList(0, 1));
+
+                assertThatThrownBy(() -> recovery.carryOut(0))
+                        .isInstanceOf(UnfencedServersException.class)
+                        .hasMessageContaining("since " + suspended.getLast() + " did not answer");
+            }
 
             startAtOnce(cluster, suspended);
 
-            assertThat(cluster.answersWithin(CachedHardState.LENGTH.multipliedBy(4)))
-                    .as("the old majority answers")
-                    .isFalse();
+            assertThat(cluster.awaitSettled(3).generation()).isEqualTo(ClusterGeneration.FIRST);
+            assertThat(cluster.recorded()).containsExactly("saved");
         }
     }
 
     @Test
-    void norDoesOneOfThemBesideAnotherThatWasCutOff() throws Exception {
+    void aVoterThatWasDownServesNobodyBesideAnotherThatWasCutOff() throws Exception {
         try (var cluster = found(3)) {
             cluster.record("saved");
             List<Address> nodes = cluster.addresses();
@@ -178,7 +187,7 @@ class MemoTest {
             List<Address> flickering = nodes.subList(0, 3);
             cluster.kill(nodes.subList(0, 4));
             InProcessCluster.await(() -> !cluster.answersWithin(Duration.ZERO));
-            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+            try (Recovery recovery = Recoveries.survey(cluster.config, List.of())) {
                 startAtOnce(cluster, flickering);
                 InProcessCluster.await(() -> cluster.answersWithin(Duration.ZERO));
                 cluster.kill(flickering);
@@ -198,7 +207,7 @@ class MemoTest {
         List<Address> down = cluster.addresses().subList(0, 2);
         cluster.kill(down);
         InProcessCluster.await(() -> !cluster.answersWithin(Duration.ZERO));
-        try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+        try (Recovery recovery = Recoveries.survey(cluster.config, List.of())) {
             var _ = recovery.carryOut(0);
         }
         cluster.record("saved");

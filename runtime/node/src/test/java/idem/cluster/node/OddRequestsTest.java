@@ -120,7 +120,7 @@ class OddRequestsTest {
                 .allMatch(request -> ask(Role.READER, request) instanceof Reply.Refused);
         assertThat(List.of(
                         new Request.Delete(ownersRun.identity()),
-                        new Request.Hold(ownersRun.identity(), "mine", 1),
+                        new Request.Hold(ownersRun.identity(), "mine"),
                         new Request.Retain(1, false),
                         new Request.Drain(record.address(), true),
                         new Request.Revoke("0".repeat(16))))
@@ -208,10 +208,9 @@ class OddRequestsTest {
 
     @Test
     void noHoldIsTooLateToBeReleased() {
-        var _ = ask(Role.OPERATOR, new Request.Hold(ownersRun.identity(), "for ever", Long.MAX_VALUE));
+        var _ = ask(Role.OPERATOR, new Request.Hold(ownersRun.identity(), "for ever"));
 
-        assertThat(ask(Role.NODE, new Request.Hold(ownersRun.identity(), "", 1)))
-                .isEqualTo(new Reply.Done());
+        assertThat(ask(Role.NODE, new Request.Hold(ownersRun.identity(), ""))).isEqualTo(new Reply.Done());
     }
 
     @Test

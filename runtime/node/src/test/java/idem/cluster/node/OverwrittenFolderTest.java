@@ -89,7 +89,7 @@ class OverwrittenFolderTest {
             cluster.kill(List.of(founder));
             Folders.delete(DataFolder.controlIn(cluster.data(founder)));
             cluster.start(List.of(founder));
-            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+            try (Recovery recovery = Recoveries.survey(cluster.config, List.of())) {
                 recovery.carryOut(0);
             }
             cluster.start(List.of(cluster.newAddress(), cluster.newAddress()));

@@ -56,7 +56,7 @@ class ProgressNotesTest {
             cluster.start(nodes);
             assertThat(firstAnswer(cluster)).isInstanceOf(Reply.NotYet.class);
 
-            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+            try (Recovery recovery = Recoveries.survey(cluster.config, List.of())) {
                 assertThat(recovery.carryOut(0).status().generation()).isEqualTo(ClusterGeneration.FIRST);
             }
             cluster.kill(nodes);

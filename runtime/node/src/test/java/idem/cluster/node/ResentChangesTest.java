@@ -3,6 +3,7 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.CommandId;
+import idem.cluster.ledger.Deletions;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.Safeguards;
@@ -36,7 +37,8 @@ class ResentChangesTest {
             ClusterStatus before = cluster.client.status();
             List<Request> changes = List.of(
                     Request.Hold.after(before, "run", "audit"),
-                    new Request.Retain(Duration.ofDays(1).toMillis(), false, before.newCommandId()),
+                    new Request.Retain(
+                            Duration.ofDays(1).toMillis(), false, Deletions.NOT_SUSPENDED, before.newCommandId()),
                     new Request.Safeguard(confirming("false", 1), true, before.newCommandId()),
                     new Request.Drain(node, false, before.newCommandId()));
             changes.forEach(change -> send(change, cluster));
@@ -80,7 +82,8 @@ class ResentChangesTest {
     @Test
     void aChangeFromAnotherGenerationIsRefused() throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
-            var change = new Request.Retain(1, false, new CommandId(1, ClusterGeneration.FIRST.next(), 0));
+            var change = new Request.Retain(
+                    1, false, Deletions.NOT_SUSPENDED, new CommandId(1, ClusterGeneration.FIRST.next(), 0));
 
             InProcessCluster.await(() -> cluster.ask(change) instanceof Reply.Refused);
 

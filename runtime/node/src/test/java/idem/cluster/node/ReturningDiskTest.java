@@ -85,7 +85,7 @@ class ReturningDiskTest {
             cluster.restore(founder, backup);
             cluster.start(List.of(founder));
             cluster.awaitSettled(1);
-            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+            try (Recovery recovery = Recoveries.survey(cluster.config, List.of())) {
                 recovery.carryOut(0);
             }
 
@@ -171,7 +171,7 @@ class ReturningDiskTest {
         for (int generation = 1; generation <= 2; generation++) {
             try (NodeRunner _ = NodeRunner.start(
                             new NodeSettings(ClusterConfig.load(nodes), address, "only", data, 1, false, false));
-                    Recovery recovery = Recovery.survey(first, List.of())) {
+                    Recovery recovery = Recoveries.survey(first, List.of())) {
                 assertThat(recovery.carryOut(0).status().generation().number()).isEqualTo(generation);
                 while (ClusterConfig.load(nodes).generation().number() < generation) {
                     Thread.sleep(50);
@@ -213,7 +213,7 @@ class ReturningDiskTest {
     }
 
     private static void recover(InProcessCluster cluster) throws IOException, InterruptedException {
-        try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+        try (Recovery recovery = Recoveries.survey(cluster.config, List.of())) {
             recovery.carryOut(0);
         }
     }

@@ -102,7 +102,7 @@ class SecondFoundingTest {
                     cluster.send(later.getFirst(), new Request.Identify()).join();
             var itsRequest = new Request.Join(who.who(), who.who().life(), CommitWatermark.NONE);
 
-            try (Recovery recovery = Recovery.survey(cluster.config, later)) {
+            try (Recovery recovery = Recoveries.survey(cluster.config, later)) {
                 var done = new FutureTask<>(() -> recovery.carryOut(0));
                 Thread.ofPlatform().daemon().start(done);
                 InProcessCluster.await(() -> cluster.ask(itsRequest) instanceof Reply.Superseded);

@@ -3,7 +3,6 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import idem.bugs.OpenBug;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.consensus.ratis.MirroredFile;
 import idem.cluster.ledger.LeaderHistory;
@@ -277,7 +276,7 @@ class SecondHistoryTest {
             cluster.setFaults(restored.getFirst(), Faults.NONE.withCuts(Set.of(later), Set.of(later)));
             cluster.start(List.of(later));
 
-            try (Recovery recovery = Recovery.survey(cluster.config, List.of(later))) {
+            try (Recovery recovery = Recoveries.survey(cluster.config, List.of(later))) {
                 assertThat(recovery.needsNewGroup()).isFalse();
                 cluster.setFaults(restored.getFirst(), Faults.NONE);
                 var _ = recovery.carryOut(0);
@@ -292,7 +291,7 @@ class SecondHistoryTest {
             List<Address> nodes = cluster.addresses();
             cluster.kill(nodes);
             cluster.start(nodes.subList(0, 1));
-            var survey = new FutureTask<>(() -> Recovery.survey(cluster.config, List.of()));
+            var survey = new FutureTask<>(() -> Recoveries.survey(cluster.config, List.of()));
             Thread.startVirtualThread(survey);
             // That is well within the time for which the survey waits for an election.
             assertThat(cluster.answersWithin(Duration.ofSeconds(2))).isFalse();
@@ -359,24 +358,42 @@ class SecondHistoryTest {
         }
     }
 
-    /** To the old voter and the client, this is just a restart. */
+    /** To the old voter and the client, its return would be just a restart. */
     @Test
-    @OpenBug(name = "old-group-serves-after-a-recovery-elsewhere", symptom = "the old group answers")
-    void anOldVoterThatNoRecoveredNodeReachesServesNobody() throws Exception {
+    void aCopyIsNotRecoveredWhileTheOldVoterIsSilent() throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
             Address old = cluster.addresses().getFirst();
             Address other = cluster.newAddress();
             cluster.kill(List.of(old));
             Folders.copy(cluster.data(old), cluster.data(other));
             cluster.start(List.of(other));
-            recover(cluster, List.of(other));
-            cluster.kill(List.of(other));
 
-            cluster.start(List.of(old));
+            try (Recovery recovery = Recovery.survey(cluster.config, List.of(other))) {
+                assertThatThrownBy(() -> recovery.carryOut(0)).hasMessageEndingWith("--destroyed " + old);
+            }
+        }
+    }
 
-            assertThat(cluster.answersWithin(Duration.ofSeconds(60)))
-                    .as("the old group answers")
-                    .isFalse();
+    /** The voters may have changed since the backup, and the later ones may be serving. A worker is never one of them. */
+    @Test
+    void norIsARestoredGroupWhileAnotherServerIsSilent() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Address founder = cluster.addresses().getFirst();
+            cluster.startWorker(cluster.newAddress());
+            cluster.awaitSettled(2);
+            Path backup = cluster.backUp(founder);
+            List<Address> later = List.of(cluster.newAddress());
+            cluster.start(later);
+            cluster.awaitSettled(3);
+            cluster.record("saved");
+            cluster.kill(cluster.addresses());
+            cluster.restoreOnlyTheData(founder, backup);
+            cluster.start(List.of(founder));
+
+            try (Recovery recovery = Recovery.survey(cluster.config, later)) {
+                assertThat(recovery.survivors().silent()).hasSize(2);
+                assertThatThrownBy(() -> recovery.carryOut(0)).hasMessageEndingWith("--destroyed " + later.getFirst());
+            }
         }
     }
 
@@ -432,7 +449,7 @@ class SecondHistoryTest {
     }
 
     private static void recover(InProcessCluster cluster, List<Address> others) throws Exception {
-        try (Recovery recovery = Recovery.survey(cluster.config, others)) {
+        try (Recovery recovery = Recoveries.survey(cluster.config, others)) {
             var _ = recovery.carryOut(0);
         }
     }

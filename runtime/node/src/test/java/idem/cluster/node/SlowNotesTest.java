@@ -34,7 +34,7 @@ class SlowNotesTest {
     void aRecoveryKeepsIt() throws Exception {
         try (var cluster = new InProcessCluster(root, 1);
                 var _ = hangTheNote(cluster);
-                Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+                Recovery recovery = Recoveries.survey(cluster.config, List.of())) {
             assertThat(recovery.needsNewGroup()).isFalse();
             assertThatThrownBy(() -> recovery.carryOut(0)).hasMessageContaining("note their progress");
         }

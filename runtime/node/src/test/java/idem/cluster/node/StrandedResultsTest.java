@@ -162,7 +162,7 @@ class StrandedResultsTest {
                     new NodeIdentity(1, "second", second, "second", 1), 0, markOf(cluster.data(first)));
             InProcessCluster.await(() -> cluster.ask(join) instanceof Reply.NotYet);
 
-            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+            try (Recovery recovery = Recoveries.survey(cluster.config, List.of())) {
                 assertThat(recovery.survivors().nodes()).contains(first);
                 assertThat(recovery.survivors().silent()).containsExactly(second);
             }
@@ -339,7 +339,7 @@ class StrandedResultsTest {
     }
 
     private static void recover(InProcessCluster cluster, Address holder) throws IOException, InterruptedException {
-        try (Recovery recovery = Recovery.survey(cluster.config, List.of(holder))) {
+        try (Recovery recovery = Recoveries.survey(cluster.config, List.of(holder))) {
             recovery.carryOut(0);
         }
     }

@@ -1,13 +1,17 @@
 package idem.cli.archive;
 
 import idem.cluster.client.ClusterException;
+import idem.cluster.ledger.HoldsAndCancels;
 import idem.cluster.ledger.Safeguards;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Secrets;
 import idem.cluster.transport.Sha256;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,6 +23,8 @@ import java.util.regex.Pattern;
  * <pre>
  * witness/CLUSTER/RECOVERIES-VERSION-DRAW
  * witness/CLUSTER/label-ID                   by which the cluster's archive is known, wherever it is mounted
+ * witness/CLUSTER/replaced-ID                shows that the cluster may since have been given another archive, or none
+ * witness/CLUSTER/holds-…                    see {@link WitnessedHolds}
  * </pre>
  */
 public final class ArchiveWitness {
@@ -35,12 +41,14 @@ public final class ArchiveWitness {
     private final ObjectStore store;
     private final String folder;
     private final Safeguards.Setting setting;
+    private final WitnessedHolds holds;
 
     /** The {@code setting} is that by which the cluster knows this archive, if it does. */
     public ArchiveWitness(ObjectStore store, ClusterConfig cluster, Safeguards.Setting setting) {
         this.store = store;
         this.folder = "witness/" + nameOf(cluster) + "/";
         this.setting = setting;
+        this.holds = new WitnessedHolds(store, folder);
     }
 
     /** Returns what an archive calls a cluster. On loopback, whoever knows its id is let in. */
@@ -57,22 +65,56 @@ public final class ArchiveWitness {
         return store.find(labelKey()).isPresent();
     }
 
+    /** Must come before the cluster is given another setting, since its clients then no longer look here, and a recovery may not know that. */
+    public void markAsReplaced() throws IOException {
+        store.put(replacedKey(), "");
+    }
+
     /** The marks are read first, so a cluster that is sound is never behind them. */
     public ClusterStatus vouchFor(Supplier<ClusterStatus> ask) throws IOException {
-        List<Mark> marks = marks();
-        ClusterStatus status = ask.get();
-        int recoveries = recoveriesIn(marks);
-        if (marks.stream()
-                .anyMatch(mark -> mark.recoveries == recoveries
-                        && !status.lineage().includes(mark.draw, mark.version, status.version()))) {
-            throw new ClusterException(
-                    "the archive " + store + " shows that clients have been told of things that the leader at "
-                            + status.leader().address()
-                            + " does not know, so its machines were restored, or the cluster was recovered without them;"
-                            + " start every node, and run `idem cluster recover`");
+        while (true) {
+            List<ObjectStore.Item> items = items();
+            List<Mark> marks = marksAmong(items);
+            ClusterStatus status = ask.get();
+            int recoveries = recoveriesIn(marks);
+            if (marks.stream()
+                    .anyMatch(mark -> mark.recoveries == recoveries
+                            && !status.lineage().includes(mark.draw, mark.version, status.version()))) {
+                throw new ClusterException(
+                        "the archive " + store + " shows that clients have been told of things that the leader at "
+                                + status.leader().address()
+                                + " does not know, so its machines were restored, or the cluster was recovered without them,"
+                                + " or a recovery has not ended; start every node, and run `idem cluster recover`");
+            }
+            replace(marks, recoveries, status);
+            // A recovery fences first, and then reads the holds. So it has those that were written before a listing
+            // with no new fence.
+            if (holds.include(items, status) || (holds.keep(items, status) && recoveriesIn(marks()) == recoveries)) {
+                return status;
+            }
         }
-        replace(marks, recoveries, status);
-        return status;
+    }
+
+    /** Leaves a mark that no history includes, so that clients refuse the old control group from now on, wherever it runs. */
+    public void fence() throws IOException {
+        store.put(folder + new Mark(recoveriesIn(marks()) + 1, 0, Secrets.drawLong() | 1), "");
+    }
+
+    /** Says whether every client is sure to look here: the cluster must know this archive, and must not have replaced it. */
+    public boolean canFence() throws IOException {
+        return setting.isSet()
+                && !setting.isDisputed()
+                && isLabelled()
+                && store.find(replacedKey()).isEmpty();
+    }
+
+    /** Returns all those that any client has been told of, but for those in a damaged object, whose key it gives to {@code onDamage}. */
+    public HoldsAndCancels holdsAndCancels(Consumer<String> onDamage) throws IOException {
+        Optional<HoldsAndCancels> found = Optional.empty();
+        while (found.isEmpty()) {
+            found = holds.read(items(), onDamage);
+        }
+        return found.get();
     }
 
     /** Makes this history the only one that counts. */
@@ -92,12 +134,20 @@ public final class ArchiveWitness {
     }
 
     private List<Mark> marks() throws IOException {
+        return marksAmong(items());
+    }
+
+    private List<ObjectStore.Item> items() throws IOException {
         List<ObjectStore.Item> items = store.list(folder);
         if (setting.isSet() && items.stream().noneMatch(item -> item.key().equals(labelKey()))) {
             throw new StoreException(
                     store + " lacks " + labelKey() + ", so it is not what the cluster knows as its archive;"
                             + " mount it, or begin there anew with `idem cluster set --archive`");
         }
+        return items;
+    }
+
+    private List<Mark> marksAmong(List<ObjectStore.Item> items) {
         return items.stream()
                 .map(item -> NAME.matcher(item.key().substring(folder.length())))
                 .filter(Matcher::matches)
@@ -110,6 +160,10 @@ public final class ArchiveWitness {
 
     private String labelKey() {
         return folder + "label-" + Long.toHexString(setting.id());
+    }
+
+    private String replacedKey() {
+        return folder + "replaced-" + Long.toHexString(setting.id());
     }
 
     private static int recoveriesIn(List<Mark> marks) {

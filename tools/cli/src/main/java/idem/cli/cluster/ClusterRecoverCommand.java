@@ -1,17 +1,15 @@
 package idem.cli.cluster;
 
-import idem.cli.archive.ArchiveWitness;
 import idem.cli.command.CommandException;
-import idem.cli.command.Errors;
 import idem.cli.command.ExitCode;
 import idem.cli.command.JsonOption;
 import idem.cli.command.Setup;
 import idem.cli.command.Subcommand;
 import idem.cli.connection.ClusterOption;
-import idem.cli.connection.ClusterSafeguards;
 import idem.cli.connection.SubmissionLog;
 import idem.cli.report.RecoveryReport;
 import idem.cluster.client.KnownNodes;
+import idem.cluster.ledger.Deletions;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.local.FoundingMark;
@@ -21,6 +19,7 @@ import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.recovery.FoundRun;
 import idem.cluster.recovery.Recovery;
+import idem.cluster.recovery.UnfencedServersException;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
@@ -45,7 +44,8 @@ import picocli.CommandLine.Parameters;
         description = {
             "Rebuild the control group from the disks that survive, or give it back the runs that it has forgotten.",
             "First start `idem node` on each of those disks; a local cluster's nodes are started for you. If there is no"
-                    + " leader, the old group ends for good, and so do runs that were running. No saved result changes."
+                    + " leader, the old group ends for good, and so do runs that were running. No saved result changes.",
+            "Afterwards no run is deleted until `idem retention --confirm`."
         })
 final class ClusterRecoverCommand extends Subcommand {
     private interface Note {
@@ -66,15 +66,31 @@ final class ClusterRecoverCommand extends Subcommand {
     @Option(names = "--dry-run", description = "Only say what the running nodes hold, and what would be done.")
     private boolean dryRun;
 
+    @Option(
+            names = "--destroyed",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description =
+                    "Servers that are stopped, and will not run again before they can reach the recovered cluster. If that is"
+                            + " false, there may be two clusters.")
+    private List<String> destroyed = new ArrayList<>();
+
     @Override
     public Integer call() throws InterruptedException {
         ClusterConfig config = cluster.load();
         cluster.require(Role.NODE);
+        List<Address> gone = Setup.attempt(this::nodesThatCannotGoOn);
         List<Address> nodes = Setup.attempt(() -> nodesToAsk(config));
         try {
             SubmissionLog submitted = new SubmissionLog(cluster.folder());
             try (Recovery recovery = Recovery.survey(config, nodes)) {
-                return dryRun ? foretell(recovery) : carryOut(recovery, config, submitted);
+                var archive = new ArchiveInRecovery(
+                        cluster.safeguards(),
+                        recovery.survivors().tombstones().safeguards().archive(),
+                        stderr());
+                recovery.consult(archive);
+                recovery.countAsDestroyed(gone);
+                return dryRun ? foretell(recovery) : carryOut(recovery, archive, config, submitted);
             }
         } catch (TurnedAwayException e) {
             throw CommandException.badUsage(String.valueOf(e.getMessage()));
@@ -106,26 +122,39 @@ final class ClusterRecoverCommand extends Subcommand {
         return nodes;
     }
 
-    private int foretell(Recovery recovery) {
-        return print(
-                new RecoveryReport(recovery.survivors(), List.of()),
-                recovery,
-                List.of("nothing was changed; without --dry-run, "
-                        + (recovery.needsNewGroup()
-                                ? "these nodes would leave the old control group for good, and make a new one"
-                                : "the control group would be kept, and be given any of these runs that it lacks")));
+    /** A local cluster's nodes share a machine and a folder, so none of them can miss the recovery and go on without it. */
+    private List<Address> nodesThatCannotGoOn() throws IOException {
+        List<Address> nodes =
+                new ArrayList<>(destroyed.stream().map(Address::parse).toList());
+        if (FoundingMark.hasBeenUp(cluster.folder())) {
+            nodes.addAll(LocalRoll.members(cluster.folder()));
+        }
+        return nodes;
     }
 
-    private int carryOut(Recovery recovery, ClusterConfig config, SubmissionLog submitted)
+    private int foretell(Recovery recovery) {
+        List<String> lines = new ArrayList<>(List.of("nothing was changed; without --dry-run, "
+                + (recovery.needsNewGroup()
+                        ? "these nodes would leave the old control group for good, and make a new one"
+                        : "the control group would be kept, and be given any of these runs that it lacks")));
+        try {
+            recovery.requireFence();
+        } catch (UnfencedServersException e) {
+            lines.add("! as things stand, " + e.getMessage());
+        }
+        return print(new RecoveryReport(recovery.forecast(), List.of()), recovery, lines);
+    }
+
+    private int carryOut(Recovery recovery, ArchiveInRecovery archive, ClusterConfig config, SubmissionLog submitted)
             throws IOException, InterruptedException {
-        ClusterSafeguards safeguards = cluster.safeguards();
+        recovery.requireFence();
         var unfinished = new UnfinishedRecovery(cluster.folder());
         unfinished.begin(recovery.survivors().nodes(), stderr());
         Recovery.Report done =
                 recovery.carryOut(Math.max(submitted.lastNumber(), ClusterConfig.lastRunIn(cluster.folder())));
         note(unfinished::end, "delete its file `recovering`");
         ClusterStatus status = done.status();
-        tellWitness(safeguards, status);
+        archive.acknowledge(status);
         List<String> deeds = new ArrayList<>();
         for (RunStatus run : status.runs()) {
             if (done.found().runs().stream()
@@ -151,6 +180,7 @@ final class ClusterRecoverCommand extends Subcommand {
                 + " (voters: " + status.voters().size() + ", runs: "
                 + status.runs().size() + "); the next run is number "
                 + (status.lastRun() + 1));
+        deeds.add(Deletions.WHILE_SUSPENDED);
         note(
                 () -> ClusterConfig.enter(cluster.folder(), status.generation()),
                 "add the line era=" + status.generation() + " to its cluster.properties");
@@ -181,19 +211,6 @@ final class ClusterRecoverCommand extends Subcommand {
                                 .toList()),
                 recovery,
                 deeds);
-    }
-
-    private void tellWitness(ClusterSafeguards safeguards, ClusterStatus status) {
-        try {
-            for (ArchiveWitness witness : safeguards.choiceFor(status).witnesses()) {
-                witness.recovered(status);
-            }
-        } catch (IOException | CommandException e) {
-            Errors.warn(
-                    stderr(),
-                    "the archive does not know of this recovery, so recover again once it can be reached: "
-                            + Errors.describe(e));
-        }
     }
 
     /** The recovery is over, and its report is made only once, so nothing may come in the way of that. */

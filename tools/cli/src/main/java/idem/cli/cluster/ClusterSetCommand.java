@@ -1,6 +1,7 @@
 package idem.cli.cluster;
 
 import idem.cli.archive.ArchiveOption;
+import idem.cli.archive.ArchiveWitness;
 import idem.cli.command.Errors;
 import idem.cli.command.ExitCode;
 import idem.cli.command.JsonOption;
@@ -15,6 +16,7 @@ import idem.cluster.ledger.Safeguards.Setting;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Role;
 import java.io.IOException;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -62,9 +64,13 @@ final class ClusterSetCommand extends Subcommand {
 
     private void change(ClusterClient client) throws IOException {
         cluster.require(Role.OPERATOR);
-        new ClusterSafeguards(cluster.load(), cluster.folder(), stderr()).refuseIfGoneBack(client);
+        Optional<ArchiveWitness> former =
+                new ClusterSafeguards(cluster.load(), cluster.folder(), stderr()).refuseIfGoneBack(client);
         var asked = new Safeguards(
                 archiveSetting(), confirm == null ? Setting.UNSET : ClusterSafeguards.draw(confirm.toString()));
+        if (archive != null && former.isPresent()) {
+            markAsReplaced(former.get());
+        }
         client.safeguard(asked, true);
         try {
             noteInFolder(asked);
@@ -72,6 +78,14 @@ final class ClusterSetCommand extends Subcommand {
             Errors.warn(
                     stderr(),
                     "the cluster has the setting, but " + cluster.folder() + " keeps its lines: " + Errors.describe(e));
+        }
+    }
+
+    private void markAsReplaced(ArchiveWitness former) {
+        try {
+            former.markAsReplaced();
+        } catch (IOException e) {
+            Errors.warn(stderr(), "the former archive was not told that it is being replaced: " + Errors.describe(e));
         }
     }
 

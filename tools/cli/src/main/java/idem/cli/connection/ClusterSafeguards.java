@@ -82,15 +82,19 @@ public final class ClusterSafeguards implements Witness {
     /**
      * Fails if the cluster's witness or the folder's shows that the cluster has gone back, since either may be the later one. One that
      * can't be used says nothing, so that it can be replaced.
+     *
+     * @return the cluster's witness, if it has one that can be used
      */
-    public void refuseIfGoneBack(ClusterClient unvouched) {
+    public Optional<ArchiveWitness> refuseIfGoneBack(ClusterClient unvouched) {
         Setting setting = unvouched.status().safeguards().archive();
         Optional<String> another = named.filter(place -> !isRelative(place) && !place.equals(setting.value()));
         another.ifPresent(place -> consult(place, Setting.UNSET, unvouched));
-        if (!setting.value().isEmpty()
-                && another.flatMap(place -> labelled(place, setting)).isEmpty()) {
-            consult(setting.value(), setting, unvouched);
+        Optional<ArchiveWitness> mounted = another.flatMap(place -> labelled(place, setting));
+        if (setting.value().isEmpty() || mounted.isPresent()) {
+            return mounted;
         }
+        consult(setting.value(), setting, unvouched);
+        return labelled(setting.value(), setting);
     }
 
     private void consult(String place, Setting setting, ClusterClient unvouched) {
@@ -135,7 +139,10 @@ public final class ClusterSafeguards implements Witness {
     }
 
     public Choice choiceFor(ClusterStatus status) throws IOException {
-        Setting setting = status.safeguards().archive();
+        return choiceFor(status.safeguards().archive());
+    }
+
+    public Choice choiceFor(Setting setting) throws IOException {
         Choice now = choice;
         if (now == null || !now.setting().equals(setting)) {
             now = choose(setting);

@@ -4,6 +4,7 @@ import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.recovery.FoundRun;
 import idem.cluster.recovery.Survivors;
+import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +44,7 @@ public record RecoveryReport(Survivors found, List<String> traceless) {
             }
             if (run.isQueued()) {
                 lines.add("  it was waiting in the queue, and keeps its place");
-            } else if (run.listing().wholeStop().isEmpty()) {
+            } else if (run.listing().wholeStop().isEmpty() && !run.goesOn()) {
                 lines.add("  ! no disk has a whole record of it, so it may have saved more");
             }
         }
@@ -61,6 +62,7 @@ public record RecoveryReport(Survivors found, List<String> traceless) {
         return new Json()
                 .put("nodes", found.nodes())
                 .put("silent", found.silent())
+                .put("silent_servers", found.silentServers())
                 .put("unreadable", found.unreadable())
                 .put("runs", found.runs().stream().map(RecoveryReport::json).toList())
                 .put("traceless", traceless);
@@ -71,7 +73,7 @@ public record RecoveryReport(Survivors found, List<String> traceless) {
         int found = listing.results().size() - run.missing().size();
         return Table.printable(
                 (listing.number() == RunListing.NO_NUMBER ? "a run without a number" : "run " + listing.number()) + ", "
-                        + name(listing) + ": " + phase(listing)
+                        + name(listing) + ": " + phase(run)
                         + " (results found: " + found
                         + (listing.unconfirmed().isEmpty()
                                 ? ""
@@ -86,13 +88,18 @@ public record RecoveryReport(Survivors found, List<String> traceless) {
                 .orElse(ResultsReport.END_UNKNOWN);
     }
 
+    private static String phase(FoundRun run) {
+        boolean isOpen = run.listing().wholeStop().isEmpty() && (run.isQueued() || run.goesOn());
+        return isOpen ? StatusReport.word(run.isQueued() ? Phase.QUEUED : Phase.RUNNING) : phase(run.listing());
+    }
+
     private static Json json(FoundRun run) {
         RunListing listing = run.listing();
         return new Json()
                 .put("run", listing.number())
                 .put("identity", listing.identity())
                 .put("name", name(listing))
-                .put("phase", phase(listing))
+                .put("phase", phase(run))
                 .put("queued", run.isQueued())
                 .put("whole", run.isWhole())
                 .put("results", listing.results().size() - run.missing().size())

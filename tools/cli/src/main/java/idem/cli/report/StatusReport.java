@@ -3,6 +3,7 @@ package idem.cli.report;
 import idem.cluster.client.Inspection;
 import idem.cluster.client.RunInspection;
 import idem.cluster.ledger.Builds;
+import idem.cluster.ledger.Deletions;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.CopyStatus;
 import idem.cluster.protocol.RunStatus;
@@ -53,6 +54,14 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
                 .forEach(run -> lines.add("! " + copies.unreachable(run.id()) + " of the " + run.results()
                         + " results of run " + run.id() + " are unreachable, since no live node has a copy;"
                         + " start the nodes that are down, or run the program again"));
+        if (status.deletionsAreSuspended()) {
+            lines.add("! " + Deletions.WHILE_SUSPENDED);
+        }
+        if (!status.doubtfullyHeld().isEmpty()) {
+            lines.add(
+                    "! " + status.doubtfullyHeld().size()
+                            + " runs have holds of an earlier version, which may have been released; `idem retention` lists them");
+        }
         long full = nodes.stream().filter(NodeReport::hasFullDisk).count();
         if (full > 0) {
             lines.add("! " + full + " of " + nodes.size()
@@ -99,6 +108,7 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
                 .put("under_replicated", inspection.status().copies().underReplicated())
                 .put("forgotten_runs", inspection.status().forgotten())
                 .put("partly_forgotten_runs", inspection.status().behind())
+                .put("deletions_suspended", inspection.status().deletionsAreSuspended())
                 .put("shortage", inspection.shortage().orElse(""))
                 .put("nodes", nodes().map(NodeReport::json).toList())
                 .put(

@@ -117,6 +117,7 @@ class SubmissionLogTest {
                 Tombstones.NONE,
                 0,
                 false,
+                0,
                 LeaderHistory.EMPTY,
                 0);
     }

@@ -40,6 +40,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param tombstones only those that are known to have been committed, since any other might take a run that the cluster has kept
  * @param nodes the addresses of the cluster's members, and of the node for which its group has halted
+ * @param mayVote see {@link idem.cluster.ledger.Roster#mayVote}
  * @param lastRun the highest number that it has given out or skipped, perhaps without a commit
  * @param unreadable the files that could not be read to their ends
  */
@@ -48,6 +49,7 @@ public record OfflineVoterReader(
         RunStarts starts,
         Tombstones tombstones,
         List<Address> nodes,
+        Map<Address, Boolean> mayVote,
         long lastRun,
         List<String> unreadable) {
     private static final Pattern SNAPSHOT = Pattern.compile("snapshot\\.\\d+_(\\d{1,18})");
@@ -105,6 +107,7 @@ public record OfflineVoterReader(
                                         replay.ledger.roster().lineage().forkedAt()))
                         .flatMap(nodes -> nodes)
                         .toList(),
+                replay.ledger.roster().mayVote(),
                 replay.ledger.lastRun(),
                 replay.unreadable);
     }

@@ -63,12 +63,14 @@ public final class ProgressFile {
 
     /**
      * Is for a data folder that an earlier version has left. If that has had a leader which the note does not know, it went on from its
-     * backup after an upgrade was called off, and the note is of the history that was given up then.
+     * backup after an upgrade was called off, and the note is of the history that was given up then. It says whether that was so.
      */
-    public void deleteIfAbandoned(CommitWatermark imported) throws IOException {
-        if (CommitWatermark.isLacking(imported.draw(), read().draws())) {
+    public boolean deleteIfAbandoned(CommitWatermark imported) throws IOException {
+        boolean isAbandoned = CommitWatermark.isLacking(imported.draw(), read().draws());
+        if (isAbandoned) {
             delete();
         }
+        return isAbandoned;
     }
 
     NotedProgress read() {

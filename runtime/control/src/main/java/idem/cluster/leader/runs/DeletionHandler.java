@@ -117,7 +117,13 @@ public final class DeletionHandler {
                                 asked.keepMs(),
                                 asked.awaitsArchive()
                                         || (now.rule().awaitsArchive()
-                                                && !now.safeguards().archive().isSet())))))
+                                                && !now.safeguards().archive().isSet()),
+                                asked.confirms()))))
+                .thenApply(_ -> new Reply.Done());
+    }
+
+    public CompletableFuture<Reply> suspend() {
+        return term.commit(new Entry.SuspendDeletions(term.loop().random().nextLong() | 1))
                 .thenApply(_ -> new Reply.Done());
     }
 
@@ -147,8 +153,7 @@ public final class DeletionHandler {
         RetentionRule rule = ledger.deletions().rule();
         long elapsedMs = nowMs - countedUntilMs;
         boolean knowsArchive = ledger.deletions().safeguards().archive().isSet();
-        // What was reported before the cluster knew its archive may be in any other.
-        if (!rule.isOn() || (rule.awaitsArchive() && !knowsArchive)) {
+        if (!ledger.deletions().ruleRuns()) {
             countedUntilMs = nowMs;
         } else if (elapsedMs
                 >= Math.clamp(rule.keepMs() / STEPS_PER_PERIOD, SHORTEST_STEP.toMillis(), LONGEST_STEP.toMillis())) {

@@ -151,14 +151,6 @@ public final class RecoveryHandler {
         if (!deleted.include(request.tombstones())) {
             return add(request.tombstones()).thenCompose(_ -> updateIndex(request));
         }
-        for (Request.Hold hold : request.holds()) {
-            if (ledger.runWithIdentity(hold.identity())
-                    .filter(run -> run.lifecycle().holdChangedAtMs() < hold.atMs())
-                    .isPresent()) {
-                return term.commitLarge(new Entry.Hold(hold.identity(), hold.reason(), hold.atMs()))
-                        .thenCompose(_ -> updateIndex(request));
-            }
-        }
         return term.loop().offload(() -> {
             IndexSummary ahead = new IndexSummary(request.known(), request.whole()).beyond(ledger);
             reportsByNode.put(request.node(), ahead);

@@ -71,6 +71,7 @@ public final class VoterNotes {
                     Request.ListRevoked _,
                     Request.Revoke _,
                     Request.NoteIssued _,
+                    Request.SuspendDeletions _,
                     Request.Unanswered _,
                     Request.ConfirmGroup _,
                     Request.AdmitOtherFoundings _,

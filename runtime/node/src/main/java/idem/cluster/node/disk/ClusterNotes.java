@@ -3,6 +3,7 @@ package idem.cluster.node.disk;
 import idem.cluster.client.FoundingNote;
 import idem.cluster.client.KnownNodes;
 import idem.cluster.consensus.ratis.ProgressFile;
+import idem.cluster.consensus.ratis.RestartMarkerFile;
 import idem.cluster.consensus.ratis.VoterFolders;
 import idem.cluster.node.NodeSettings;
 import idem.cluster.protocol.Calls;
@@ -92,8 +93,8 @@ public final class ClusterNotes {
         if (!settings.worker()) {
             progress.keepRoom();
         }
-        if (data.wasImported()) {
-            progress.deleteIfAbandoned(VoterFolders.markIn(data.mark()));
+        if (data.wasImported() && progress.deleteIfAbandoned(VoterFolders.markIn(data.mark()))) {
+            new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), data.generation()).delete();
         }
     }
 

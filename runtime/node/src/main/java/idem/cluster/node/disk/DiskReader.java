@@ -1,6 +1,5 @@
 package idem.cluster.node.disk;
 
-import idem.cluster.access.ChangeLog;
 import idem.cluster.consensus.ratis.OfflineVoterReader;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.ledger.KnownRun;
@@ -12,7 +11,6 @@ import idem.cluster.store.DurableFiles;
 import idem.cluster.store.Folders;
 import idem.cluster.transport.BadSetupException;
 import idem.cluster.upgrade.Importer;
-import idem.cluster.upgrade.OldReleases;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -64,17 +62,7 @@ public record DiskReader(Path root) {
             throw new BadSetupException(
                     root + " is being imported into this build's format; start its node, which finishes that");
         }
-        DiskContents contents = contents(this, part, new ArrayList<>());
-        return contents.with(oldReleases().addedTo(contents));
-    }
-
-    /** Finds those that the folder's index has yet to be given, which happens as it is imported. */
-    OldReleases oldReleases() throws IOException {
-        int format = FolderFormat.of(root);
-        return new OldReleases(
-                format < FolderFormat.CURRENT && format <= OldReleases.LAST_FORMAT
-                        ? new ChangeLog(DataFolder.changesIn(root)).read()
-                        : List.of());
+        return contents(this, part, new ArrayList<>());
     }
 
     /** Imports the records into a scratch folder, and reads those. */
@@ -121,12 +109,13 @@ public record DiskReader(Path root) {
                 replicas.stream()
                         .map(OfflineVoterReader::tombstones)
                         .reduce(deleted.getFirst(), Tombstones::plus)
-                        .yieldingToHoldsOn(known),
+                        .withHoldsOn(known),
                 blobs.hashes(unreadable).stream().filter(part::has).collect(Collectors.toSet()),
                 replicas.stream()
                         .flatMap(replica -> replica.nodes().stream())
                         .distinct()
                         .toList(),
+                DiskContents.mayVoteByAnyOf(replicas.stream().map(OfflineVoterReader::mayVote)),
                 replicas.stream().mapToLong(OfflineVoterReader::lastRun).max().orElse(0),
                 unreadable);
     }

@@ -75,7 +75,6 @@ public final class FolderFormat {
             old.prepare();
         } else if (format < CURRENT && !Importer.isUnfinished(root)) {
             DataFolder.requireCluster(root, cluster);
-            keepOldReleases(root);
             Importer.prepareOnlyMarks(root);
         }
         boolean importing = Importer.isUnfinished(root);
@@ -89,21 +88,6 @@ public final class FolderFormat {
                     root.resolve(Importer.REPLACED));
         }
         return importing;
-    }
-
-    /** A disk that is too full for them must still start, and gets them from any other that has them. */
-    private static void keepOldReleases(Path root) {
-        var disk = new DiskReader(root);
-        try {
-            if (!disk.oldReleases().isEmpty()) {
-                DataFolder.openIndexIn(root)
-                        .keepTombstones(disk.contents(
-                                        disk.firstPartFor(Runtime.getRuntime().maxMemory()))
-                                .tombstones());
-            }
-        } catch (IOException e) {
-            LOG.warn("{} can't note which holds version 0.2.0 has released: {}", root, e.toString());
-        }
     }
 
     /** A folder that no node has used is in the current format. */

@@ -1,0 +1,81 @@
+package idem.cli.cluster;
+
+import idem.cli.archive.ArchiveWitness;
+import idem.cli.command.CommandException;
+import idem.cli.command.Errors;
+import idem.cli.connection.ClusterSafeguards;
+import idem.cluster.ledger.HoldsAndCancels;
+import idem.cluster.ledger.Safeguards.Setting;
+import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.recovery.RecoveryWitness;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The cluster's archive as a recovery's witness. One that can't be used gets a warning, and fences nothing. */
+final class ArchiveInRecovery implements RecoveryWitness {
+    private interface Step {
+        void take(ArchiveWitness witness) throws IOException;
+    }
+
+    private final ClusterSafeguards safeguards;
+    private final Setting found;
+    private final PrintWriter err;
+    private boolean holdsAreRead;
+
+    /** @param found the latest setting of the archive that any surviving disk has */
+    ArchiveInRecovery(ClusterSafeguards safeguards, Setting found, PrintWriter err) {
+        this.safeguards = safeguards;
+        this.found = found;
+        this.err = err;
+    }
+
+    @Override
+    public boolean canFence() {
+        List<Boolean> answers = new ArrayList<>();
+        return withEach(
+                        found,
+                        witness -> answers.add(witness.canFence()),
+                        "the archive can't fence the old control group")
+                && answers.contains(true);
+    }
+
+    @Override
+    public boolean fence() {
+        return withEach(found, ArchiveWitness::fence, "the archive has not fenced the old control group") && canFence();
+    }
+
+    @Override
+    public HoldsAndCancels holdsAndCancels() {
+        List<HoldsAndCancels> parts = new ArrayList<>();
+        holdsAreRead = withEach(
+                found,
+                witness -> parts.add(witness.holdsAndCancels(key -> Errors.warn(
+                        err, "the archive's " + key + " is damaged, so repeat any hold or cancel that is missing"))),
+                "the archive's holds and cancels were not read, and it does not know of this recovery, so recover again once it can be reached");
+        return parts.stream().reduce(HoldsAndCancels.NONE, HoldsAndCancels::plus);
+    }
+
+    /** Has clients accept the recovered history, unless that may lack holds or cancels which the archive has. */
+    void acknowledge(ClusterStatus status) {
+        if (holdsAreRead) {
+            var _ = withEach(
+                    status.safeguards().archive(),
+                    witness -> witness.recovered(status),
+                    "the archive does not know of this recovery, so recover again once it can be reached");
+        }
+    }
+
+    private boolean withEach(Setting setting, Step step, String otherwise) {
+        try {
+            for (ArchiveWitness witness : safeguards.choiceFor(setting).witnesses()) {
+                step.take(witness);
+            }
+            return true;
+        } catch (IOException | CommandException e) {
+            Errors.warn(err, otherwise + ": " + Errors.describe(e));
+            return false;
+        }
+    }
+}
