@@ -27,7 +27,7 @@ Tombstones that a returning disk brings still apply, since those deletions were 
 | Take a lapsed lease for a note of progress. | A lease may cover an entry that only its own voter had. One stale disk, which the group must bear, would then close the cluster until a recovery. |
 | A new file in `/dev/shm`. | That would be an eleventh record of whether a disk went back. |
 | A new field in the memo. | An earlier build refuses a field that it does not know, and the memo outlives an upgrade that is called off. |
-| **Have the note write the memo's existing mark.** | Chosen. The mark was written once for each leader, by code of its own. It is now the note's second copy, and is written first. |
+| **Have the note write the memo's existing mark.** | Chosen. The mark was written only once for each leader. It is now the note's second copy, and is written first. |
 
 The mark then covers everything that a client has been told, and nothing uncommitted. A note costs two more small writes to `/dev/shm`. No rule for voting changed: a survey is only given a later note.
 `OpenGroupBugsTest.norDoVotersWhoseFoldersAllGoBackWhileSomeMachinesStayUp` has it in the simulator, and `RestoredClusterTest` on real processes.
@@ -59,7 +59,7 @@ The script that showed the old voters serving could no longer stage its case, si
 -    assert c.ask("cluster", "recover", c.address(2), limit=100)[0] == 0, "the recovery failed"
 +    named = [f"--destroyed={c.address(0)},{c.address(1)}"] * CONTROL
 +    code, _, error = c.ask("cluster", "recover", c.address(2), *named, limit=100)
-+    if code == 1 and "refused" in error and not CONTROL:
++    if code == 1 and "the recovery is refused" in error and not CONTROL:
 +        c.start(0)
 +        c.start(1)
 +        status = c.until(bool, 45, user="old")

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * What a node leaves in its machine's memory for its next process. No restore of a disk takes that back, so it is either
  * the latest or gone.
  *
- * @param mark that of the {@link ProgressNote}
+ * @param mark that of the {@link ProgressNote}, or a later one that the disk has synced
  * @param lineage the leaders up to that mark, once a replica has applied them
  */
 public record RestartMarker(

@@ -166,15 +166,16 @@ public final class WatermarkStore {
         }
     }
 
-    /** Takes the leaders that a replica has applied. They are added to the memo once its mark is of the latest of them. */
+    /** Takes the leaders that a replica has applied. It adds them to the memo once for each new leader, and never moves its mark back. */
     void noteLeaders(LeaderHistory applied) throws IOException {
         synchronized (noting) {
-            CommitWatermark noted = memo.mark();
-            if (noted == null || noted.draw() != applied.latestDraw()) {
-                // A new voter of an idle group has had no cause to write a note.
-                progress.follow(synced);
-            } else if (memo.lineage() == null && !contradicts(applied)) {
-                keepMemo(new RestartMarker(growth, noted, applied));
+            CommitWatermark noted = memo.progress().mark();
+            CommitWatermark later = noted.log().isBefore(synced.log()) ? synced : noted;
+            if (later.draw() != 0
+                    && applied.latestDraw() == later.draw()
+                    && memo.at(later).lineage() == null
+                    && !contradicts(applied)) {
+                keepMemo(new RestartMarker(growth, later, applied));
             }
         }
     }
