@@ -158,6 +158,7 @@ class RolesTest {
         start(2);
         assertThat(as("eve", 1, "runs")).contains("of eve has been revoked");
         as("node-2", 0, "cluster", "recover", "--destroyed", addresses.get(0) + "," + addresses.get(1));
+        as("node-2", 0, "retention", "off", "--confirm");
         start(3);
         await(() -> status().live().size() == 2);
         for (String client : List.of("owner", "ann", "bob", "eve")) {
