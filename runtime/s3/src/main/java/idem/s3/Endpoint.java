@@ -20,7 +20,7 @@ import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.profiles.ProfileFileSystemSetting;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.retries.StandardRetryStrategy;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
@@ -33,6 +33,7 @@ import software.amazon.awssdk.services.s3.S3Client;
  */
 final class Endpoint {
     private static final String ENDPOINT = "AWS_ENDPOINT_URL";
+    private static final String NO_FILE = "/dev/null";
     private static final int MOST_ATTEMPTS = 6;
     private static final Duration FIRST_PAUSE = Duration.ofMillis(200);
 
@@ -48,6 +49,9 @@ final class Endpoint {
         address = addressIn(environment);
         AwsCredentials keys = keysIn(environment);
         String region = environment.getOrDefault("AWS_REGION", "").strip();
+        // The SDK parses the user's profiles even when it is given others, and fails on a line that it dislikes.
+        System.setProperty(ProfileFileSystemSetting.AWS_CONFIG_FILE.property(), NO_FILE);
+        System.setProperty(ProfileFileSystemSetting.AWS_SHARED_CREDENTIALS_FILE.property(), NO_FILE);
         client = S3Client.builder()
                 .endpointOverride(address)
                 .forcePathStyle(true)
@@ -62,10 +66,7 @@ final class Endpoint {
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                 .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false).expectContinueEnabled(false))
                 .httpClient(new Connections())
-                .overrideConfiguration(
-                        sdk -> sdk.defaultProfileFile(ProfileFile.aggregator().build())
-                                .retryStrategy(retries())
-                                .addExecutionInterceptor(new WholeAnswers()))
+                .overrideConfiguration(sdk -> sdk.retryStrategy(retries()).addExecutionInterceptor(new WholeAnswers()))
                 .build();
     }
 
@@ -79,7 +80,7 @@ final class Endpoint {
             }
             throw new BucketException(
                     "could not " + purpose + " at " + address.getAuthority() + " (" + troubleIn(e) + "); "
-                            + (mayPass(e)
+                            + (mayPass(e) && Objects.equals(e.numAttempts(), MOST_ATTEMPTS)
                                     ? "it was tried " + MOST_ATTEMPTS + " times, so try again later"
                                     : "check the bucket's name, and the AWS_ variables"),
                     kindOf(e));

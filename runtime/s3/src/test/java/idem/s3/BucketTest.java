@@ -11,6 +11,8 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -179,6 +182,19 @@ class BucketTest {
         assertThat(received.get(0).headers.getFirst("Authorization")).contains("=key/", "/us-east-1/s3/");
         assertThat(received.get(1).headers.getFirst("Authorization")).contains("/basement/s3/");
         assertThat(received.get(1).headers.getFirst("x-amz-security-token")).isEqualTo("token");
+    }
+
+    @Test
+    void aProfileIsNotEvenParsed(@TempDir Path folder) throws IOException {
+        String broken =
+                Files.writeString(folder.resolve("config"), "[default\n").toString();
+        System.setProperty("aws.configFile", broken);
+        System.setProperty("aws.sharedCredentialsFile", broken);
+        answer(204, "");
+
+        bucket().delete("a");
+
+        assertThat(received).hasSize(1);
     }
 
     private Bucket bucket() throws BucketException {
