@@ -72,8 +72,21 @@ class SummedInputTest {
     @Test
     void settingsAreCheckedAsTheyAreStoredAndAnArchiveOfThemVerifies() throws IOException {
         Path archive = Files.createDirectory(folder.resolve("archive"));
+        write("CSV-Settings.csv", "key,value\ncsv.decimal_mark,comma\n");
+        sum(input);
         try (var node = new OneNode(folder)) {
-            node.idem(0, "submit", "rollup", "--input", input, "--set=readers=3", "--archive", archive, "--out", out());
+            node.idem(
+                    0,
+                    "submit",
+                    "rollup",
+                    "--input",
+                    input,
+                    "--set=readers=3",
+                    "--set=csv.decimal_mark=point",
+                    "--archive",
+                    archive,
+                    "--out",
+                    out());
         }
 
         assertThat(idem(0, "verify", 1, "--archive", archive))

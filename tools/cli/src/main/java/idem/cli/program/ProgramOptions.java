@@ -168,11 +168,11 @@ public final class ProgramOptions {
      */
     public Optional<String> judgeSums(Map<String, String> recordedHashes) {
         areSumsJudged = true;
-        String ofSettings = startHashing().join().get("settings.csv");
-        boolean isMerged =
-                !settings.isEmpty() && ofSettings != null && ofSettings.equals(recordedHashes.get("settings.csv"));
+        Map<String, String> stored = startHashing().join();
         try {
-            InputSums.of(files(), file -> isMerged && file.matches("(?i)settings\\.csv(\\.gz)?"))
+            InputSums.of(
+                            files(),
+                            file -> !settings.isEmpty() && overlay().isMergedAlready(file, stored, recordedHashes))
                     .ifPresent(this::check);
             return Optional.empty();
         } catch (InvalidInputException e) {

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -80,6 +81,13 @@ public final class SettingsOverlay implements RandomAccessInput {
         hashes.keySet().retainAll(files);
         tables.forEach((name, table) -> hashes.put(name, Sha256.of(table)));
         return hashes;
+    }
+
+    /** Says whether a file's name is that of a table which the base has as a run's record does, with the settings in it. */
+    boolean isMergedAlready(String file, Map<String, String> ofBase, Map<String, String> recordedHashes) {
+        return tables.keySet().stream()
+                .filter(name -> FileNames.isSpelling(file, name) && ofBase.containsKey(name))
+                .anyMatch(name -> Objects.equals(ofBase.get(name), recordedHashes.get(name)));
     }
 
     private boolean isReplaced(String file) {
