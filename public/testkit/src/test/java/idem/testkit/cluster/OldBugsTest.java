@@ -28,7 +28,7 @@ class OldBugsTest {
 
     @Test
     void aLeaderThatWaitsForEverForANewReplica() throws Exception {
-        assertFound("PROGRESS", Patch.emptied(CLUSTER + "leader/VoterReconfigurer", "abandonDeadOffer"));
+        assertFound("PROGRESS", Patch.emptied(CLUSTER + "leader/voters/VoterReconfigurer", "abandonDeadOffer"));
     }
 
     @Test
@@ -49,7 +49,10 @@ class OldBugsTest {
 
     @Test
     void aDrainThatTrustsTheRecordedHolders() throws Exception {
-        assertShown("drainAfterAHolderLostItsCopies", "one copy", always(CLUSTER + "leader/DrainAudit", "wasReadBack"));
+        assertShown(
+                "drainAfterAHolderLostItsCopies",
+                "one copy",
+                always(CLUSTER + "leader/nodes/DrainAudit", "wasReadBack"));
     }
 
     @Test
@@ -100,7 +103,7 @@ class OldBugsTest {
         assertShown(
                 "soleSpareThatKeepsDying",
                 "leaders their terms",
-                always(CLUSTER + "leader/VoterReconfigurer", "hasWaited"));
+                always(CLUSTER + "leader/voters/VoterReconfigurer", "hasWaited"));
     }
 
     private static Patch always(String owner, String method) {
