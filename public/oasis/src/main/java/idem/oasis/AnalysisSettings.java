@@ -1,7 +1,6 @@
 package idem.oasis;
 
 import idem.oasis.reports.OrdReport;
-import idem.oasis.sampling.Sampling;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -10,18 +9,18 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * What {@code analysis_settings.json} asks for.
+ * What {@code analysis_settings.json} asks for, beside the numbers that {@link ShownOptions} takes from it.
  *
  * @param variants for a table of which a model has several, what ends the name of the one to take, such as {@code _p}
  */
-record AnalysisSettings(
-        String file, int samples, double threshold, Map<String, String> variants, List<Request> requests) {
+record AnalysisSettings(String file, Map<String, String> variants, List<Request> requests) {
     /** The kinds of loss that can be reported: ground-up, insured, and net of reinsurance. */
     static final List<String> KINDS = List.of("gul", "il", "ri");
 
     /** These name the run, or shaped the tables when Oasis wrote them. */
-    private static final String HARMLESS = "version|\\w+_tag|model_(name|supplier|version)_id|module_supplier_id"
-            + "|(lookup|correlation|data)_settings|rl_summaries";
+    private static final String HARMLESS =
+            "version|name|description|\\w+_tag|model_(name|supplier|version)_id|module_supplier_id"
+                    + "|(lookup|correlation|data)_settings|rl_summaries";
 
     /**
      * The tables that are wanted for one summary set.
@@ -34,13 +33,15 @@ record AnalysisSettings(
         }
     }
 
-    static AnalysisSettings read(String file, JsonObject json) {
+    /** Reads {@code json}. Any settings that Oasis {@code applied} choose the variants that it leaves open. */
+    static AnalysisSettings read(String file, JsonObject json, JsonObject applied) {
         JsonObject model = json.object("model_settings");
+        JsonObject appliedModel = applied.object("model_settings");
         Map<String, String> variants = Map.of(
-                "events", variant(model, "event_set"),
-                "occurrence", variant(model, "event_occurrence_id"),
-                "footprint", variant(model, "footprint_set"),
-                "vulnerability", variant(model, "vulnerability_set"));
+                "events", variant(model, appliedModel, "event_set"),
+                "occurrence", variant(model, appliedModel, "event_occurrence_id"),
+                "footprint", variant(model, appliedModel, "footprint_set"),
+                "vulnerability", variant(model, appliedModel, "vulnerability_set"));
         model.refuseOthers(HARMLESS);
         List<Request> requests = new ArrayList<>();
         for (String kind : KINDS) {
@@ -52,11 +53,8 @@ record AnalysisSettings(
                 addRequests(kind, summaries, requests);
             }
         }
-        int byDefault = json.integer("model_default_samples", Sampling.MAX_SAMPLES, 0);
-        int samples = json.integer("number_of_samples", Sampling.MAX_SAMPLES, byDefault);
-        double threshold = json.number("gul_threshold", 0);
-        json.refuseOthers(HARMLESS);
-        return new AnalysisSettings(file, samples, threshold, variants, requests);
+        json.refuseOthers(HARMLESS + "|number_of_samples|model_default_samples|gul_threshold");
+        return new AnalysisSettings(file, variants, requests);
     }
 
     /** {@return the name of the model's table of this kind that is to be used} */
@@ -64,8 +62,13 @@ record AnalysisSettings(
         return table + variants.getOrDefault(table, "");
     }
 
-    private static String variant(JsonObject model, String name) {
-        return model.text(name).isEmpty() ? "" : "_" + model.text(name);
+    private static String variant(JsonObject model, JsonObject applied, String name) {
+        String chosen = applied.text(name).isEmpty() ? model.text(name) : applied.text(name);
+        if (!model.text(name).isEmpty() && !model.text(name).equals(chosen)) {
+            throw model.mustBe(
+                    name, chosen + ", as in " + ShownOptions.APPLIED_SETTINGS + "; remove the one that is out of date");
+        }
+        return chosen.isEmpty() ? "" : "_" + chosen;
     }
 
     private static void addRequests(String kind, List<JsonObject> summaries, List<Request> requests) {

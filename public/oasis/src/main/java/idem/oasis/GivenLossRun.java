@@ -32,7 +32,7 @@ public final class GivenLossRun {
     private GivenLossRun() {}
 
     static void wire(Wiring wiring, Folder folder, String harmless) {
-        Options options = new Options(wiring.input(), List.of("il_alloc_rule"));
+        Options options = new Options(wiring.input(), List.of(Options.POLICY_RULE), new ShownOptions());
         Items items = Items.read(folder, ModelRun.PORTFOLIO, false, _ -> true);
         List<Programme> programmes = Programme.policies(
                         folder, ModelRun.PORTFOLIO, items, true, options.allocatesByGroundUp())
@@ -50,6 +50,7 @@ public final class GivenLossRun {
             }
         }
         folder.refuseUnread(harmless);
+        options.report();
         Adjuster adjuster = new Trials(programmes, trials, numbered, wiring.publisher("ils.csv", "rils.csv"));
         wiring.create("adjuster", Adjuster.class, adjuster).run();
     }

@@ -96,6 +96,10 @@ final class JsonObject {
         return members.get(name) instanceof String;
     }
 
+    boolean isZero(String name) {
+        return members.get(name) instanceof Double number && number == 0;
+    }
+
     List<String> names() {
         return List.copyOf(members.keySet());
     }

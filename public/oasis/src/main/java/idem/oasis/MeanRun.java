@@ -29,8 +29,8 @@ final class MeanRun {
     private MeanRun() {}
 
     static void wire(Wiring wiring, Folder folder, String harmless) {
-        int years = new Options(wiring.input(), List.of("years"))
-                .years(folder.takes(MODEL + "occurrence", ".bin") ? 0 : 1000);
+        Options options = new Options(wiring.input(), List.of(Options.YEARS), new ShownOptions());
+        int years = options.years(folder.takes(MODEL + "occurrence", ".bin") ? 0 : 1000);
         long[] eventIds = Footprint.eventIds(folder, MODEL + "events");
         Timeline timeline = Timeline.read(folder, MODEL + "occurrence", eventIds, years, false);
         double[] returnPeriods =
@@ -45,6 +45,7 @@ final class MeanRun {
         Programme policies = Programme.policies(folder, PORTFOLIO, items, false, false);
         List<Hazard> hazards = Footprint.read(folder, MODEL + "footprint", eventIds, portfolio.cellIds());
         folder.refuseUnread(harmless + "|.*/RI_\\d+/.*");
+        options.report();
 
         // Trees add up in an order that stays the same from one version to the next, and so do the results' last
         // digits.

@@ -17,6 +17,7 @@ import idem.oasis.tables.Folder;
 import idem.oasis.tables.Rows;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A model and a portfolio as Oasis lays them out for a run. It gives the ORD tables that {@code analysis_settings.json}
@@ -32,13 +33,14 @@ final class ModelRun {
     private static final long MAX_RANDOM_NUMBERS = 2_000_000_000;
 
     private static final List<String> OPTIONS = List.of(
-            "samples",
-            "random_generator",
-            "gul_alloc_rule",
-            "il_alloc_rule",
-            "effective_damageability",
-            "ignore_correlation",
-            "years");
+            Options.SAMPLES,
+            Options.GENERATOR,
+            Options.PERIL_RULE,
+            Options.POLICY_RULE,
+            Options.REINSURANCE_RULE,
+            Options.FOLDING,
+            Options.NO_CORRELATION,
+            Options.YEARS);
 
     private final Wiring wiring;
     private final Folder folder;
@@ -50,17 +52,30 @@ final class ModelRun {
     ModelRun(Wiring wiring, Folder folder) {
         this.wiring = wiring;
         this.folder = folder;
-        options = new Options(wiring.input(), OPTIONS);
-        String file = folder.hasFile(SETTINGS) ? SETTINGS : PORTFOLIO + SETTINGS;
+        ShownOptions shown = new ShownOptions(folder, wiring.input().files());
+        options = new Options(wiring.input(), OPTIONS, shown);
+        String file = Stream.of(SETTINGS, PORTFOLIO + SETTINGS, ShownOptions.APPLIED_SETTINGS)
+                .filter(folder::hasFile)
+                .findFirst()
+                .orElse(PORTFOLIO + SETTINGS);
         streamed = !folder.hasFile(file);
         OtherSettings.refuseOtherAnalysis(folder, file);
         JsonObject analysis = JsonObject.read(folder, file);
-        settings = AnalysisSettings.read(file, analysis);
+        settings = AnalysisSettings.read(file, analysis, JsonObject.read(folder, ShownOptions.APPLIED_SETTINGS));
+        shown.addAnalysis(file, analysis);
+        if (!options.has(Options.SAMPLES) && analysis.isSet(OtherSettings.SAMPLES)) {
+            shown.add(Options.SAMPLES, analysis.integer(OtherSettings.SAMPLES, Sampling.MAX_SAMPLES, 0), file);
+        }
         if (!streamed && settings.requests().isEmpty()) {
             throw new InvalidInputException(file, "asks for no results; set gul_output, il_output or ri_output");
         }
-        if (!streamed) {
-            OtherSettings.refuseDefaults(folder, wiring.input().files(), analysis);
+        if (!streamed && !folder.hasFile(ShownOptions.APPLIED_SETTINGS)) {
+            OtherSettings.refuseDefaults(folder, wiring.input().files(), analysis, options.has(Options.SAMPLES));
+        }
+        if (!options.has(Options.SAMPLES) && (!streamed || shown.signOfARun().isPresent())) {
+            throw new InvalidInputException(
+                    file,
+                    "does not say how many samples to draw; set number_of_samples there, or give --set samples=N");
         }
         String bins = folder.firstOf("static/damage_bin_dict", "model_data/damage_bin_dict", "model/damage_bin_dict");
         model = bins.substring(0, bins.indexOf('/') + 1);
@@ -78,7 +93,7 @@ final class ModelRun {
     }
 
     void wire(String harmless) {
-        Sampling sampling = options.sampling(settings.samples(), settings.threshold());
+        Sampling sampling = options.sampling();
         long[] eventIds = Footprint.eventIds(folder, table("events"));
         Vulnerabilities vulnerabilities =
                 new Vulnerabilities(folder, model, model + settings.variantOf("vulnerability"), true);
@@ -86,9 +101,6 @@ final class ModelRun {
         requireInts(table("events"), "event_id", eventIds);
         requireInts(PORTFOLIO + "items", "item_id", items.ids());
         Portfolio portfolio = Portfolio.read(folder, PORTFOLIO, items, vulnerabilities, true);
-        if (!options.hasPerilRule() && portfolio.mayExceedAValue()) {
-            OtherSettings.refuseDefaultPerilRule(folder);
-        }
         long groups = Math.max(
                 portfolio.damageStreams().groupIds().length,
                 portfolio.hazardStreams().groupIds().length);
@@ -115,16 +127,43 @@ final class ModelRun {
                                     directories.get(stage - 1),
                                     programmes.get(stage - 1).outputIds()));
         }
+        requireOptions(portfolio, sampling.samples(), sets);
         List<OrdReport> reports = reports(eventIds, items, sampling.samples(), sets);
         List<Hazard> hazards =
                 Footprint.read(folder, model + settings.variantOf("footprint"), eventIds, portfolio.cellIds());
         folder.refuseUnread(harmless + "|" + unwanted(directories.size()));
+        options.report();
 
         int columns = Losses.FIRST_SAMPLE + sampling.samples();
         EventLoop loop = new EventLoop(
                 wiring, new Analysis(portfolio, sampling, programmes, List.of(), sets, columns, streamed), hazards);
         for (int set = 0; set < sets.size(); set++) {
             loop.report(name(settings.requests().get(set)), set, reports.get(set));
+        }
+    }
+
+    /** Refuses to take a default for an option that changes these losses, where Oasis may have taken another value. */
+    private void requireOptions(Portfolio portfolio, int samples, List<SummarySet> sets) {
+        List<String> decisive = new ArrayList<>();
+        if (portfolio.mayExceedAValue()) {
+            decisive.add(Options.PERIL_RULE);
+        }
+        if (samples > 0) {
+            decisive.addAll(List.of(Options.GENERATOR, Options.FOLDING));
+        }
+        // Sharing a loss back among its items leaves their total as it is.
+        if (sets.stream().anyMatch(set -> set.stage() > 1 || (set.stage() == 1 && set.summaryIds().length > 1))) {
+            decisive.add(Options.POLICY_RULE);
+        }
+        if (sets.stream().anyMatch(set -> set.stage() > 2 || (set.stage() == 2 && set.summaryIds().length > 1))) {
+            decisive.add(Options.REINSURANCE_RULE);
+        }
+        if (sets.stream().anyMatch(set -> set.stage() > 1)) {
+            options.requireReinsuranceRule();
+        }
+        options.requireShown(decisive, samples);
+        if (portfolio.mayExceedAValue() && !options.has(Options.PERIL_RULE)) {
+            OtherSettings.refuseDefaultPerilRule(folder);
         }
     }
 
@@ -135,7 +174,8 @@ final class ModelRun {
 
     /** {@return a pattern for the tables that the settings leave unused} */
     private String unwanted(int programmes) {
-        String pattern = "(" + model + "|" + PORTFOLIO + ")(events|occurrence)(_\\w+)?";
+        // Oasis amplifies losses only if the analysis settings say so, which is refused.
+        String pattern = "(" + model + "|" + PORTFOLIO + ")(events|occurrence|lossfactors|amplifications)(_\\w+)?";
         for (String table : List.of("footprint", "vulnerability")) {
             pattern += settings.variantOf(table).equals(table) ? "" : "|" + model + table + "(_\\w+)?";
         }

@@ -8,11 +8,11 @@ import java.util.List;
 
 /** Takes one of three kinds of folder, which {@code docs/oasis.md} describes. */
 public final class Oasis implements Program {
-    /** These tables describe the others, went into making them, or are results. Some are read only where they are needed. */
-    private static final String HARMLESS = "settings|(.*/)?(expected|output)/.*|(.*/)?("
+    /** These tables describe the others, went into making them, or are results or logs. Some are read only where they are needed. */
+    private static final String HARMLESS = "settings|(.*/)?(expected|output)/.*|(log|(\\d+\\.)?work)/.*|(.*/)?("
             + "(intensity_bin|areaperil|area_peril|vulnerability)_dict|quantile|returnperiods|correlations|fm_xref|fm_profile"
             + "|(gul|fm|ri|rl)summaryxref|(gul|fm)_summary_map|\\w+_summary-info|account|location|ri_info|ri_scope"
-            + "|keys|keys-errors)";
+            + "|keys|keys-errors|gul_errors_map|fm_structure_info|model_version)";
 
     @Override
     public void wire(Wiring wiring) {

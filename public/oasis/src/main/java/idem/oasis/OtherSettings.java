@@ -11,7 +11,7 @@ import java.util.Locale;
 final class OtherSettings {
     private static final String COMMAND_LINE = "oasislmf.json";
     private static final String MODEL = "model_settings.json";
-    private static final String SAMPLES = "model_default_samples";
+    static final String SAMPLES = "model_default_samples";
     private static final String DEFAULT = "default";
 
     /** Those of Oasis's own options that change the losses. */
@@ -24,7 +24,7 @@ final class OtherSettings {
     /** These bring in code or files of a model's own, which can change any table or result. */
     private static final String EXTENSIONS = "\\w+_module|model_package_dir|user_data_dir|(base|model)_df_engine";
 
-    private static final String STOCK_READERS = "oasis_data_manager\\..*";
+    static final String STOCK_READERS = "oasis_data_manager\\..*";
 
     /** The settings of a model that choose among its tables. Oasis hands the others only to a model's own code. */
     private static final String VARIANTS = "(event|footprint|vulnerability)_set|event_occurrence_id";
@@ -40,9 +40,9 @@ final class OtherSettings {
             return holder.isSet(member) && !isText("");
         }
 
-        /** Oasis also takes words for true and false, and an empty one for the default. */
+        /** Oasis also takes words and numbers for true and false, and an empty one for the default. */
         boolean isTurnedOff() {
-            return !holder.isSet(member) || isText("(?i)no?|f(alse)?|0");
+            return !holder.isSet(member) || holder.isZero(member) || isText("(?i)no?|f(alse)?|0");
         }
 
         boolean isText(String pattern) {
@@ -70,7 +70,7 @@ final class OtherSettings {
         }
     }
 
-    /** Call this where the rule matters, and {@code settings.csv} has none. Oasis's default is not this program's. */
+    /** Call this where the rule matters, and no file shows it. Oasis's default is not this program's. */
     static void refuseDefaultPerilRule(Folder folder) {
         if (folder.hasFile(COMMAND_LINE)) {
             throw new InvalidInputException(
@@ -83,7 +83,7 @@ final class OtherSettings {
      * Refuses the model's defaults that {@code analysis} does not override. They are not applied, since Oasis applies them only if
      * its command line names their file.
      */
-    static void refuseDefaults(Folder folder, List<String> files, JsonObject analysis) {
+    static void refuseDefaults(Folder folder, List<String> files, JsonObject analysis, boolean hasSamples) {
         for (String file : ofModels(folder, files)) {
             JsonObject model = JsonObject.read(folder, file);
             for (Setting setting : settingsIn(model.object("model_settings"))) {
@@ -93,7 +93,7 @@ final class OtherSettings {
                     throw notRead(file, setting.name(), "set it under model_settings in the analysis settings");
                 }
             }
-            if (model.isSet(SAMPLES) && !analysis.isSet(SAMPLES) && !analysis.isSet("number_of_samples")) {
+            if (model.isSet(SAMPLES) && !hasSamples) {
                 throw notRead(file, SAMPLES, "set number_of_samples in the analysis settings");
             }
         }

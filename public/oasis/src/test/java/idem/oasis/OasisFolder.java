@@ -9,6 +9,8 @@ import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 import idem.verifier.outcome.Outcome;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -74,6 +76,19 @@ final class OasisFolder {
                 Reference.run(Verifier.check(ProgramSource.ofClass(Oasis.class), new MemoryInput(files)), results::put);
         assertThat(outcome.report()).isEmpty();
         return new Results(results);
+    }
+
+    /** {@return what the wiring prints} */
+    String printed() throws Exception {
+        PrintStream original = System.err;
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        System.setErr(new PrintStream(text, true, UTF_8));
+        try {
+            var _ = Verifier.check(ProgramSource.ofClass(Oasis.class), new MemoryInput(files));
+        } finally {
+            System.setErr(original);
+        }
+        return text.toString(UTF_8);
     }
 
     void assertRefused(String message) {

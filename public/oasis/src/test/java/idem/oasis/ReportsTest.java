@@ -257,6 +257,8 @@ class ReportsTest {
             gulmc                        | false
             GulMC                        | "No"
             net_ri                       | false
+            gulmc                        | 0
+            net_ri                       | 0
             KERNEL_ALLOC_RULE_GUL        | 2
             exposure_pre_analysis_module | "hook.py"
             post_file_gen_module         | "hook.py"

@@ -79,7 +79,8 @@ public final class Vulnerabilities {
         if (total == 0) {
             throw new InvalidInputException(
                     weightsTable,
-                    "gives no weight to any part of aggregate_vulnerability_id " + id + " in areaperil_id " + cell);
+                    "gives no weight to any part of aggregate_vulnerability_id " + id + " in areaperil_id "
+                            + Long.toUnsignedString(cell));
         }
         Map<Long, Double> blend = new LinkedHashMap<>();
         for (long part : parts) {

@@ -90,8 +90,8 @@ public final class LossStream {
     private List<Integer> rowsInOasisOrder() {
         List<Integer> rows =
                 new ArrayList<>(IntStream.range(0, columnsByRow.length).boxed().toList());
-        rows.sort(Comparator.<Integer>comparingLong(
-                        row -> portfolio.cellIds()[exposure(row).cell()])
+        rows.sort(Comparator.<Integer, Long>comparing(
+                        row -> portfolio.cellIds()[exposure(row).cell()], Long::compareUnsigned)
                 .thenComparingLong(row -> exposure(row).vulnerabilityId())
                 .thenComparingLong(row -> portfolio.itemIds()[item(row)]));
         Numbering<Integer> coverages = new Numbering<>();

@@ -53,7 +53,8 @@ public final class Distributions {
                         total.getValue().firstLine(),
                         "probability must add up to 1 for " + firstColumn + " "
                                 + total.getKey().first() + " and "
-                                + secondColumn + " " + total.getKey().second() + ", but comes to "
+                                + secondColumn + " "
+                                + Long.toUnsignedString(total.getKey().second()) + ", but comes to "
                                 + total.getValue().probability());
             }
         }

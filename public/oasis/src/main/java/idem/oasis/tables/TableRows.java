@@ -8,10 +8,15 @@ import java.util.Map;
 
 /** A table in CSV or Parquet. */
 final class TableRows extends Rows {
+    private static final String CELL = "areaperil_id";
+
     private final String file;
     private final Table table;
     /** The answers of {@link #has}, which is asked in every row. */
     private final Map<String, Boolean> columns = new HashMap<>();
+
+    /** Until one is met, ids are read without being made into text. */
+    private boolean hasLargeCellIds;
 
     TableRows(String file, Table table, boolean singlePrecision) {
         super(singlePrecision);
@@ -41,7 +46,23 @@ final class TableRows extends Rows {
 
     @Override
     public long longInteger(String column) {
-        return table.longInteger(column);
+        return column.equals(CELL) ? cellId() : table.longInteger(column);
+    }
+
+    /** Oasis can be set up with unsigned ids of 64 bits for its cells. One from 2^63 up is kept as a negative number. */
+    private long cellId() {
+        if (!hasLargeCellIds) {
+            try {
+                return table.longInteger(CELL);
+            } catch (InvalidInputException _) {
+                hasLargeCellIds = true;
+            }
+        }
+        try {
+            return Long.parseUnsignedLong(table.trimmed(CELL));
+        } catch (NumberFormatException _) {
+            return table.longInteger(CELL);
+        }
     }
 
     @Override
