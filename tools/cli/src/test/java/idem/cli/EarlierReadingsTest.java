@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class EarlierReadingsTest {
     private static final String BUILD = "0.2.0 (0922da71)";
     private static final String ADVICE = "verify it with that build";
+    private static final String SAME_BYTES = "every result the same bytes";
 
     @TempDir
     Path folder;
@@ -74,7 +75,33 @@ class EarlierReadingsTest {
         Invocation verify = idem("verify");
 
         assertThat(verify.exitCode()).isOne();
-        assertThat(verify.out()).contains("different", BUILD, ADVICE);
+        assertThat(verify.out()).contains("different", BUILD, ADVICE).doesNotContain(SAME_BYTES);
+    }
+
+    @Test
+    void ifOnlyTheHistoriesDifferItSaysThatTheResultsAgree() throws IOException {
+        record("claims,3");
+        edit("\nreceipt \\w+", "\nreceipt " + Sha256.of(new byte[0]));
+        assertThat(idem("verify").out()).contains("different").doesNotContain(SAME_BYTES);
+        edit("\nidem \\d.*", "\nidem " + BUILD);
+
+        Invocation verify = idem("verify");
+
+        assertThat(verify.exitCode()).isOne();
+        assertThat(verify.out()).contains("different", SAME_BYTES, BUILD, ADVICE);
+    }
+
+    @Test
+    void aProgramThatThisBuildRefusesIsLeftToTheRunsBuild() throws IOException {
+        record("claims,3");
+        edit("\nidem \\d.*", "\nidem " + BUILD);
+        Files.delete(folder.resolve("regions.jar"));
+        Jars.pack(Path.of("target/test-classes"), "idem/samples/SortedByLambda", folder.resolve("regions.jar"));
+
+        Invocation verify = idem("verify");
+
+        assertThat(verify.exitCode()).isEqualTo(3);
+        assertThat(verify.err()).contains("comparator", BUILD, ADVICE);
     }
 
     private void record(String rows) throws IOException {

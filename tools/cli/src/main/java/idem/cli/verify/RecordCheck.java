@@ -14,6 +14,7 @@ import idem.cluster.ledger.InputHashes;
 import idem.cluster.transport.Build;
 import idem.verifier.FolderInput;
 import idem.verifier.program.CheckedProgram;
+import idem.verifier.refusal.RefusedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -53,7 +54,7 @@ record RecordCheck(CheckedProgram program, ProgramMatch match, List<String> note
             return compare(recorded, program, results, allowsChangedExample, onDifferences);
         }
         String advice = "; the run was made by " + made.nameOfBuild()
-                + ", which may read tables or compute otherwise; leave the files as they are, and verify it with that build";
+                + ", which may read tables, send values or compute otherwise; leave the files as they are, and verify it with that build";
         // A file that can't be read at all is no matter of builds.
         var _ = program.startHashing().join();
         List<String> differences = new ArrayList<>();
@@ -62,6 +63,11 @@ record RecordCheck(CheckedProgram program, ProgramMatch match, List<String> note
             RecordCheck check = compare(
                     recorded, program, results, allowsChangedExample, onDifferences.andThen(differences::addAll));
             return differences.isEmpty() ? new RecordCheck(check.program, check.match, check.notes, advice) : check;
+        } catch (RefusedException e) {
+            if (differences.isEmpty()) {
+                program.stderr().println(Table.printable("note: this build refuses the program" + advice));
+            }
+            throw e;
         } catch (InvalidInputException e) {
             if (!differences.isEmpty()) {
                 throw e;

@@ -118,6 +118,10 @@ public final class VerifyCommand extends Subcommand {
     private final List<String> differences = new ArrayList<>();
     private final Json verdict = new Json();
     private boolean isJudgedByResults;
+
+    /** Whether all but the histories hold, which another build may have written otherwise. */
+    private boolean hasSameResults;
+
     private final List<String> aboutPart = new ArrayList<>();
 
     @Override
@@ -238,6 +242,7 @@ public final class VerifyCommand extends Subcommand {
                             "note: the results are the same; if the example has changed since the run, give --allow-changed-example");
         }
         if (!isJudgedByResults) {
+            hasSameResults = differences.isEmpty() && match.isOtherBuild();
             report(inAccount);
             if (suspects.count() > 0) {
                 explain(suspects);
@@ -350,7 +355,8 @@ public final class VerifyCommand extends Subcommand {
         Account account = recorded.account();
         if (!differences.isEmpty()) {
             return List.of("different: the reference does not confirm this record of " + program.name()
-                    + (isJudgedByResults ? "; the example has changed since the run" : "") + check.advice());
+                    + (isJudgedByResults ? "; the example has changed since the run" : "")
+                    + (hasSameResults ? ", though it gives every result the same bytes" : "") + check.advice());
         }
         if (!aboutPart.isEmpty()) {
             return aboutPart;
