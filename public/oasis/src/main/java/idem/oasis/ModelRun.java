@@ -47,12 +47,14 @@ final class ModelRun {
     private final Options options;
     private final AnalysisSettings settings;
     private final boolean streamed;
+    private final boolean isOfARun;
     private final String model;
 
     ModelRun(Wiring wiring, Folder folder) {
         this.wiring = wiring;
         this.folder = folder;
         ShownOptions shown = new ShownOptions(folder, wiring.input().files());
+        isOfARun = shown.signOfARun().isPresent();
         options = new Options(wiring.input(), OPTIONS, shown);
         String file = Stream.of(SETTINGS, PORTFOLIO + SETTINGS, ShownOptions.APPLIED_SETTINGS)
                 .filter(folder::hasFile)
@@ -72,7 +74,7 @@ final class ModelRun {
         if (!streamed && !folder.hasFile(ShownOptions.APPLIED_SETTINGS)) {
             OtherSettings.refuseDefaults(folder, wiring.input().files(), analysis, options.has(Options.SAMPLES));
         }
-        if (!options.has(Options.SAMPLES) && (!streamed || shown.signOfARun().isPresent())) {
+        if (!options.has(Options.SAMPLES) && (!streamed || isOfARun)) {
             throw new InvalidInputException(
                     file,
                     "does not say how many samples to draw; set number_of_samples there, or give --set samples=N");
@@ -174,8 +176,9 @@ final class ModelRun {
 
     /** {@return a pattern for the tables that the settings leave unused} */
     private String unwanted(int programmes) {
-        // Oasis amplifies losses only if the analysis settings say so, which is refused.
-        String pattern = "(" + model + "|" + PORTFOLIO + ")(events|occurrence|lossfactors|amplifications)(_\\w+)?";
+        // A run of Oasis's that amplified its losses has been refused, by its settings or its script.
+        String unused = "events|occurrence" + (isOfARun ? "|lossfactors|amplifications" : "");
+        String pattern = "(" + model + "|" + PORTFOLIO + ")(" + unused + ")(_\\w+)?";
         for (String table : List.of("footprint", "vulnerability")) {
             pattern += settings.variantOf(table).equals(table) ? "" : "|" + model + table + "(_\\w+)?";
         }

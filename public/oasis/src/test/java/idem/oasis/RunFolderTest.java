@@ -166,6 +166,10 @@ class RunFolderTest {
             folder.text(file, "");
         }
         assertThat(folder.run().files()).containsExactlyInAnyOrderEntriesOf(without.files());
+
+        folder.files.remove(SCRIPT);
+        folder.table("settings", "key,value samples,2");
+        folder.assertRefused("input/amplifications.bin: might change the losses");
     }
 
     @Test
