@@ -5,10 +5,12 @@ import idem.cluster.store.Folders;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
+import idem.cluster.transport.UserState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Restores the data folders of a local cluster. */
 final class Backups {
@@ -19,7 +21,7 @@ final class Backups {
         Folders.copy(backup, data);
     }
 
-    /** The voters' notes of their progress go too, so they can't tell, and serve the older state. */
+    /** The voters' notes of their progress go too, and so does the client's memory. So nobody can tell, and the older state is served. */
     static void restoreUnnoticed(Path backup, Path data) throws IOException {
         restoreWithTheNotes(backup, data);
         reboot(data.resolve("../.."));
@@ -28,11 +30,26 @@ final class Backups {
     /** Only the machine's memory is left to show it. */
     static void restoreWithTheNotes(Path backup, Path data) throws IOException {
         restore(backup, data);
-        try (var notes = Files.newDirectoryStream(data.resolve("../.."), "progress-*")) {
-            for (Path note : notes) {
+        Path cluster = data.resolve("../..");
+        try (Stream<Path> files = Files.walk(stateOf(cluster))) {
+            for (Path note : files.filter(file -> file.getFileName().toString().startsWith("progress-"))
+                    .toList()) {
                 Files.delete(note);
             }
         }
+        becomeANewClient(cluster);
+    }
+
+    static void becomeANewClient(Path cluster) throws IOException {
+        Folders.delete(memoryOf(cluster));
+    }
+
+    static Path memoryOf(Path cluster) throws IOException {
+        return stateOf(cluster).resolve("seen");
+    }
+
+    static Path stateOf(Path cluster) throws IOException {
+        return UserState.folderFor(ClusterConfig.load(cluster)).orElseThrow();
     }
 
     /** Removes what a local cluster's nodes have left in this machine's memory. */

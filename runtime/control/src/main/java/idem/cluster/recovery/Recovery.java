@@ -8,6 +8,7 @@ import idem.cluster.ledger.RunStart;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Leader;
+import idem.cluster.protocol.LedgerPosition;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
@@ -231,9 +232,13 @@ public final class Recovery implements AutoCloseable {
         witness = outside;
     }
 
-    /** Hears that the caller knows of a later state than the group's, of which the nodes that answer may have no sign. */
-    public void expectLoss() {
-        lossIsKnown = true;
+    /** Takes the states that the caller has seen. A group that lacks one may work, while later voters of it serve elsewhere. */
+    public void compareWith(List<LedgerPosition> seen) throws InterruptedException {
+        if (!givesUpAHistory() && !seen.isEmpty() && !survivors.silentServers().isEmpty()) {
+            lossIsKnown = poll(TIMEOUT, () -> status(survivors.nodes()))
+                    .filter(now -> seen.stream().allMatch(state -> state.isReachedBy(now.lineage(), now.version())))
+                    .isEmpty();
+        }
     }
 
     /** Fails if the old group may be running where the recovery can't stop it. It changes nothing. */

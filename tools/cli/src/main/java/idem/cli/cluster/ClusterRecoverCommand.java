@@ -90,6 +90,7 @@ final class ClusterRecoverCommand extends Subcommand {
                         stderr());
                 recovery.consult(archive);
                 recovery.countAsDestroyed(gone);
+                recovery.compareWith(cluster.memory().read());
                 return dryRun ? foretell(recovery) : carryOut(recovery, archive, config, submitted);
             }
         } catch (TurnedAwayException e) {
@@ -154,6 +155,7 @@ final class ClusterRecoverCommand extends Subcommand {
                 recovery.carryOut(Math.max(submitted.lastNumber(), ClusterConfig.lastRunIn(cluster.folder())));
         note(unfinished::end, "delete its file `recovering`");
         ClusterStatus status = done.status();
+        cluster.memory().startOverAt(status);
         archive.acknowledge(status);
         List<String> deeds = new ArrayList<>();
         for (RunStatus run : status.runs()) {
