@@ -53,7 +53,7 @@ class RestoredClusterTest {
     }
 
     @Test
-    void norDoTheyIfTheClustersFolderGoesBackTooAndTheMachineStaysUp() throws IOException {
+    void soDoTheyIfTheirNotesGoBackTooAndTheMachineStaysUp() throws IOException {
         assumeThat(RestartMarkerFile.usualFolder()).isNotNull();
         idem(0, "cluster", "up", "--nodes", 1, "--heap", "256m", "--cores", 1);
         idem(0, "cluster", "down");
@@ -67,6 +67,22 @@ class RestoredClusterTest {
         assertThat(idem(0, "cluster", "recover").out()).contains("kept the control group");
         idem(0, "cluster", "down");
         assertThat(idem(0, "cluster", "up").err()).doesNotContain("restore");
+    }
+
+    @Test
+    void soDoTheyIfTheWholeFolderIsRestoredAndTheClientIsNew() throws IOException {
+        Path cluster = folder.resolve("cluster");
+        idem(0, "cluster", "up", "--nodes", 1, "--heap", "256m", "--cores", 1);
+        idem(0, "cluster", "down");
+        Folders.copy(cluster, folder.resolve("backup"));
+        idem(0, "cluster", "up");
+        idem(0, "submit", "hello");
+        idem(0, "cluster", "down");
+
+        Backups.restore(folder.resolve("backup"), cluster);
+        Backups.becomeANewClient(cluster);
+
+        assertThat(idem(0, "cluster", "up").err()).contains("after a restore", "idem cluster recover");
     }
 
     private Path data(int node) {

@@ -7,6 +7,7 @@ import idem.cli.archive.ObjectStore;
 import idem.cluster.ledger.Safeguards.Setting;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -111,6 +112,28 @@ class SafeRecoveryTest extends ArchivedClusterFixture {
 
         assertThat(idem(0, "retention", "1s", "--confirm")).doesNotContain("--confirm");
         assertThat(runsOnceRidOf("hello")).doesNotContain("hello");
+    }
+
+    @Test
+    void aClientThatHasSeenMoreStopsDeletionsAndNeedsTheSilentServersNamed() throws Exception {
+        found(3, archive());
+        idem(0, "cluster", "set", "--archive=off");
+        backUp();
+        start(0, 1, 2);
+        idem(0, "submit", "hello");
+        restoreTheMachines();
+        Address silent = FreePorts.onLoopback(1).getFirst();
+
+        idem(1, "runs");
+        while (!idem(0, "status", "--json").contains("\"deletions_suspended\":true")) {
+            Thread.sleep(100);
+        }
+
+        assertThat(idem(1, "cluster", "recover", silent)).contains("--destroyed " + silent);
+        assertThat(idem(0, "cluster", "recover", silent, "--destroyed", silent)).contains("kept the control group");
+        assertThat(idem(0, "cluster", "recover", silent))
+                .as("once nothing is lost")
+                .contains("kept the control group");
     }
 
     @Test

@@ -111,7 +111,7 @@ public final class RetentionCommand extends ClientCommand {
                         : "")));
         if (status.deletionsAreSuspended()) {
             lines.add(
-                    "! no run is deleted for now, since a recovery may have lost changes; hold any run that is missing here, and"
+                    "! no run is deleted for now, since a restore or a recovery may have lost changes; hold any run that is missing here, and"
                             + " then run `idem retention " + (keepMs == 0 ? OFF : describe(keepMs))
                             + " --confirm`, or name another rule");
         }
