@@ -75,7 +75,8 @@ record KernelCall(LoopPlan plan, List<AbstractInsnNode> range) {
         callCode(code, slots);
         code.dup();
         code.store(taken, Type.INT_TYPE);
-        code.invokevirtual(KERNEL, "record", "(I)V", false);
+        loadWorkspace(code, slots);
+        code.invokevirtual(KERNEL, "record", "(I" + WORKSPACE + ")V", false);
         code.load(taken, Type.INT_TYPE);
         method.instructions.add(new JumpInsnNode(Opcodes.IFEQ, done));
 

@@ -3,6 +3,7 @@ package idem.verifier.runtime.kernel;
 import idem.verifier.vectorizer.driver.KernelWriter;
 import idem.verifier.vectorizer.ir.Budget;
 import idem.verifier.vectorizer.ir.LoopBody;
+import idem.verifier.vectorizer.plan.Layout;
 import idem.verifier.vectorizer.plan.LoopPlan;
 import idem.verifier.vectorizer.x86.Width;
 import java.lang.System.Logger.Level;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes whole iterations of one of a program's loops, whenever the loop offers them. It is compiled on a thread of its own,
- * once the loop has done about as much work as that is.
+ * once the loop has done about as much work as that is. Its {@link Accounts} decline the offers while it does not pay.
  */
 public final class Kernel {
     /**
@@ -30,11 +31,14 @@ public final class Kernel {
      */
     private static final boolean EAGER = Boolean.getBoolean("idem.kernels.eager");
 
+    /**
+     * Compiles at the first offer too, and counts what all kernels do, but lets their accounts decline offers. That gains no speed
+     * either, so turn it on only in tests of the accounts. See {@code journal/kernels-that-do-not-pay.md}.
+     */
+    private static final boolean COUNTED = EAGER || Boolean.getBoolean("idem.kernels.counted");
+
     /** In the units of {@link LoopPlan#cost}, this is a few milliseconds. */
     private static final long WORK_BEFORE_COMPILING = 1 << 25;
-
-    /** After this many calls in a row that were too short to pay, a kernel declines all but a few offers. */
-    private static final int MOST_LOSSES = 64;
 
     /** The copies of a suspendable method share their kernels. */
     private static final ClassValue<Map<String, Kernel>> BY_CLASS = new ClassValue<>() {
@@ -45,10 +49,12 @@ public final class Kernel {
     };
 
     private static final LongAdder ITERATIONS = new LongAdder();
+    private static final LongAdder SPENT = new LongAdder();
+    private static final LongAdder REPLACED = new LongAdder();
 
     private static final AtomicBoolean IS_COMPILING = new AtomicBoolean();
 
-    private record Ready(MethodHandle code, int words, int fewestIterations) {}
+    private record Ready(MethodHandle code, int words, Accounts accounts) {}
 
     private final String body;
     private final int cost;
@@ -58,9 +64,6 @@ public final class Kernel {
     private @Nullable Ready ready;
     private boolean isRequested;
     private long work;
-
-    /** By how many iterations recent calls have been longer than they had to be. */
-    private int credit;
 
     private Kernel(String body, int cost, Class<?> host) {
         this.body = body;
@@ -75,9 +78,19 @@ public final class Kernel {
         return new ConstantCallSite(MethodHandles.constant(Kernel.class, kernel));
     }
 
-    /** {@return how many iterations all kernels have taken, which is counted only if they are eager} */
+    /** {@return how many iterations all kernels have taken} This and the next two count only if kernels are eager or counted. */
     public static long iterationsTaken() {
         return ITERATIONS.sum();
+    }
+
+    /** {@return the work that all kernels have done, in the units of {@link LoopPlan#cost}} */
+    public static long workSpent() {
+        return SPENT.sum();
+    }
+
+    /** {@return the work that the programs' own loops would have done in the iterations that kernels have taken} */
+    public static long workReplaced() {
+        return REPLACED.sum();
     }
 
     /**
@@ -93,10 +106,11 @@ public final class Kernel {
             addWork(iterations);
         }
         Ready compiled = ready;
-        if (compiled == null || (credit < 0 && !workspace.isChosen())) {
+        if (compiled == null || !(EAGER || compiled.accounts().admit(workspace.number, iterations))) {
             return false;
         }
         workspace.reserve(compiled.words());
+        workspace.words()[Layout.FIRST_BLOCK] = compiled.accounts().firstBlock(workspace.number);
         return true;
     }
 
@@ -106,22 +120,22 @@ public final class Kernel {
     }
 
     /** Is told what each call of the code has returned. */
-    public void record(int result) {
-        if (EAGER) {
-            ITERATIONS.add(Math.abs(result));
-            return;
-        }
-        int fewest = Objects.requireNonNull(ready).fewestIterations();
-        int next = Math.clamp(credit + (long) Math.abs(result) - fewest, -1, MOST_LOSSES * fewest);
-        // Every core may be in this loop, and a write would take the line from all their caches.
-        if (next != credit) {
-            credit = next;
+    public void record(int result, Workspace workspace) {
+        long[] words = workspace.words();
+        int iterations = Math.abs(result);
+        Objects.requireNonNull(ready)
+                .accounts()
+                .record(workspace.number, iterations, words[Layout.SPENT], words[Layout.REPLACED], words[Layout.CUT] != 0);
+        if (COUNTED) {
+            ITERATIONS.add(iterations);
+            SPENT.add(words[Layout.SPENT]);
+            REPLACED.add(words[Layout.REPLACED]);
         }
     }
 
     private void addWork(int iterations) {
         work += (long) iterations * cost;
-        if (EAGER || work >= WORK_BEFORE_COMPILING) {
+        if (COUNTED || work >= WORK_BEFORE_COMPILING) {
             request();
         }
     }
@@ -129,13 +143,13 @@ public final class Kernel {
     private synchronized void request() {
         if (isRequested) {
             return;
-        } else if (!EAGER && IS_COMPILING.getAndSet(true)) {
+        } else if (!COUNTED && IS_COMPILING.getAndSet(true)) {
             // That may be the loop around this one, which would leave this with little to do.
             work = 0;
             return;
         }
         isRequested = true;
-        if (EAGER) {
+        if (COUNTED) {
             compileOrFail();
             return;
         }
@@ -173,8 +187,7 @@ public final class Kernel {
                     LoopBody.decode(body), EAGER ? LoopPlan.MOST_LANES : width.lanes(), new Budget(Long.MAX_VALUE));
             if (plan.isProfitable()) {
                 KernelWriter.Compiled compiled = KernelWriter.compile(plan, width, host.getClassLoader());
-                credit = MOST_LOSSES * plan.fewestIterations();
-                ready = new Ready(compiled.code(), compiled.words(), plan.fewestIterations());
+                ready = new Ready(compiled.code(), compiled.words(), new Accounts((long) plan.cost()));
             }
         });
     }

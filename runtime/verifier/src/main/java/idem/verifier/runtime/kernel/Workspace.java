@@ -1,12 +1,17 @@
 package idem.verifier.runtime.kernel;
 
 import java.lang.foreign.MemorySegment;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** One thread's scratch memory for kernels. Nothing in it outlasts a call. */
 public final class Workspace {
+    private static final AtomicInteger MADE = new AtomicInteger();
+
+    /** Tells this thread from the others. */
+    final int number = MADE.getAndIncrement();
+
     private long[] words = {};
     private MemorySegment segment = MemorySegment.NULL;
-    private int draw;
 
     public long[] words() {
         return words;
@@ -25,9 +30,4 @@ public final class Workspace {
         }
     }
 
-    /** {@return true once in 256 calls} It does not count them, since two loops that take turns would not both be chosen. */
-    boolean isChosen() {
-        draw = draw * 1_664_525 + 1_013_904_223;
-        return draw >>> 24 == 0;
-    }
 }

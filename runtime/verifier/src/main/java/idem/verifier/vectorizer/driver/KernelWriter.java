@@ -13,6 +13,7 @@ import idem.verifier.vectorizer.ir.Node;
 import idem.verifier.vectorizer.ir.Operation;
 import idem.verifier.vectorizer.plan.Layout;
 import idem.verifier.vectorizer.plan.LoopPlan;
+import idem.verifier.vectorizer.plan.Meter;
 import idem.verifier.vectorizer.plan.Stage;
 import idem.verifier.vectorizer.x86.OrderedSum;
 import idem.verifier.vectorizer.x86.VectorLoop;
@@ -33,7 +34,7 @@ import org.objectweb.asm.commons.GeneratorAdapter;
  * <pre>
  * compute the invariants, and return 0 if one of them stops the loop or is unfit for use, or the limits are too low;
  * do { run each stage for a block; commit the iterations that all of them ran; } while (none stopped, and more are allowed);
- * write back the fields, put the local variables into the words, and return the number of iterations;
+ * write back the fields, put the local variables and the counts of work into the words, and return the number of iterations;
  * </pre>
  *
  * The number is negated if the kernel has returned only so that the loop can poll.
@@ -42,13 +43,15 @@ public final class KernelWriter {
     /** In the units of {@link LoopPlan#cost}, this is up to a millisecond of the scalar loop. */
     private static final double WORK_BETWEEN_POLLS = 1 << 23;
 
-    private static final int FIRST_SPECULATIVE_BLOCK = 32;
+    /** A block is a multiple of this, which fills all the vectors that are interleaved. */
+    private static final int SHORTEST_BLOCK = 32;
 
     /** The method, and how many words it must be given. */
     public record Compiled(MethodHandle code, int words) {}
 
     private final LoopPlan plan;
     private final LoopBody body;
+    private final List<Meter> meters;
     private final Width width;
     private final Layout layout;
     private final KernelClass owner;
@@ -62,10 +65,17 @@ public final class KernelWriter {
     private final int planned;
     private final int count;
 
+    /** The block's length as the first stage ran it, and the sums of what the {@link Meter}s count. */
+    private final int begun;
+
+    private final int spent;
+    private final int replaced;
+
     private KernelWriter(LoopPlan plan, Width width, ClassLoader program) {
         this.plan = plan;
         this.body = plan.body();
         this.width = width;
+        meters = plan.meters(width.lanes());
         layout = new Layout(body);
         owner = new KernelClass(descriptorOf(body), program);
         code = owner.code;
@@ -77,6 +87,9 @@ public final class KernelWriter {
         taken = code.newLocal(INT_TYPE);
         planned = code.newLocal(INT_TYPE);
         count = code.newLocal(INT_TYPE);
+        begun = code.newLocal(INT_TYPE);
+        spent = code.newLocal(LONG_TYPE);
+        replaced = code.newLocal(LONG_TYPE);
     }
 
     public static String descriptorOf(LoopBody body) {
@@ -102,8 +115,19 @@ public final class KernelWriter {
         computeAllowed(declined);
         writeBlocks();
         writeBack();
+        report(Layout.SPENT, () -> code.loadLocal(spent));
+        report(Layout.REPLACED, () -> code.loadLocal(replaced));
+        report(Layout.CUT, () -> {
+            code.loadLocal(begun);
+            code.loadLocal(count);
+            code.visitInsn(Opcodes.ISUB);
+            code.visitInsn(Opcodes.I2L);
+        });
         returnTaken();
         code.mark(declined);
+        report(Layout.SPENT, () -> code.push((long) LoopPlan.CALL));
+        report(Layout.REPLACED, () -> code.push(0L));
+        report(Layout.CUT, () -> code.push(0L));
         code.push(0);
         code.returnValue();
     }
@@ -170,40 +194,81 @@ public final class KernelWriter {
     }
 
     private void writeBlocks() {
-        values.loadWords();
-        code.push(Layout.FUEL);
-        code.push((long) Layout.FULL_TANK);
-        code.arrayStore(LONG_TYPE);
         code.push(0);
         code.storeLocal(taken);
+        code.push((long) LoopPlan.CALL);
+        code.storeLocal(spent);
+        code.push(0L);
+        code.storeLocal(replaced);
 
         Label block = code.mark();
         planBlock();
-        for (Stage stage : plan.stages()) {
-            if (stage.isVector()) {
-                callVectors(stage);
-            } else {
-                new ScalarStage(stage, layout, values)
-                        .write(count, stage.equals(plan.stages().getLast()));
-            }
-        }
+        meters.forEach(this::runStage);
         commit();
+        meters.forEach(this::countReplaced);
         Label end = code.newLabel();
         jumpIfLess(count, planned, end);
+        jumpIfTankIsSpent(end);
         jumpIfLess(taken, allowed, block);
         code.mark(end);
     }
 
-    /** Blocks that may be wasted grow with the iterations that have not been. */
+    private void runStage(Meter meter) {
+        if (meter.stage().isVector()) {
+            callVectors(meter);
+        } else {
+            new ScalarStage(meter, layout, values).write(count, meter.equals(meters.getLast()));
+        }
+        addTo(spent, () -> {
+            code.push((long) Layout.FULL_TANK + (meter.stage().isVector() ? LoopPlan.CALL : 0));
+            loadWord(Layout.FUEL);
+            code.visitInsn(Opcodes.LSUB);
+        });
+        if (meter.equals(meters.getFirst())) {
+            code.loadLocal(count);
+            code.storeLocal(begun);
+        }
+    }
+
+    /** Only the iterations that were committed count, however many the stage has run. */
+    private void countReplaced(Meter meter) {
+        addTo(replaced, () -> {
+            loadCount();
+            code.push((long) meter.ofIteration().replaced());
+            code.visitInsn(Opcodes.LMUL);
+        });
+        if (meter.varies()) {
+            int lanes = meter.stage().isVector() ? width.lanes() : 1;
+            code.loadLocal(replaced);
+            values.loadWords();
+            code.loadLocal(count);
+            code.push(layout.workColumn(meter) - lanes);
+            code.visitInsn(Opcodes.IADD);
+            code.push(lanes);
+            owner.invokeStatic(Subroutines.class, "addLongs", "(J[JII)J");
+            code.storeLocal(replaced);
+        }
+    }
+
+    /** A later stage may discard the rest of a block, so blocks grow with the iterations that have not been discarded. */
     private void planBlock() {
-        boolean hasColumns =
-                plan.stages().size() > 1 || !plan.stages().getFirst().outputs().isEmpty();
-        int longest = hasColumns ? Layout.BLOCK : mostIterations();
-        code.loadLocal(taken);
-        code.push(plan.isSpeculative() ? FIRST_SPECULATIVE_BLOCK : longest);
-        owner.invokeStatic(Math.class, "max", "(II)I");
-        code.push(longest);
-        owner.invokeStatic(Math.class, "min", "(II)I");
+        Meter first = meters.getFirst();
+        if (meters.size() == 1) {
+            code.push(first.varies() || !first.stage().outputs().isEmpty() ? Layout.BLOCK : mostIterations());
+        } else {
+            code.loadLocal(taken);
+            code.push(2);
+            code.visitInsn(Opcodes.IDIV);
+            loadWord(Layout.FIRST_BLOCK);
+            code.visitInsn(Opcodes.L2I);
+            owner.invokeStatic(Math.class, "max", "(II)I");
+            code.push(-SHORTEST_BLOCK);
+            code.visitInsn(Opcodes.IAND);
+            code.push(SHORTEST_BLOCK);
+            owner.invokeStatic(Math.class, "max", "(II)I");
+            code.push(Layout.BLOCK);
+            owner.invokeStatic(Math.class, "min", "(II)I");
+        }
         code.loadLocal(allowed);
         code.loadLocal(taken);
         code.visitInsn(Opcodes.ISUB);
@@ -213,13 +278,14 @@ public final class KernelWriter {
         code.storeLocal(count);
     }
 
-    private void callVectors(Stage stage) {
+    private void callVectors(Meter meter) {
+        Stage stage = meter.stage();
         ScalarCode first = values.nested();
         for (Node parameter : stage.parameters()) {
             first.compute(parameter);
             first.writeWord(() -> code.push(layout.parameter(parameter)), parameter);
         }
-        owner.invoke(VectorLoop.compile(stage, layout, width), () -> {
+        owner.invoke(VectorLoop.compile(meter, layout, width), () -> {
             loadFromWorkspace("segment", MemorySegment.class);
             loadCount();
             stage.arrays().forEach((array, type) -> {
@@ -332,11 +398,8 @@ public final class KernelWriter {
         code.dup();
         code.push(mostIterations());
         code.ifICmp(GeneratorAdapter.GE, hasMore);
-        values.loadWords();
-        code.push(Layout.FUEL);
-        code.arrayLoad(LONG_TYPE);
-        code.push(0L);
-        code.ifCmp(LONG_TYPE, GeneratorAdapter.GE, ended);
+        jumpIfTankIsSpent(hasMore);
+        code.goTo(ended);
         code.mark(hasMore);
         code.visitInsn(Opcodes.INEG);
         code.mark(ended);
@@ -354,6 +417,32 @@ public final class KernelWriter {
     /** {@return the local variable or the field in which the program keeps a variable} */
     private static Node homeOf(Node variable) {
         return variable.isCarried() ? variable.first() : variable.operand(0);
+    }
+
+    private void jumpIfTankIsSpent(Label target) {
+        code.loadLocal(spent);
+        code.push((long) Layout.FULL_TANK);
+        code.ifCmp(LONG_TYPE, GeneratorAdapter.GT, target);
+    }
+
+    private void loadWord(int word) {
+        values.loadWords();
+        code.push(word);
+        code.arrayLoad(LONG_TYPE);
+    }
+
+    private void report(int word, Runnable value) {
+        values.loadWords();
+        code.push(word);
+        value.run();
+        code.arrayStore(LONG_TYPE);
+    }
+
+    private void addTo(int local, Runnable term) {
+        code.loadLocal(local);
+        term.run();
+        code.visitInsn(Opcodes.LADD);
+        code.storeLocal(local);
     }
 
     private void loadCount() {

@@ -7,6 +7,9 @@ import idem.verifier.vectorizer.ir.Induction;
 import idem.verifier.vectorizer.ir.Node;
 import idem.verifier.vectorizer.ir.Operation;
 import idem.verifier.vectorizer.plan.Layout;
+import idem.verifier.vectorizer.plan.Meter;
+import idem.verifier.vectorizer.plan.Meter.Rate;
+import idem.verifier.vectorizer.plan.Meter.Share;
 import idem.verifier.vectorizer.plan.Stage;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,22 +20,26 @@ import org.objectweb.asm.commons.GeneratorAdapter;
 
 /** Writes the loop that runs a scalar stage for one block. */
 final class ScalarStage {
+    private final Meter meter;
     private final Stage stage;
     private final Layout layout;
     private final ScalarCode values;
     private final GeneratorAdapter code;
     private final int iteration;
     private final int fuel;
+    private final int replaced;
     private final Label done;
 
     /** @param around knows the invariants, and the carried variables as the block begins */
-    ScalarStage(Stage stage, Layout layout, ScalarCode around) {
-        this.stage = stage;
+    ScalarStage(Meter meter, Layout layout, ScalarCode around) {
+        this.meter = meter;
+        this.stage = meter.stage();
         this.layout = layout;
         this.values = around.nested();
         this.code = around.code;
         iteration = code.newLocal(INT_TYPE);
         fuel = code.newLocal(INT_TYPE);
+        replaced = code.newLocal(INT_TYPE);
         done = code.newLabel();
     }
 
@@ -51,13 +58,19 @@ final class ScalarStage {
         code.storeLocal(iteration);
         code.push(Layout.FULL_TANK);
         code.storeLocal(fuel);
+        code.push(0);
+        code.storeLocal(replaced);
         Label head = code.mark();
+        if (meter.varies()) {
+            writeReplaced();
+        }
         code.loadLocal(iteration);
         code.loadLocal(count);
         code.ifICmp(GeneratorAdapter.GE, done);
 
         stage.inputs().forEach(input -> values.readWord(() -> pushPlaceIn(input), input));
         stage.where(node -> node.depth() == 1).forEach(this::compute);
+        countBranches(meter.ofIteration());
         stage.where(node -> stage.outputs().contains(node) || kept.contains(node))
                 .forEach(this::writeColumn);
         stage.where(Node::isStore).forEach(this::store);
@@ -70,6 +83,39 @@ final class ScalarStage {
         kept.forEach(this::writeColumn);
         code.loadLocal(iteration);
         code.storeLocal(count);
+        writeFuel();
+    }
+
+    private void writeReplaced() {
+        values.loadWords();
+        code.loadLocal(iteration);
+        code.push(layout.workColumn(meter) - 1);
+        code.visitInsn(Opcodes.IADD);
+        code.loadLocal(replaced);
+        code.visitInsn(Opcodes.I2L);
+        code.arrayStore(LONG_TYPE);
+    }
+
+    /** The local variable has paid only for the inner loops. */
+    private void writeFuel() {
+        values.loadWords();
+        code.push(Layout.FUEL);
+        code.loadLocal(fuel);
+        code.loadLocal(iteration);
+        code.push(meter.ofIteration().spent());
+        code.visitInsn(Opcodes.IMUL);
+        code.visitInsn(Opcodes.ISUB);
+        code.visitInsn(Opcodes.I2L);
+        code.arrayStore(LONG_TYPE);
+    }
+
+    private void countBranches(Rate rate) {
+        for (Share share : rate.branches()) {
+            Label skip = code.newLabel();
+            share.conditions().forEach(condition -> values.jumpIf(!condition.holds(), condition.test(), skip));
+            code.iinc(replaced, share.work());
+            code.mark(skip);
+        }
     }
 
     private void step(Node variable) {
@@ -110,9 +156,12 @@ final class ScalarStage {
         values.jumpIf(false, loop, end);
         Label head = loop.is(Operation.REPEAT) ? countDown(loop.next(), end) : code.mark();
         stage.bodyOf(loop).forEach(this::compute);
+        Rate rate = meter.ofTurn(loop);
+        code.iinc(fuel, -rate.spent());
+        code.iinc(replaced, rate.replaced());
+        countBranches(rate);
         advance(loop.is(Operation.REPEAT) ? stage.phisOf(loop) : variables);
         values.jumpIf(false, loop, end);
-        code.iinc(fuel, -1 - stage.bodyOf(loop).size());
         code.loadLocal(fuel);
         code.ifZCmp(GeneratorAdapter.LT, done);
         code.goTo(head);

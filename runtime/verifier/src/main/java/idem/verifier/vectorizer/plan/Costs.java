@@ -14,9 +14,6 @@ record Costs(int lanes) {
     /** Of writing a value in one stage, or reading it in another. */
     private static final double COLUMN = 2;
 
-    /** Of entering a kernel, and of each call of native code. */
-    static final double CALL = 400;
-
     private static final double VECTOR_INSTRUCTION = 2.3;
     private static final double SUMMED_TERM = 6;
     private static final double GATHERED_LANE = 5;
@@ -29,15 +26,20 @@ record Costs(int lanes) {
 
     /** {@return what a stage gains by being in vectors} */
     double saving(Stage stage) {
-        long columns = stage.inputs().size()
-                + stage.outputs().stream().filter(output -> !output.is(SUM)).count();
         double inVectors = stage.nodes().stream()
                 .mapToDouble(node -> vector(node) * frequency(node, true))
                 .sum();
-        return scalar(stage.nodes()) - inVectors - COLUMN * columns;
+        return scalar(stage.nodes()) - inVectors - columns(stage);
     }
 
-    private static double scalar(Node node) {
+    /** {@return what it costs to pass values to a vector stage and from it} */
+    static double columns(Stage stage) {
+        return COLUMN
+                * (stage.inputs().size()
+                        + stage.outputs().stream().filter(output -> !output.is(SUM)).count());
+    }
+
+    static double scalar(Node node) {
         return switch (node.operation()) {
             case ITERATION, PHI, RESULT, NOT, STOP, LONG_TO_INT, DOUBLE_TO_FLOAT -> 0;
             case ADD, SUBTRACT, MULTIPLY -> node.kind() == Kind.DOUBLE ? 2 : 1;
@@ -52,7 +54,7 @@ record Costs(int lanes) {
         };
     }
 
-    private double vector(Node node) {
+    double vector(Node node) {
         if (node.is(LOAD) && !Stage.isUniform(node)) {
             return GATHERED_LANE;
         } else if (node.is(SUM)) {

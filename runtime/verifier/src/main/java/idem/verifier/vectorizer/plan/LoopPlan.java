@@ -1,7 +1,6 @@
 package idem.verifier.vectorizer.plan;
 
 import static idem.verifier.vectorizer.ir.Operation.LIMIT;
-import static idem.verifier.vectorizer.ir.Operation.STOP;
 
 import idem.verifier.vectorizer.ir.Budget;
 import idem.verifier.vectorizer.ir.Kind;
@@ -17,6 +16,9 @@ import java.util.List;
  */
 public record LoopPlan(LoopBody body, List<Stage> stages, double cost, double saving) {
     public static final int MOST_LANES = 8;
+
+    /** The cost of entering a kernel, and of each call of native code. */
+    public static final int CALL = 400;
 
     /** The estimates are too rough to act on a smaller share. */
     private static final double LEAST_SAVING = 0.2;
@@ -67,14 +69,14 @@ public record LoopPlan(LoopBody body, List<Stage> stages, double cost, double sa
     /** {@return how many iterations repay the calls, and a vector that is mostly empty} */
     public int fewestIterations() {
         long calls = 1 + stages.stream().filter(Stage::isVector).count();
-        return 3 + (int) (calls * Costs.CALL / saving);
+        return 3 + (int) ((double) calls * CALL / saving);
     }
 
-    /** {@return whether the loop may end on a recurrence of what vectors have computed, and so waste the rest of a block} */
-    public boolean isSpeculative() {
+    /** {@return a meter for each stage, in order} */
+    public List<Meter> meters(int lanes) {
+        var branches = new Branches(body);
         return stages.stream()
-                .dropWhile(stage -> !stage.isVector())
-                .anyMatch(stage ->
-                        !stage.isVector() && !stage.where(node -> node.is(STOP)).isEmpty());
+                .map(stage -> new Meter(stage, new Costs(lanes), branches))
+                .toList();
     }
 }

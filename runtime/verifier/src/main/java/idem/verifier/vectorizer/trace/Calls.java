@@ -157,7 +157,7 @@ record Calls(Walker walker, State state, Effects effects) {
         value.close(result.node());
         Node stopped = graph.open(PHI, once, graph.constant(false));
         stopped.close(inner.stopped());
-        effects.stopIf(graph.apply(RESULT, stopped), state);
+        effects.deferIf(graph.apply(RESULT, stopped), state);
         return new Computed(result.type(), graph.apply(RESULT, value));
     }
 

@@ -11,7 +11,6 @@ import idem.verifier.vectorizer.ir.Graph;
 import idem.verifier.vectorizer.ir.Kind;
 import idem.verifier.vectorizer.ir.Node;
 import idem.verifier.vectorizer.ir.NotVectorizable;
-import idem.verifier.vectorizer.ir.Operation;
 import java.util.ArrayList;
 import java.util.List;
 import org.objectweb.asm.Type;
@@ -28,7 +27,7 @@ final class Effects {
     private final List<List<Node>> stoppingPaths = new ArrayList<>();
 
     private Node stopped;
-    private Node outOfBounds;
+    private Node thrown;
 
     Effects(Graph graph) {
         this(graph, graph.iteration(), new ArrayList<>());
@@ -39,7 +38,7 @@ final class Effects {
         this.scope = scope;
         this.roots = roots;
         this.stopped = graph.constant(false);
-        this.outOfBounds = stopped;
+        this.thrown = stopped;
     }
 
     Effects inside(Node loop) {
@@ -59,9 +58,12 @@ final class Effects {
         return stopped;
     }
 
-    /** {@return those of them that have left an array} A search would otherwise go on for ever in such a lane. */
-    Node outOfBounds() {
-        return outOfBounds;
+    /**
+     * {@return those of them in which the program may throw} They must leave the loop and enter no other, since the throw may be
+     * all that ends it.
+     */
+    Node thrown() {
+        return thrown;
     }
 
     /** {@return whether lanes stop in this inner loop only once they have taken a branch} */
@@ -69,32 +71,45 @@ final class Effects {
         return stoppingPaths.stream().allMatch(path -> path.contains(branch));
     }
 
-    /** Stops every lane that is in this state. */
+    /** Stops every lane that is in this state, where the program throws or leaves the vectorized loop. */
     void stop(State state) {
-        stopIf(state.path.isEmpty() ? graph.constant(true) : state.path.getLast(), state);
+        stopIf(graph.constant(true), state);
     }
 
     /** An invariant condition, such as that an array is null, is tested just once, whether or not any lane comes to it. */
     void stopIf(Node condition, State state) {
-        if (condition.isConstant(0)) {
-            return;
-        } else if (condition.isConstant(-1) && !state.path.isEmpty()) {
-            stop(state);
-        } else if (condition.isInvariant()) {
-            roots.add(graph.apply(STOP, condition));
-        } else {
-            Node lanes =
-                    state.path.contains(condition) ? state.condition() : graph.apply(AND, state.condition(), condition);
-            if (scope.isLoop()) {
-                stopped = graph.apply(OR, stopped, lanes);
-                stoppingPaths.add(state.path);
-                if (condition.is(Operation.OUT_OF_BOUNDS)) {
-                    outOfBounds = graph.apply(OR, outOfBounds, lanes);
-                }
-            } else {
-                roots.add(graph.apply(STOP, lanes));
-            }
+        noteThrown(note(condition, state));
+    }
+
+    void noteThrown(Node lanes) {
+        thrown = graph.apply(OR, thrown, lanes);
+    }
+
+    /**
+     * Stops lanes in which the program goes on, by a way that the kernel lacks. They stay in an inner loop, since its end would otherwise
+     * depend on all of its arithmetic, and no {@code Slices} could run ahead of that.
+     */
+    void deferIf(Node condition, State state) {
+        var _ = note(condition, state);
+    }
+
+    /** {@return the lanes that stop, if this is an inner loop, which they have yet to leave} */
+    private Node note(Node condition, State state) {
+        Node test = condition.isConstant(-1) && !state.path.isEmpty() ? state.path.getLast() : condition;
+        if (test.isConstant(0)) {
+            return test;
+        } else if (test.isInvariant()) {
+            roots.add(graph.apply(STOP, test));
+            return graph.constant(false);
         }
+        Node lanes = state.path.contains(test) ? state.condition() : graph.apply(AND, state.condition(), test);
+        if (!scope.isLoop()) {
+            roots.add(graph.apply(STOP, lanes));
+            return graph.constant(false);
+        }
+        stopped = graph.apply(OR, stopped, lanes);
+        stoppingPaths.add(state.path);
+        return lanes;
     }
 
     /** As {@link #stopIf}. A kernel takes hold of each invariant object whether or not any lane uses it, so none may be unfit. */

@@ -43,7 +43,8 @@ record InnerLoop(Graph graph, Node loop, State entry, Effects outer, Effects inn
     static List<Edge> trace(Walker walker, ControlFlow flow, int head, State entry, Effects effects) {
         var variables = new LoopVariables(walker, entry);
         while (true) {
-            Node loop = walker.graph.open(LOOP, effects.scope(), entry.condition());
+            Node entered = walker.graph.apply(AND, entry.condition(), walker.graph.apply(NOT, effects.thrown()));
+            Node loop = walker.graph.open(LOOP, effects.scope(), entered);
             Effects inner = effects.inside(loop);
             int roots = effects.roots().size();
             SortedMap<Integer, State> ends =
@@ -61,8 +62,8 @@ record InnerLoop(Graph graph, Node loop, State entry, Effects outer, Effects inn
     }
 
     private List<Edge> close(State next, SortedMap<Integer, State> exits) {
-        Node everStopped = graph.open(PHI, loop, graph.constant(false));
-        everStopped.close(graph.apply(OR, everStopped, inner.stopped()));
+        Node everStopped = ever(inner.stopped());
+        Node everThrown = ever(inner.thrown());
         Node count = exits.size() == 1 ? countOf(exits.firstEntry().getValue()) : null;
         List<Edge> edges = count == null
                 ? closeMasked(next, exits)
@@ -70,9 +71,19 @@ record InnerLoop(Graph graph, Node loop, State entry, Effects outer, Effects inn
                         exits.firstKey(), closeCounted(count, exits.firstEntry().getValue())));
         // This also keeps a loop that has no other result, but may never end.
         if (count == null || !inner.stopped().isConstant(0)) {
-            outer.stopIf(graph.apply(RESULT, everStopped), entry);
+            outer.deferIf(graph.apply(RESULT, everStopped), entry);
+        }
+        if (outer.scope().isLoop() && !inner.thrown().isConstant(0)) {
+            outer.noteThrown(graph.apply(AND, entry.condition(), graph.apply(RESULT, everThrown)));
         }
         return edges;
+    }
+
+    /** {@return a phi that says whether a condition has held in any iteration so far} */
+    private Node ever(Node condition) {
+        Node ever = graph.open(PHI, loop, graph.constant(false));
+        ever.close(graph.apply(OR, ever, condition));
+        return ever;
     }
 
     /** {@return how often the loop runs, if that is the same for all lanes and it is left before anything has changed} */
@@ -125,7 +136,7 @@ record InnerLoop(Graph graph, Node loop, State entry, Effects outer, Effects inn
     }
 
     private List<Edge> closeMasked(State next, SortedMap<Integer, State> exits) {
-        loop.close(graph.apply(AND, next.condition(), graph.apply(NOT, inner.outOfBounds())));
+        loop.close(graph.apply(AND, next.condition(), graph.apply(NOT, inner.thrown())));
         Map<Integer, Node> taken = new HashMap<>();
         exits.forEach((target, exit) -> {
             Node leaves = exit.condition();

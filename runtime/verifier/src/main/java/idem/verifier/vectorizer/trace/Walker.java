@@ -131,7 +131,10 @@ final class Walker {
                 state.path = entryPath;
             }
             AbstractInsnNode transfer = flow.nextTransfer(at);
-            if (givesUp(transfer) || (isVectorized && leaves(transfer, flow, end))) {
+            if (isRare(transfer)) {
+                effects.deferIf(graph.constant(true), state);
+                continue;
+            } else if (transfer.getOpcode() == Opcodes.ATHROW || (isVectorized && leaves(transfer, flow, end))) {
                 effects.stop(state);
                 continue;
             }
@@ -145,7 +148,7 @@ final class Walker {
                     pending.computeIfAbsent(edge.target(), _ -> new ArrayList<>())
                             .add(edge.state());
                 } else if ((isVectorized && edge.target() != start) || (seldomRepeats && edge.target() <= at)) {
-                    effects.stop(edge.state());
+                    effects.deferIf(graph.constant(true), edge.state());
                 } else {
                     leaving.add(edge);
                 }
@@ -154,11 +157,10 @@ final class Walker {
         return leaving;
     }
 
-    private static boolean givesUp(AbstractInsnNode transfer) {
-        return transfer.getOpcode() == Opcodes.ATHROW
-                || (transfer.getPrevious() instanceof MethodInsnNode call
-                        && call.owner.equals(Methods.FUNCTIONS)
-                        && call.name.equals("rare"));
+    private static boolean isRare(AbstractInsnNode transfer) {
+        return transfer.getPrevious() instanceof MethodInsnNode call
+                && call.owner.equals(Methods.FUNCTIONS)
+                && call.name.equals("rare");
     }
 
     private static boolean leaves(AbstractInsnNode transfer, ControlFlow flow, int end) {

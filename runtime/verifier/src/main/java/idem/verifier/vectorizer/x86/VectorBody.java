@@ -12,7 +12,6 @@ import idem.verifier.vectorizer.x86.Assembler.General;
 import idem.verifier.vectorizer.x86.Assembler.Jump;
 import idem.verifier.vectorizer.x86.Assembler.Label;
 import idem.verifier.vectorizer.x86.Operand.Memory;
-import idem.verifier.vectorizer.x86.Operand.Register;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -34,6 +33,7 @@ final class VectorBody {
     private final Routine code;
     private final Assembler assembler;
     private final int vectors;
+    private final VectorMeter meter;
 
     /** The lanes that hold iterations, or null if all do. */
     private final @Nullable Vector present;
@@ -50,6 +50,7 @@ final class VectorBody {
         this.assembler = code.assembler;
         this.vectors = vectors;
         this.present = present;
+        meter = new VectorMeter(function, vectors, this::valueOf);
     }
 
     int vectors() {
@@ -74,6 +75,7 @@ final class VectorBody {
     List<Vector> write(Label stopped) {
         boolean runsOn = stage.where(node -> node.isLoop() || node.isStore()).isEmpty();
         List<Vector> stops = List.of();
+        meter.beginIteration();
         stage.inputs().forEach(input -> define(input, each(vector -> new Vector(column(input, vector)))));
         for (Node node : stage.where(node -> node.depth() == 1 && !node.isCarried() && !node.isStore())) {
             if (!node.is(Operation.STOP)) {
@@ -87,6 +89,7 @@ final class VectorBody {
                 code.write(column(node, vector), valueOf(node).get(vector));
             }
         }
+        meter.endIteration();
         stage.where(Node::isStore).forEach(this::store);
         return stops;
     }
@@ -177,12 +180,10 @@ final class VectorBody {
             assembler.general(General.STORE, RAX, left);
             assembler.general(General.AND, RAX, RAX);
             assembler.jump(Jump.IF_EQUAL, done);
-            assembler.multiply(RAX, count, fuelOf(loop));
-            assembler.general(General.SUB, VectorLoop.FUEL, RAX);
         });
-        function.requireFuel(Layout.OVERDRAFT);
+        meter.beginCounted(loop, count, entered);
         define(loop, entered);
-        if (isInnermostCounted(loop) && UnrolledLoop.suits(stage, loop)) {
+        if (isInnermostCounted(loop) && UnrolledLoop.suits(stage, loop) && function.meter().ofTurn(loop).branches().isEmpty()) {
             writeUnrolled(loop, entered, variables, head);
             code.scalar(() -> {
                 assembler.immediate(General.CMP, left, 0);
@@ -221,7 +222,6 @@ final class VectorBody {
         var head = new Label();
         write(active, entered);
         code.bind(head);
-        code.scalar(() -> assembler.immediate(General.SUB, new Register(VectorLoop.FUEL), fuelOf(loop)));
         function.requireFuel(Layout.OVERDRAFT);
         define(loop, read(active));
         writeIteration(loop, variables);
@@ -232,6 +232,7 @@ final class VectorBody {
     private void writeIteration(Node loop, Map<Node, List<Operand>> variables) {
         variables.forEach((phi, places) -> define(phi, read(places)));
         stage.bodyOf(loop).forEach(this::compute);
+        meter.endTurn(loop);
         variables.forEach((phi, places) -> {
             if (!phi.next().equals(phi)) {
                 write(places, valueOf(phi.next()));
@@ -257,10 +258,6 @@ final class VectorBody {
         return loop.is(Operation.REPEAT)
                 && stage.where(other -> other.is(Operation.REPEAT) && other.depth() > loop.depth())
                         .isEmpty();
-    }
-
-    private int fuelOf(Node loop) {
-        return (1 + stage.bodyOf(loop).size()) * vectors;
     }
 
     private List<Vector> read(List<Operand> places) {

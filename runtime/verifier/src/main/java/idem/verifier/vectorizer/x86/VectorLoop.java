@@ -11,6 +11,7 @@ import idem.verifier.vectorizer.ir.Induction;
 import idem.verifier.vectorizer.ir.Node;
 import idem.verifier.vectorizer.ir.Operation;
 import idem.verifier.vectorizer.plan.Layout;
+import idem.verifier.vectorizer.plan.Meter;
 import idem.verifier.vectorizer.plan.Stage;
 import idem.verifier.vectorizer.x86.Assembler.General;
 import idem.verifier.vectorizer.x86.Assembler.Jump;
@@ -45,6 +46,7 @@ public final class VectorLoop {
     /** Longer code than this, in nodes times vectors, would not fit the processor's cache of decoded instructions. */
     private static final int MOST_INTERLEAVED = 2400;
 
+    private final Meter meter;
     private final Stage stage;
     private final Layout layout;
     private final Routine code;
@@ -60,8 +62,9 @@ public final class VectorLoop {
     private final Label tail = new Label();
     private final Label done = new Label();
 
-    private VectorLoop(Stage stage, Layout layout, Width width) {
-        this.stage = stage;
+    private VectorLoop(Meter meter, Layout layout, Width width) {
+        this.meter = meter;
+        this.stage = meter.stage();
         this.layout = layout;
         code = new Routine(width);
         assembler = code.assembler;
@@ -71,8 +74,9 @@ public final class VectorLoop {
     }
 
     /** {@return a handle that takes the words, the count and the stage's arrays} The stage's parameters must be in the words. */
-    public static MethodHandle compile(Stage stage, Layout layout, Width width) {
-        var loop = new VectorLoop(stage, layout, width);
+    public static MethodHandle compile(Meter meter, Layout layout, Width width) {
+        Stage stage = meter.stage();
+        var loop = new VectorLoop(meter, layout, width);
         loop.writeStart();
         loop.writeInterleaved(Math.clamp(MOST_INTERLEAVED / stage.nodes().size(), 1, MOST_VECTORS));
         loop.writeTail();
@@ -83,8 +87,12 @@ public final class VectorLoop {
     private void writeStart() {
         code.scalar(() -> {
             assembler.general(General.XOR, ITERATION, ITERATION);
-            assembler.general(General.LOAD, FUEL, Routine.word(Layout.FUEL));
+            assembler.general(General.XOR, FUEL, FUEL);
+            assembler.immediate(General.ADD, new Register(FUEL), Layout.FULL_TANK);
         });
+        if (meter.varies()) {
+            code.write(Routine.word(layout.workColumn(meter) - code.width.lanes()), code.constant(0));
+        }
         for (Node variable : stage.where(Node::isCarried)) {
             Memory slot = code.newSlot();
             inductions.put(variable, slot);
@@ -201,6 +209,10 @@ public final class VectorLoop {
         return stage;
     }
 
+    Meter meter() {
+        return meter;
+    }
+
     Layout layout() {
         return layout;
     }
@@ -229,6 +241,17 @@ public final class VectorLoop {
         code.scalar(() -> {
             assembler.immediate(General.CMP, new Register(FUEL), least);
             assembler.jump(Jump.IF_LESS, outOfFuel);
+        });
+    }
+
+    /** Takes the fuel for all the turns of a counted loop. If that would exceed the overdraft, it takes none and ends the function. */
+    void spendAhead(Memory turns, int fuelPerTurn) {
+        code.scalar(() -> {
+            assembler.multiply(RAX, turns, -fuelPerTurn);
+            assembler.general(General.ADD, RAX, FUEL);
+            assembler.immediate(General.CMP, new Register(RAX), Layout.OVERDRAFT);
+            assembler.jump(Jump.IF_LESS, outOfFuel);
+            assembler.general(General.LOAD, FUEL, RAX);
         });
     }
 }

@@ -1,0 +1,88 @@
+package idem.verifier.vectorizer.plan;
+
+import idem.verifier.vectorizer.ir.Node;
+import idem.verifier.vectorizer.ir.Operation;
+import idem.verifier.vectorizer.plan.Branches.Condition;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * What a stage counts as it runs, in the units of {@link Costs}: the work that it <i>spends</i>, and the work of the program's own
+ * loop that it <i>replaces</i>. They differ by the vectors' gain, less what idle lanes and untaken branches waste.
+ */
+public final class Meter {
+    /** Of testing whether an inner loop goes on, in the program and for a vector. */
+    private static final int SCALAR_TURN = 2;
+
+    private static final int VECTOR_TURN = 6;
+
+    /** Work that the program does only where all the conditions hold. */
+    public record Share(List<Condition> conditions, int work) {}
+
+    /**
+     * The figures for one pass through the body of a stage or of an inner loop, without the loops inside that.
+     *
+     * @param spent by one vector, or by one iteration of a scalar stage
+     * @param replaced for each lane, whichever branches it takes
+     * @param branches what it replaces besides
+     */
+    public record Rate(int spent, int replaced, List<Share> branches) {}
+
+    private final Stage stage;
+    private final Costs costs;
+    private final Branches branches;
+    private final Set<Node> known = new HashSet<>();
+
+    Meter(Stage stage, Costs costs, Branches branches) {
+        this.stage = stage;
+        this.costs = costs;
+        this.branches = branches;
+        List.of(stage.nodes(), stage.inputs(), stage.invariants()).forEach(known::addAll);
+    }
+
+    public Stage stage() {
+        return stage;
+    }
+
+    /** {@return whether iterations may replace different amounts of work} If so, the stage counts the surplus in a column. */
+    public boolean varies() {
+        return !stage.where(Node::isLoop).isEmpty() || !ofIteration().branches().isEmpty();
+    }
+
+    public Rate ofIteration() {
+        return rateOf(stage.where(node -> node.depth() == 1), 0, costs.lanes() * Costs.columns(stage));
+    }
+
+    public Rate ofTurn(Node loop) {
+        List<Node> nodes = new ArrayList<>(stage.bodyOf(loop));
+        nodes.addAll(stage.phisOf(loop));
+        return rateOf(nodes, SCALAR_TURN, loop.is(Operation.REPEAT) ? 1 : VECTOR_TURN);
+    }
+
+    private Rate rateOf(List<Node> nodes, double scalarOverhead, double vectorOverhead) {
+        Map<List<Condition>, Double> work = new LinkedHashMap<>(Map.of(List.of(), scalarOverhead));
+        double spent = stage.isVector() ? vectorOverhead : scalarOverhead;
+        for (Node node : nodes) {
+            work.merge(conditionsOf(node), Costs.scalar(node), Double::sum);
+            spent += stage.isVector() ? costs.lanes() * costs.vector(node) : Costs.scalar(node);
+        }
+        List<Share> shares = new ArrayList<>();
+        work.forEach((conditions, sum) -> shares.add(new Share(conditions, sum.intValue())));
+        return new Rate((int) Math.ceil(spent), shares.getFirst().work(), shares.subList(1, shares.size()));
+    }
+
+    /** {@return those that the stage has at hand where it computes a node} */
+    private List<Condition> conditionsOf(Node node) {
+        return branches.around(node).stream()
+                .filter(condition -> known.contains(condition.test())
+                        && !condition.test().isLoop()
+                        && (condition.test().isInvariant()
+                                || Objects.equals(condition.test().scope(), node.scope())))
+                .toList();
+    }
+}
