@@ -5,6 +5,7 @@ import idem.verifier.vectorizer.ir.Budget;
 import idem.verifier.vectorizer.ir.LoopBody;
 import idem.verifier.vectorizer.plan.Layout;
 import idem.verifier.vectorizer.plan.LoopPlan;
+import idem.verifier.vectorizer.plan.Meter;
 import idem.verifier.vectorizer.x86.Width;
 import java.lang.System.Logger.Level;
 import java.lang.invoke.CallSite;
@@ -54,15 +55,17 @@ public final class Kernel {
 
     private static final AtomicBoolean IS_COMPILING = new AtomicBoolean();
 
-    private record Ready(MethodHandle code, int words, Accounts accounts) {}
+    private record Ready(MethodHandle code, int words, long iterationWork) {}
 
     private final String body;
     private final int cost;
     private final Class<?> host;
+    private final Accounts accounts = new Accounts();
 
     // A loop may offer in every iteration, so nothing here is volatile. A late or lost change can only cost time.
     private @Nullable Ready ready;
     private boolean isRequested;
+    private boolean staysScalar;
     private long work;
 
     private Kernel(String body, int cost, Class<?> host) {
@@ -100,17 +103,23 @@ public final class Kernel {
      * @param iterations how many the loop would run before its next offer
      */
     public boolean offer(@Nullable Workspace workspace, int iterations) {
-        if (workspace == null) {
-            return false;
-        } else if (!isRequested) {
+        return workspace != null && !accounts.declines(workspace.account) && prepare(workspace, iterations);
+    }
+
+    private boolean prepare(Workspace workspace, int iterations) {
+        if (!isRequested) {
             addWork(iterations);
         }
         Ready compiled = ready;
-        if (compiled == null || !(EAGER || compiled.accounts().admit(workspace.number, iterations))) {
+        if (compiled == null) {
+            if (staysScalar) {
+                accounts.restForEver(workspace.account);
+            }
             return false;
         }
         workspace.reserve(compiled.words());
-        workspace.words()[Layout.FIRST_BLOCK] = compiled.accounts().firstBlock(workspace.number);
+        workspace.offered = iterations;
+        workspace.words()[Layout.FIRST_BLOCK] = accounts.firstBlock(workspace.account);
         return true;
     }
 
@@ -123,13 +132,19 @@ public final class Kernel {
     public void record(int result, Workspace workspace) {
         long[] words = workspace.words();
         int iterations = Math.abs(result);
-        Objects.requireNonNull(ready)
-                .accounts()
-                .record(workspace.number, iterations, words[Layout.SPENT], words[Layout.REPLACED], words[Layout.CUT] != 0);
+        // A loop that offers one iteration at a time would also have polled and offered in each.
+        long replaced = words[Layout.REPLACED] + (workspace.offered == 1 ? (long) Meter.TURN * iterations : 0);
+        accounts.recordRun(workspace.account, iterations, words[Layout.CUT] != 0);
+        long debt = accounts.recordGain(workspace.account, replaced - words[Layout.SPENT]);
+        if (debt > 0 && !EAGER) {
+            // A loop may break long before the end of the range that it offers, so only what was taken is believed.
+            long perOffer = iterations == 0 ? 0 : replaced / iterations * Math.min(workspace.offered, iterations);
+            accounts.rest(workspace.account, debt, perOffer, Objects.requireNonNull(ready).iterationWork());
+        }
         if (COUNTED) {
             ITERATIONS.add(iterations);
             SPENT.add(words[Layout.SPENT]);
-            REPLACED.add(words[Layout.REPLACED]);
+            REPLACED.add(replaced);
         }
     }
 
@@ -187,7 +202,9 @@ public final class Kernel {
                     LoopBody.decode(body), EAGER ? LoopPlan.MOST_LANES : width.lanes(), new Budget(Long.MAX_VALUE));
             if (plan.isProfitable()) {
                 KernelWriter.Compiled compiled = KernelWriter.compile(plan, width, host.getClassLoader());
-                ready = new Ready(compiled.code(), compiled.words(), new Accounts((long) plan.cost()));
+                ready = new Ready(compiled.code(), compiled.words(), (long) Math.ceil(plan.cost()));
+            } else {
+                staysScalar = true;
             }
         });
     }

@@ -7,8 +7,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class Workspace {
     private static final AtomicInteger MADE = new AtomicInteger();
 
-    /** Tells this thread from the others. */
-    final int number = MADE.getAndIncrement();
+    /** This thread's, among the {@link Accounts} of any kernel. */
+    final int account = Accounts.of(MADE.getAndIncrement());
+
+    /** How many iterations the loop had offered for the present call. */
+    int offered;
 
     private long[] words = {};
     private MemorySegment segment = MemorySegment.NULL;

@@ -1,5 +1,6 @@
 package idem.verifier.vectorizer.plan;
 
+import idem.verifier.vectorizer.ir.FieldName;
 import idem.verifier.vectorizer.ir.Node;
 import idem.verifier.vectorizer.ir.Operation;
 import idem.verifier.vectorizer.plan.Branches.Condition;
@@ -16,10 +17,14 @@ import java.util.Set;
  * loop that it <i>replaces</i>. They differ by the vectors' gain, less what idle lanes and untaken branches waste.
  */
 public final class Meter {
-    /** Of testing whether an inner loop goes on, in the program and for a vector. */
-    private static final int SCALAR_TURN = 2;
+    /** Of going round a loop that is not counted, which the program does with a poll. */
+    public static final int TURN = 6;
 
-    private static final int VECTOR_TURN = 6;
+    /** Of going round a counted one. */
+    private static final int COUNTED_TURN = 2;
+
+    /** Each draw from a {@code Random} has a compare-and-set, for which a kernel has no need. */
+    private static final int ATOMIC_UPDATE = 60;
 
     /** Work that the program does only where all the conditions hold. */
     public record Share(List<Condition> conditions, int work) {}
@@ -61,19 +66,26 @@ public final class Meter {
     public Rate ofTurn(Node loop) {
         List<Node> nodes = new ArrayList<>(stage.bodyOf(loop));
         nodes.addAll(stage.phisOf(loop));
-        return rateOf(nodes, SCALAR_TURN, loop.is(Operation.REPEAT) ? 1 : VECTOR_TURN);
+        int turn = loop.is(Operation.REPEAT) ? COUNTED_TURN : TURN;
+        return rateOf(nodes, turn, turn);
     }
 
     private Rate rateOf(List<Node> nodes, double scalarOverhead, double vectorOverhead) {
         Map<List<Condition>, Double> work = new LinkedHashMap<>(Map.of(List.of(), scalarOverhead));
         double spent = stage.isVector() ? vectorOverhead : scalarOverhead;
         for (Node node : nodes) {
-            work.merge(conditionsOf(node), Costs.scalar(node), Double::sum);
+            work.merge(conditionsOf(node), Costs.scalar(node) + (isAtomic(node) ? ATOMIC_UPDATE : 0), Double::sum);
             spent += stage.isVector() ? costs.lanes() * costs.vector(node) : Costs.scalar(node);
         }
         List<Share> shares = new ArrayList<>();
         work.forEach((conditions, sum) -> shares.add(new Share(conditions, sum.intValue())));
         return new Rate((int) Math.ceil(spent), shares.getFirst().work(), shares.subList(1, shares.size()));
+    }
+
+    private static boolean isAtomic(Node node) {
+        return node.isCarried()
+                && node.first().is(Operation.FIELD)
+                && FieldName.of(node.first()).equals(FieldName.ATOMIC_VALUE);
     }
 
     /** {@return those that the stage has at hand where it computes a node} */

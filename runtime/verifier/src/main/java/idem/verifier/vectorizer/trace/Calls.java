@@ -126,7 +126,7 @@ record Calls(Walker walker, State state, Effects effects) {
 
     /** This is how a {@code Random} advances. No other thread sees an object that can change, so it never fails. */
     private @Nullable Symbol compareAndSet(List<? extends Symbol> arguments) {
-        var value = new FieldName(ATOMIC_LONG, "value", Type.LONG_TYPE);
+        FieldName value = FieldName.ATOMIC_VALUE;
         if (!walker.heap.getField(arguments.get(0), value, state, effects).equals(arguments.get(1))) {
             return null;
         }
