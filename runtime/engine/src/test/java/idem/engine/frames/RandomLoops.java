@@ -7,9 +7,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -23,11 +25,20 @@ final class RandomLoops {
     /** These draw from {@code stores.txt} as well. */
     static final long FIRST_SEED_WITH_STORES = 2_000_000;
 
+    /** And these from {@code waste.txt}. */
+    static final long FIRST_SEED_WITH_WASTE = 3_000_000;
+
     private static final int DEPTH = 5;
     private static final Pattern RULE = Pattern.compile("<([a-z]+)>");
-    private static final Map<String, List<String>> GRAMMAR = readGrammar("loops.txt");
-    private static final Map<String, List<String>> WITH_GUARDS = readGrammar("loops.txt", "guards.txt");
-    private static final Map<String, List<String>> WITH_STORES = readGrammar("loops.txt", "guards.txt", "stores.txt");
+    private static final NavigableMap<Long, Map<String, List<String>>> BY_FIRST_SEED = new TreeMap<>(Map.of(
+            Long.MIN_VALUE,
+            readGrammar("loops.txt"),
+            FIRST_SEED_WITH_GUARDS,
+            readGrammar("loops.txt", "guards.txt"),
+            FIRST_SEED_WITH_STORES,
+            readGrammar("loops.txt", "guards.txt", "stores.txt"),
+            FIRST_SEED_WITH_WASTE,
+            readGrammar("loops.txt", "guards.txt", "stores.txt", "waste.txt")));
 
     private static final String PROGRAM = """
             package programs;
@@ -145,7 +156,7 @@ final class RandomLoops {
 
     private RandomLoops(long seed) {
         random = new Random(new SplittableRandom(seed).nextLong());
-        grammar = seed < FIRST_SEED_WITH_GUARDS ? GRAMMAR : seed < FIRST_SEED_WITH_STORES ? WITH_GUARDS : WITH_STORES;
+        grammar = Objects.requireNonNull(BY_FIRST_SEED.floorEntry(seed)).getValue();
     }
 
     /** Only the check turns {@code Math} into {@code StrictMath}, so that is done here for plain Java too. */

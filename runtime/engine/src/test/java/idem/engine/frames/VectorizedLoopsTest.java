@@ -57,6 +57,21 @@ class VectorizedLoopsTest {
                 .isGreaterThan(80);
     }
 
+    /** The second run goes back and forth between kernels and scalar code, as a node does. */
+    @ParameterizedTest
+    @ValueSource(strings = {WIDEST, AVX2 + " " + WastefulLoops.OPTIONS})
+    void soDoThoseInWhichVectorsWasteWork(String machine) throws Exception {
+        assertThat(Integer.parseInt(run(machine, LoopFuzzer.class, "" + RandomLoops.FIRST_SEED_WITH_WASTE, "100")))
+                .as("loops that ran in vectors")
+                .isGreaterThan(40);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {WIDEST, AVX2})
+    void kernelsWasteLittleWork(String width) throws Exception {
+        assertThat(run(width + " " + WastefulLoops.OPTIONS, WastefulLoops.class)).isEqualTo("done");
+    }
+
     @Test
     void anObjectHasTheSameCopiesOfStaticStateWithAKernel() throws Exception {
         assertThat(run(WIDEST, StaticsInLoops.class)).isEqualTo("done");

@@ -53,10 +53,6 @@ final class Accounts {
         return --words[account + REST] >= 0;
     }
 
-    void restForEver(int account) {
-        words[account + REST] = Long.MAX_VALUE;
-    }
-
     /** {@return how many iterations the next call should begin with} */
     int firstBlock(int account) {
         return (int) words[account + RUN] / BLOCKS_PER_RUN;

@@ -103,7 +103,7 @@ public final class Kernel {
      * @param iterations how many the loop would run before its next offer
      */
     public boolean offer(@Nullable Workspace workspace, int iterations) {
-        return workspace != null && !accounts.declines(workspace.account) && prepare(workspace, iterations);
+        return workspace != null && !staysScalar && !accounts.declines(workspace.account) && prepare(workspace, iterations);
     }
 
     private boolean prepare(Workspace workspace, int iterations) {
@@ -112,9 +112,6 @@ public final class Kernel {
         }
         Ready compiled = ready;
         if (compiled == null) {
-            if (staysScalar) {
-                accounts.restForEver(workspace.account);
-            }
             return false;
         }
         workspace.reserve(compiled.words());
