@@ -69,7 +69,8 @@ class VectorizedLoopsTest {
     @ParameterizedTest
     @ValueSource(strings = {WIDEST, AVX2})
     void kernelsWasteLittleWork(String width) throws Exception {
-        assertThat(run(width + " " + WastefulLoops.OPTIONS, WastefulLoops.class)).isEqualTo("done");
+        assertThat(run(width + " " + WastefulLoops.OPTIONS, WastefulLoops.class))
+                .isEqualTo("done");
     }
 
     @Test

@@ -48,7 +48,7 @@ public class Wasteful implements idem.api.Program {
         double sum = 0;
         for (int i = 0; i < 512; i++) {
             double x = which;
-            for (int j = i % 64 == 7 ? 500 : 0; j > 0; j--) x = x * 0.5 + unit(i + j);
+            for (int j = i % 64 == 7 ? 500 : 0; j > 0; j--) x = sqrt(x + 2) / (x + 1);
             sum += x;
         }
         return sum;
@@ -69,7 +69,7 @@ public class Wasteful implements idem.api.Program {
         double sum = 0;
         for (int row = 0; row < 8; row++) {
             double x = 0;
-            for (int column = 0; column < columns; column++) x += unit(row + column);
+            for (int column = 0; column < columns; column++) x += sqrt(row + column) / (1 + row * x);
             sum += x;
         }
         return sum;
@@ -151,9 +151,12 @@ public class Wasteful implements idem.api.Program {
                 double x = 0.3, step;
                 int steps = 0;
                 do {
-                    for (int j = 0; j < 2; j++) Objects.checkIndex(steps + j, 40);
-                    steps++;
-                    x += step = stepOfMap(x, which + i);
+                    double before = x;
+                    for (int j = 0; j < 2; j++) {
+                        Objects.checkIndex(steps++, 60);
+                        x += stepOfMap(x, which + i) / sqrt(1 + x * 1e-9);
+                    }
+                    step = x - before;
                 } while (Math.abs(step) > 1e-9);
                 sum += x;
             } catch (IndexOutOfBoundsException e) {

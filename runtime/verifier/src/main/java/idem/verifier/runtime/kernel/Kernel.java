@@ -103,7 +103,10 @@ public final class Kernel {
      * @param iterations how many the loop would run before its next offer
      */
     public boolean offer(@Nullable Workspace workspace, int iterations) {
-        return workspace != null && !staysScalar && !accounts.declines(workspace.account) && prepare(workspace, iterations);
+        return workspace != null
+                && !staysScalar
+                && !accounts.declines(workspace.account)
+                && prepare(workspace, iterations);
     }
 
     private boolean prepare(Workspace workspace, int iterations) {
@@ -136,7 +139,11 @@ public final class Kernel {
         if (debt > 0 && !EAGER) {
             // A loop may break long before the end of the range that it offers, so only what was taken is believed.
             long perOffer = iterations == 0 ? 0 : replaced / iterations * Math.min(workspace.offered, iterations);
-            accounts.rest(workspace.account, debt, perOffer, Objects.requireNonNull(ready).iterationWork());
+            accounts.rest(
+                    workspace.account,
+                    debt,
+                    perOffer,
+                    Objects.requireNonNull(ready).iterationWork());
         }
         if (COUNTED) {
             ITERATIONS.add(iterations);

@@ -32,5 +32,4 @@ public final class Workspace {
             words = longer;
         }
     }
-
 }

@@ -36,7 +36,9 @@ record Costs(int lanes) {
     static double columns(Stage stage) {
         return COLUMN
                 * (stage.inputs().size()
-                        + stage.outputs().stream().filter(output -> !output.is(SUM)).count());
+                        + stage.outputs().stream()
+                                .filter(output -> !output.is(SUM))
+                                .count());
     }
 
     static double scalar(Node node) {

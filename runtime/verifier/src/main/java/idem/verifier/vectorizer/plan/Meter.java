@@ -23,6 +23,9 @@ public final class Meter {
     /** Of going round a counted one. */
     private static final int COUNTED_TURN = 2;
 
+    /** Of setting an inner loop up for a vector, and of the jump past it, which is often mispredicted. */
+    private static final int VECTOR_ENTRY = 16;
+
     /** Each draw from a {@code Random} has a compare-and-set, for which a kernel has no need. */
     private static final int ATOMIC_UPDATE = 60;
 
@@ -72,7 +75,12 @@ public final class Meter {
 
     private Rate rateOf(List<Node> nodes, double scalarOverhead, double vectorOverhead) {
         Map<List<Condition>, Double> work = new LinkedHashMap<>(Map.of(List.of(), scalarOverhead));
-        double spent = stage.isVector() ? vectorOverhead : scalarOverhead;
+        long loops = nodes.stream()
+                .filter(node -> node.is(Operation.RESULT))
+                .map(Node::loop)
+                .distinct()
+                .count();
+        double spent = stage.isVector() ? vectorOverhead + VECTOR_ENTRY * loops : scalarOverhead;
         for (Node node : nodes) {
             work.merge(conditionsOf(node), Costs.scalar(node) + (isAtomic(node) ? ATOMIC_UPDATE : 0), Double::sum);
             spent += stage.isVector() ? costs.lanes() * costs.vector(node) : Costs.scalar(node);

@@ -183,7 +183,9 @@ final class VectorBody {
         });
         meter.beginCounted(loop, count, entered);
         define(loop, entered);
-        if (isInnermostCounted(loop) && UnrolledLoop.suits(stage, loop) && function.meter().ofTurn(loop).branches().isEmpty()) {
+        if (isInnermostCounted(loop)
+                && UnrolledLoop.suits(stage, loop)
+                && function.meter().ofTurn(loop).branches().isEmpty()) {
             writeUnrolled(loop, entered, variables, head);
             code.scalar(() -> {
                 assembler.immediate(General.CMP, left, 0);
