@@ -58,6 +58,58 @@ class CheckCommandTest {
     }
 
     @Test
+    void eachRewriteThatCanChangeTheNumbersIsNamedWithItsPlace(@TempDir Path folder) throws IOException {
+        Path jar = jarOf(folder, """
+                static final double RATE = Math.log(1.03);
+                static double never() { return Math.cos(1) + Double.doubleToRawLongBits(1); }
+                static double model() {
+                    Runnable draw = () -> new SplittableRandom(1).nextGaussian();
+                    draw.run();
+                    double sum = List.of(RATE).parallelStream().mapToDouble(Math::exp).sum();
+                    return sum + new HashSet<>(List.of(1)).size() + java.time.Month.MAY.hashCode();
+                }
+                """);
+
+        assertThat(Invocation.of("check", jar).out().lines().skip(1))
+                .allMatch(line -> line.startsWith("  unlike in plain Java, "))
+                .map(line -> line.replaceAll(".*Java, (\\S+).*(\\(.*)", "$1 $2"))
+                .containsExactly(
+                        "Math's (Model.java:6), and 1 more",
+                        "nextGaussian (Model.java:4)",
+                        "hash (Model.java:7)",
+                        "parallel (Model.java:6)",
+                        "the (Model.java:7)");
+        assertThat(Invocation.of("check", jar, "--json").out())
+                .contains("\"rewrites\":[{\"code\":\"strict-math\",", "initializer of Model (Model.java:1)");
+    }
+
+    @Test
+    void aProgramWithPlainJavasNumbersGetsNoSuchLine(@TempDir Path folder) throws IOException {
+        Path jar = jarOf(folder, """
+                static double model() {
+                    double exact = Math.sqrt(StrictMath.exp(new Random(1).nextGaussian()));
+                    return exact + new LinkedHashMap<>().size() + "text".hashCode();
+                }
+                """);
+
+        assertThat(Invocation.of("check", jar).out()).contains("is accepted").hasLineCount(1);
+    }
+
+    /** The members begin in the first line, and include the method {@code model}. */
+    private static Path jarOf(Path folder, String members) throws IOException {
+        Path source = Files.writeString(
+                folder.resolve("Model.java"),
+                "package com.acme; import java.util.*; public class Model implements idem.api.Program {" + members
+                        + "public void wire(idem.api.Wiring wiring) { model(); } }");
+        assertThat(ToolProvider.getSystemJavaCompiler()
+                        .run(null, null, null, "-proc:none", "-d", folder.toString(), source.toString()))
+                .isZero();
+        Path jar = folder.resolve("model.jar");
+        Jars.pack(folder, "com/", jar);
+        return jar;
+    }
+
+    @Test
     void aRaceIsRefusedWithBothSenders() {
         assertThat(idem("check", "racy", "--json")).isEqualTo(3);
         assertThat(err.toString()).contains("[racing-senders]", "north", "south", "Racy.java:", "Instead: ");

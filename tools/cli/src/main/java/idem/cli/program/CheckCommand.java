@@ -3,13 +3,16 @@ package idem.cli.program;
 import idem.cli.command.JsonOption;
 import idem.cli.report.Json;
 import idem.cli.report.RefusalReport;
+import idem.verifier.classes.Site;
 import idem.verifier.program.CheckedProgram;
+import idem.verifier.rewrite.NumericRewrite;
 import idem.verifier.suspension.LoopReport;
 import idem.verifier.suspension.Suspendable;
 import idem.verifier.vectorizer.LoopVerdict.Scalar;
 import idem.verifier.vectorizer.LoopVerdict.Vectorized;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -39,6 +42,8 @@ public final class CheckCommand implements Runnable {
         if (listsLoops) {
             json.add("loops", loops.stream().map(CheckCommand::toJson).toList(), "loops: " + loops.size());
         }
+        Map<NumericRewrite, List<Site>> rewrites =
+                NumericRewrite.in(checked.originals().classFiles(), checked.classes());
         json.print(
                 String.format(
                                 Locale.ROOT,
@@ -48,6 +53,7 @@ public final class CheckCommand implements Runnable {
                                 edges,
                                 checked.classes().size(),
                                 seconds)
+                        + rewrites.entrySet().stream().map(CheckCommand::toLine).collect(Collectors.joining())
                         + loops.stream().map(CheckCommand::toLine).collect(Collectors.joining()),
                 new Json()
                         .put("accepted", true)
@@ -56,7 +62,25 @@ public final class CheckCommand implements Runnable {
                         .put("edges", edges)
                         .put("classes", checked.classes().size())
                         .put("seconds", seconds)
+                        .put(
+                                "rewrites",
+                                rewrites.entrySet().stream()
+                                        .map(CheckCommand::toJson)
+                                        .toList())
                         .put("warnings", RefusalReport.each(checked.warnings())));
+    }
+
+    private static String toLine(Map.Entry<NumericRewrite, List<Site>> rewrite) {
+        List<Site> sites = rewrite.getValue();
+        return "\n  unlike in plain Java, " + rewrite.getKey().effect() + ": in " + sites.getFirst()
+                + (sites.size() == 1 ? "" : ", and " + (sites.size() - 1) + " more");
+    }
+
+    private static Json toJson(Map.Entry<NumericRewrite, List<Site>> rewrite) {
+        return new Json()
+                .put("code", rewrite.getKey().name().toLowerCase(Locale.ROOT).replace('_', '-'))
+                .put("effect", rewrite.getKey().effect())
+                .put("places", rewrite.getValue().stream().map(Site::toString).toList());
     }
 
     private static String toLine(LoopReport loop) {
