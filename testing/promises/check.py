@@ -1,6 +1,6 @@
 """Judges a record against the promises in PROMISES.md. It sees nothing but the record."""
 import collections, copy, functools, re
-import access, archiving, check_keeping, check_queue, dealing, deleting, expecting, recomputing, records, renting, spilling, upgrading
+import access, archiving, check_keeping, check_queue, dealing, deleting, expecting, leftovers, recomputing, records, renting, upgrading
 
 Sight = collections.namedtuple("Sight", "event number identity name phase count saved listed error")
 STATE_GONE = r"every copy of the (program|state that the wiring made from its input) is lost \(.*?\)"
@@ -83,7 +83,7 @@ def check(events):
         if not holds:
             broken.append((promise, why))
 
-    for part in access, archiving, check_keeping, check_queue, dealing, deleting, expecting, recomputing, renting, spilling, upgrading:
+    for part in access, archiving, check_keeping, check_queue, dealing, deleting, expecting, leftovers, recomputing, renting, upgrading:
         for holds, promise, why in part.judge(events):
             need(holds, promise, why)
     # Those have judged the commands that must fail, and the runs of an earlier build.
@@ -266,6 +266,8 @@ def check(events):
         for s in of("status"):
             live = {n["address"] for n in s["json"].get("nodes", []) if n["standing"] == "live"}
             need(not live >= set(e["addresses"]), "D21", f"a folder and its copy are both live in {told(s)}")
+    for e in of("unfenced"):
+        need(e["rc"] == 1, "D17", f"a recovery that could not fence the old group exited with {e['rc']} at {e['t1']:.0f} s")
     for e in of("recovered"):
         need(e["done"], "D17", f"three tries of `cluster recover` had failed by {e['t1']:.0f} s")
 
