@@ -9,8 +9,8 @@ took, and all three took enough. None was charged for what it wasted:
 | A search for the rate at which a loan outlasts 30 years | Lanes beyond the answer never repay the loan, so every call burnt those 10 ms. |
 | Years until a flood, with `Random.nextGaussian` | A scalar stage made 512 draws, and the vectors stopped after about 30. |
 
-We then wrote 15 more, without looking at how they ran. Seven of those were slower than scalar code too, by 1.5 to 15 times, for reasons that the review had not named:
-one long lane among short ones, a long branch that is seldom taken, inner loops of one turn, and frequent rare arguments. So a fix for each of the three would not have been enough.
+We then wrote 16 more. Six of those took from 2.2 to 15 times as long as scalar code too, for reasons that the review had not named:
+one long lane among short ones, a long branch that is seldom taken, and inner loops of one turn. So a fix for each of the three would not have been enough.
 
 ## The design
 
@@ -47,6 +47,22 @@ Each part was taken out in turn, and `WastefulLoops` then failed on just the loo
 - **Timing instead of counting** (reasoning only). The scalar loop has no end at which to read a clock, it is slow until C2 has compiled it, and a test could not repeat the decision.
 - **Giving up on stragglers early** (reasoning only). The search could then stay in vectors, but each call would retry with fewer lanes, which by arithmetic about cancels the gain. It stays scalar.
 - **Comparing builds in separate JVMs on a shared machine.** Loops that no change touched differed by 50%. Loading both builds into one JVM, and alternating calls on one core, brought that under 10%.
+
+## Loops that we did not tune to
+
+The 16 loops led to three corrections: of the cap, of the offer, and of the price of entering an inner loop. Six more were written after the last change, and run once, with AVX-512.
+These are their times over those on a thread without kernels:
+
+| loop | ratio |
+| --- | --- |
+| counting primes by trial division | 1.10 |
+| a queue's busy period, with a generator for each | 1.02 |
+| the least pot that lasts 60 years, where larger pots last for ever | 1.15 |
+| the first default in a table, with Gaussian draws | 1.00 |
+| the secant method, which throws in one case in 80 | 0.61 |
+| powers, of which one base in 11 is negative | 0.63 |
+
+`scripts/fuzz-loops` found no wrong result in 7,700 loops with the new forms of `waste.txt`, at both widths, with rests and without, nor in 2,500 of the earlier kinds.
 
 ## The main job
 
@@ -109,7 +125,7 @@ Most of the slowest are scalar loops that call strict functions. Tracing iterato
 ## Misses
 
 - `walk` with AVX2 is priced at the break-even point, rests two thirds of the time, and takes 1.17 times as long as before. Its scalar loop mispredicts every second branch, which no count sees. It is still no slower than scalar code.
-- A resting kernel's loop still offers. Loops of a few nanoseconds an iteration took 1.06 to 1.32 times as long as on a thread without kernels. They took up to 7 times as long before.
+- A resting kernel's loop still offers. Loops of a few nanoseconds an iteration took 0.96 to 1.32 times as long as on a thread without kernels, and one took 1.52 and then 1.02. They took up to 7 times as long before.
 - Newton's method with one throw in 100 rests, since each throw makes the vectors start again with fewer lanes. It takes about the scalar time.
 - What a kernel replaces is priced as scalar code, even if an inner loop has a kernel of its own.
 
