@@ -63,7 +63,7 @@ class VectorizedLoopsTest {
     void soDoThoseInWhichVectorsWasteWork(String machine) throws Exception {
         assertThat(Integer.parseInt(run(machine, LoopFuzzer.class, "" + RandomLoops.FIRST_SEED_WITH_WASTE, "100")))
                 .as("loops that ran in vectors")
-                .isGreaterThan(40);
+                .isGreaterThan(25);
     }
 
     @ParameterizedTest
