@@ -1,6 +1,7 @@
 package idem.api;
 
 import idem.api.spi.Activity;
+import java.util.Objects;
 import java.util.function.Function;
 
 /** What an active object can do while it serves a request, besides calling the references that it holds. */
@@ -53,6 +54,6 @@ public final class Idem {
      */
     @SuppressWarnings("unchecked") // The future is filled with what the function returns.
     public static <A, R> Future<R> task(Function<A, R> function, A argument) {
-        return (Future<R>) Activity.current().task(function, argument);
+        return (Future<R>) Activity.current().task(Objects.requireNonNull(function, "a task's function is null"), argument);
     }
 }

@@ -84,7 +84,7 @@ final class ParquetColumn {
         }
         Chunk chunk = groups.get(group).chunks().get(chunkIndex);
         while (row >= pageEndRow) {
-            page = TableCodecs.get().readPage(file, field, chunk, page, groupEndRow - pageEndRow);
+            page = TableCodecs.get().readPage(file, field, chunk, page, groupEndRow - pageEndRow, row - pageEndRow);
             pageFirstRow = pageEndRow;
             pageEndRow += page.rows();
         }

@@ -27,9 +27,9 @@ public final class LibraryCodecs implements TableCodecs {
     }
 
     @Override
-    public Page readPage(InputFile file, Field field, Chunk chunk, Page previous, long rowsLeft) {
+    public Page readPage(InputFile file, Field field, Chunk chunk, Page previous, long rowsLeft, long unwantedRows) {
         try {
-            return new PageReader(file, field, chunk, previous).read(rowsLeft);
+            return new PageReader(file, field, chunk, previous).read(rowsLeft, unwantedRows);
         } catch (InvalidInputException e) {
             throw e;
         } catch (FileRange.Unread e) {

@@ -40,7 +40,7 @@ final class PageReader {
         this.decoder = new ValueDecoder(file.name(), field);
     }
 
-    Page read(long rowsLeft) throws IOException {
+    Page read(long rowsLeft, long unwantedRows) throws IOException {
         if (!Compression.READABLE.contains(codec)) {
             throw new InvalidInputException(
                     file.name(),
@@ -49,6 +49,16 @@ final class PageReader {
         }
         FileRange in = new FileRange(file, previous.end(), chunk.end());
         PageHeader header = Util.readPageHeader(in);
+        int rows = switch (header.getType()) {
+            case DATA_PAGE -> header.getData_page_header().getNum_values();
+            case DATA_PAGE_V2 -> header.getData_page_header_v2().getNum_values();
+            case DICTIONARY_PAGE, INDEX_PAGE -> 0;
+        };
+        if (rows > 0 && rows <= unwantedRows) {
+            long end = in.position() + header.getCompressed_page_size();
+            require(end >= in.position() && end <= chunk.end());
+            return new Page(rows, previous.values(), previous.dictionary(), end);
+        }
         byte[] body = in.rest(header.getCompressed_page_size());
         int length = header.getUncompressed_page_size();
         require(length <= Math.max(chunk.unpackedBytes(), SURELY_SMALL_BYTES));

@@ -118,10 +118,12 @@ public final class Verifier {
 
     private void judgeSpawns(CheckedCode code, ProgramLoader loader, Interfaces interfaces) {
         Spawns spawns = new Spawns(loader, interfaces);
-        code.classes().keySet().stream()
-                .map(source::classFile)
-                .filter(Objects::nonNull)
-                .forEach(classFile -> spawns.judge(classFile, code::reaches));
+        spawns.judge(
+                code.classes().keySet().stream()
+                        .map(source::classFile)
+                        .filter(Objects::nonNull)
+                        .toList(),
+                code::reaches);
     }
 
     private CheckedProgram checkAll() {

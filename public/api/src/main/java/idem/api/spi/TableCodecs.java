@@ -39,8 +39,9 @@ public interface TableCodecs {
     /** Reads and checks the end of a Parquet file. */
     Footer readFooter(InputFile file);
 
-    /** Decodes the page that follows {@code previous} in a chunk that has {@code rowsLeft}. It may reuse its values' arrays. */
-    Page readPage(InputFile file, Field field, Chunk chunk, Page previous, long rowsLeft);
+    /** Decodes the page that follows {@code previous} in a chunk that has {@code rowsLeft}. It may reuse its values' arrays.
+     * A page that has no more than {@code unwantedRows} is passed over, and keeps the values of {@code previous}. */
+    Page readPage(InputFile file, Field field, Chunk chunk, Page previous, long rowsLeft, long unwantedRows);
 
     /** Encodes the first {@code rows} of each column as a row group that will begin at {@code position}. */
     EncodedGroup writeGroup(List<Field> fields, List<Values> columns, int rows, long position);

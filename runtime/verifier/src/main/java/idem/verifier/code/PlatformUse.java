@@ -1,6 +1,7 @@
 package idem.verifier.code;
 
 import idem.verifier.ProgramLoader;
+import idem.verifier.classes.ApiLibrary;
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.MalformedClassException;
 import idem.verifier.classes.Method;
@@ -175,7 +176,8 @@ final class PlatformUse {
             if (called.is(Opcodes.ACC_NATIVE)) {
                 refuseNative(site, called);
             }
-        } else if (!allowList.allows(called.owner().name, call.name, call.desc)) {
+        } else if (!allowList.allows(called.owner().name, call.name, call.desc)
+                && !ApiLibrary.mayCallInternal(site.method().owner().name, called.owner().name)) {
             String owner = dotted(called.owner().name);
             refuseMember(
                     site,

@@ -1,5 +1,6 @@
 package idem.verifier.code;
 
+import idem.verifier.classes.ApiLibrary;
 import idem.verifier.classes.Findings;
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.Method;
@@ -12,11 +13,14 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TypeInsnNode;
@@ -40,6 +44,11 @@ final class Reachability {
     private final Map<Method, Site> virtualCalls = new LinkedHashMap<>();
     private final Set<ClassNode> initialized = new HashSet<>();
     private final Set<Object> linked = new HashSet<>();
+
+    /** The records whose class literals the code has. Any of them may be what a table is read as. */
+    private final Map<ClassNode, Site> namedRecords = new LinkedHashMap<>();
+
+    private boolean readsRecords;
 
     Reachability(Hierarchy hierarchy, Traps traps, Findings findings) {
         this.hierarchy = hierarchy;
@@ -118,7 +127,17 @@ final class Reachability {
                 linked.add(field.node());
                 initialize(field.owner(), site);
             }
+        } else if (instruction instanceof LdcInsnNode constant && constant.cst instanceof Type literal) {
+            String name = literal.getInternalName();
+            ClassNode type = literal.getSort() != Type.OBJECT || Hierarchy.isPlatform(name) ? null : hierarchy.find(name);
+            if (type != null && type.recordComponents != null && namedRecords.putIfAbsent(type, site) == null && readsRecords) {
+                readRecord(type, site);
+            }
         } else if (instruction instanceof MethodInsnNode call) {
+            if (!readsRecords && ApiLibrary.readsRecords(call.owner, call.name)) {
+                readsRecords = true;
+                namedRecords.forEach(this::readRecord);
+            }
             Method called = hierarchy.resolve(call);
             if (called == null || !called.isProgram()) {
                 return;
@@ -135,6 +154,15 @@ final class Reachability {
                 receivers.forEach(type -> dispatch(type, called, site));
             }
         }
+    }
+
+    /** Adds all that follows from the platform's calling a record's canonical constructor. */
+    private void readRecord(ClassNode record, Site literal) {
+        String parameters = record.recordComponents.stream()
+                .map(component -> component.descriptor)
+                .collect(Collectors.joining("", "(", ")V"));
+        reach(hierarchy.resolve(record.name, "<init>", parameters), literal);
+        instantiate(record, literal, literal);
     }
 
     private void instantiate(ClassNode type, Site site, @Nullable Site caller) {

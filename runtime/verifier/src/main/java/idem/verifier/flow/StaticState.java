@@ -1,5 +1,6 @@
 package idem.verifier.flow;
 
+import idem.verifier.classes.ApiLibrary;
 import idem.verifier.classes.Findings;
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.Libraries;
@@ -225,7 +226,9 @@ final class StaticState {
     }
 
     private void refuse(Site site, String problem) {
-        if (!libraries.onlyCaches(site.method().owner().name)) {
+        // The collections write only to their own lists and arrays, which this analysis can't tell from a program's.
+        String writer = site.method().owner().name;
+        if (!libraries.onlyCaches(writer) && !ApiLibrary.isCollections(writer)) {
             findings.refuse(RefusalCode.STATIC_STATE, site, problem, ADVICE);
         }
     }

@@ -6,6 +6,7 @@ import idem.api.Merged;
 import idem.api.Publisher;
 import idem.api.Selective;
 import idem.verifier.ProgramLoader;
+import idem.verifier.classes.ApiLibrary;
 import idem.verifier.refusal.Refusal;
 import idem.verifier.refusal.RefusalCode;
 import java.lang.reflect.Method;
@@ -63,7 +64,8 @@ public final class Interfaces {
      * @param location where the object is made, since an abstract method has no line of its own
      */
     public void judge(Class<?> type, Class<?> behind, String location) {
-        if (!judged.add(List.of(type, behind))) {
+        if (!judged.add(List.of(type, behind))
+                || (ApiLibrary.isCollections(type.getName()) && ApiLibrary.isCollections(behind.getName()))) {
             return;
         }
         if (isTooLarge(type)) {

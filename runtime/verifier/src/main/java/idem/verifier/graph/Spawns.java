@@ -34,9 +34,9 @@ public final class Spawns {
         this.interfaces = interfaces;
     }
 
-    /** Judges each spawn and task in the reachable methods of a class file, as the compiler wrote it. */
-    public void judge(byte[] classFile, BiPredicate<ClassNode, MethodNode> isReached) {
-        for (SpawnSite site : SpawnSite.findIn(classFile, isReached)) {
+    /** Judges each spawn and task in the reachable methods of a program's class files, as the compiler wrote them. */
+    public void judge(List<byte[]> classFiles, BiPredicate<ClassNode, MethodNode> isReached) {
+        for (SpawnSite site : SpawnSite.findIn(new Origins(classFiles, isReached, this::load))) {
             try {
                 site.functions()
                         .forEach(
@@ -99,8 +99,8 @@ public final class Spawns {
                     RefusalCode.LEAKED_REFERENCE,
                     site.location(),
                     "a task's function may carry its caller's variables, and so its references and mutable data",
-                    "write a method reference such as Job::run, or a lambda that uses only its parameter, in the call"
-                            + " of Idem.task; pass everything else in the argument");
+                    "give Idem.task a method reference such as Job::run, or a lambda that uses only its parameter, directly"
+                            + " or through parameters and fields; pass everything else in the argument");
         } else {
             judgeArgument(site, lambda, "the argument of a task");
             flawOfErased(load(((Type) lambda.bsmArgs[2]).getReturnType()))

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -17,12 +18,21 @@ import org.objectweb.asm.tree.MethodNode;
 /**
  * The named class that stands for one lambda or method reference. Its call is then plain bytecode, which is checked and
  * rewritten like any other, and a snapshot can name the class. Captures are final fields.
+ *
+ * <p>A function for the parallel collections is a record of its captures. So it is a value if they are, with no rule of its own.
  */
 final class LambdaClass {
     /** The name of the static method that takes the captures and returns an instance. */
     static final String FACTORY = "capture$";
 
     private static final Type OBJECT = Type.getType(Object.class);
+    private static final Handle OBJECT_METHODS = new Handle(
+            Opcodes.H_INVOKESTATIC,
+            "java/lang/runtime/ObjectMethods",
+            "bootstrap",
+            "(Ljava/lang/invoke/MethodHandles$Lookup;Ljava/lang/String;Ljava/lang/invoke/TypeDescriptor;Ljava/lang/Class;"
+                    + "Ljava/lang/String;[Ljava/lang/invoke/MethodHandle;)Ljava/lang/Object;",
+            false);
 
     private final ClassNode lambda = new ClassNode();
     private final InvokeDynamicInsnNode site;
@@ -41,8 +51,8 @@ final class LambdaClass {
     }
 
     /** Builds the class for {@code site}, which is in {@code host} at {@code line}, as a member of the nest. */
-    static ClassNode build(String name, ClassNode host, ClassNode nest, InvokeDynamicInsnNode site, int line) {
-        ClassNode lambda = new LambdaClass(site, line).build(name);
+    static ClassNode build(String name, ClassNode host, ClassNode nest, InvokeDynamicInsnNode site, int line, boolean asRecord) {
+        ClassNode lambda = new LambdaClass(site, line).build(name, asRecord);
         lambda.sourceFile = host.sourceFile;
         lambda.nestHostClass = nest.name;
         nest.visitNestMember(name);
@@ -52,7 +62,7 @@ final class LambdaClass {
         return lambda;
     }
 
-    private ClassNode build(String name) {
+    private ClassNode build(String name, boolean asRecord) {
         Set<String> interfaces = new LinkedHashSet<>();
         Set<Type> signatures = new LinkedHashSet<>();
         interfaces.add(Type.getReturnType(site.desc).getInternalName());
@@ -78,9 +88,38 @@ final class LambdaClass {
             lambda.visitField(
                     Opcodes.ACC_PRIVATE | Opcodes.ACC_FINAL, "captured" + i, captures[i].getDescriptor(), null, null);
         }
+        if (asRecord) {
+            makeRecord();
+        }
         addFactory(RawConstructor.add(lambda, 0));
         signatures.forEach(this::addForwarder);
         return lambda;
+    }
+
+    /** Adds what javac would to a record, but for its constructor. */
+    private void makeRecord() {
+        lambda.access |= Opcodes.ACC_RECORD;
+        lambda.superName = "java/lang/Record";
+        Type self = Type.getObjectType(lambda.name);
+        List<Object> arguments = new ArrayList<>(List.of(
+                self, lambda.fields.stream().map(capture -> capture.name).collect(Collectors.joining(";"))));
+        for (FieldNode capture : lambda.fields) {
+            lambda.visitRecordComponent(capture.name, capture.desc, null);
+            arguments.add(new Handle(Opcodes.H_GETFIELD, lambda.name, capture.name, capture.desc, false));
+            GeneratorAdapter accessor = begin(Opcodes.ACC_PUBLIC, capture.name, "()" + capture.desc);
+            accessor.loadThis();
+            accessor.getField(self, capture.name, Type.getType(capture.desc));
+            end(accessor, "()" + capture.desc);
+        }
+        for (String method : List.of("equals(Ljava/lang/Object;)Z", "hashCode()I", "toString()Ljava/lang/String;")) {
+            String name = method.substring(0, method.indexOf('('));
+            String descriptor = method.substring(name.length());
+            GeneratorAdapter code = begin(Opcodes.ACC_PUBLIC, name, descriptor);
+            code.loadThis();
+            code.loadArgs();
+            code.invokeDynamic(name, "(" + self.getDescriptor() + descriptor.substring(1), OBJECT_METHODS, arguments.toArray());
+            end(code, descriptor);
+        }
     }
 
     private List<Type> countedTypes(int countAt) {

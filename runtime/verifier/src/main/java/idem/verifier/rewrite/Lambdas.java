@@ -1,5 +1,6 @@
 package idem.verifier.rewrite;
 
+import idem.verifier.classes.ApiLibrary;
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.MalformedClassException;
 import idem.verifier.classes.Method;
@@ -8,6 +9,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
@@ -39,7 +41,7 @@ public final class Lambdas {
                 String name = unusedName(host);
                 made.add(name);
                 ClassNode nest = host.nestHostClass == null ? null : hierarchy.find(host.nestHostClass);
-                hierarchy.add(LambdaClass.build(name, host, nest == null ? host : nest, site, line));
+                hierarchy.add(LambdaClass.build(name, host, nest == null ? host : nest, site, line, travels(site)));
                 method.node()
                         .instructions
                         .set(site, new MethodInsnNode(Opcodes.INVOKESTATIC, name, LambdaClass.FACTORY, site.desc));
@@ -50,6 +52,11 @@ public final class Lambdas {
     /** {@return whether the instruction is one that {@link #desugar} put in place of a lambda} */
     public static boolean isCreation(AbstractInsnNode instruction) {
         return instruction instanceof MethodInsnNode call && call.name.equals(LambdaClass.FACTORY);
+    }
+
+    private boolean travels(InvokeDynamicInsnNode site) {
+        return hierarchy.supertypes(Type.getReturnType(site.desc).getInternalName()).stream()
+                .anyMatch(type -> ApiLibrary.isTravellingFunction(type.name));
     }
 
     private String unusedName(ClassNode host) {

@@ -1,0 +1,74 @@
+package idem.api.data;
+
+import idem.api.Sender;
+import idem.api.TableWriter;
+import idem.api.Wiring;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Wires the objects that compute one dataset: a driver, the workers of each stage, and a collector. */
+final class Action {
+    final Collector collector;
+
+    private final Wiring wiring;
+    private final String name;
+    private final int mostWorkers;
+    private final Sender driver;
+    private final List<Driver.Code> codes = new ArrayList<>();
+
+    /** The collector is then to be asked for the outcome. It writes to {@code table}, if there is one. */
+    Action(Pipeline pipeline, String kind, Stage.Input last, @Nullable TableWriter table) {
+        wiring = pipeline.wiring;
+        name = Pipeline.uniqueName(kind);
+        mostWorkers = pipeline.workers;
+        Driver reference = wiring.declare(name + "-driver", Driver.class);
+        driver = wiring.sender(reference);
+        collector = wiring.declare(name, Collector.class);
+        PassDriver.Stage stage = wire(last, List.of(collector));
+        wiring.define(collector, new RowCollector(feedOf(stage), table));
+        wiring.define(reference, new PassDriver(stage, pipeline.memoryBytes));
+        reference.start(codes);
+    }
+
+    static Closure reducerOf(Tail tail) {
+        return Closure.of(Optional.ofNullable(tail.reducer()));
+    }
+
+    private PassDriver.Stage wire(Stage.Input input, List<Inlet> receivers) {
+        Stage stage = input.stage();
+        Shape shape = stage.shape(mostWorkers);
+        int number = codes.size();
+        codes.add(new Driver.Code(
+                Closure.of(new Job.Work(stage.head(), stage.steps(), input.tail())), reducerOf(input.tail())));
+        String prefix = name + "-" + stage.head().name().toLowerCase(Locale.ROOT) + number + "-";
+        List<Worker> workers = new ArrayList<>();
+        for (int index = 0; index < shape.workers(); index++) {
+            workers.add(wiring.declare(prefix + index, Worker.class));
+        }
+        List<PassDriver.Stage> inputs = new ArrayList<>();
+        List<Feed> feeds = new ArrayList<>();
+        for (Stage.Input before : stage.inputs()) {
+            inputs.add(wire(before, new ArrayList<>(workers)));
+            feeds.add(feedOf(inputs.getLast()));
+        }
+        for (int index = 0; index < workers.size(); index++) {
+            List<Source> sources = new ArrayList<>();
+            for (int block = index; block < stage.sources().size(); block += workers.size()) {
+                sources.add(stage.sources().get(block));
+            }
+            wiring.define(workers.get(index), new StageWorker(shape, index, driver, sources, feeds, receivers));
+        }
+        return new PassDriver.Stage(number, shape, workers, inputs);
+    }
+
+    private Feed feedOf(PassDriver.Stage stage) {
+        List<Sender> senders = new ArrayList<>();
+        for (Worker worker : stage.workers) {
+            senders.add(wiring.sender(worker));
+        }
+        return new Feed(senders, stage.shape.blocks());
+    }
+}

@@ -1,0 +1,12 @@
+package idem.api.data;
+
+import java.util.List;
+
+/** What the wiring asks of the object that runs one action. */
+interface Driver {
+    /** @param reducer of an {@code Optional} with the reducer of the work's tail */
+    record Code(Closure work, Closure reducer) {}
+
+    /** Takes each stage's code in a request, so that the check sees whether the functions capture only values. */
+    void start(List<Code> codes);
+}

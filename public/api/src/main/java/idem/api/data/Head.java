@@ -1,0 +1,139 @@
+package idem.api.data;
+
+import idem.api.spi.Columns;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/** How a stage's tasks make elements out of the rows that they are given. */
+enum Head {
+    /** Records of a table. */
+    TABLE,
+    /** The wiring's own elements. */
+    LIST,
+    /** A {@link CoGroup} for each key. */
+    GROUP,
+    /** A {@link Keyed} for each key, with its total. */
+    REDUCE,
+    /** A {@link Keyed} of a left and a right element, for each pair with one key. */
+    JOIN,
+    /** The same with an {@link Optional} on the right, which is empty if nothing matches. */
+    LEFT_JOIN,
+    /** It has no tasks. Rows that are to be sorted are held here, block by block, until all their keys have been sampled. */
+    SAMPLE,
+    SORT,
+    SORT_DESCENDING;
+
+    boolean isJoin() {
+        return this == JOIN || this == LEFT_JOIN;
+    }
+
+    boolean isSort() {
+        return this == SORT || this == SORT_DESCENDING;
+    }
+
+    boolean isHashed() {
+        return this == GROUP || this == REDUCE || isJoin();
+    }
+
+    /** Takes rows that are sorted by place, if they are hashed. Only two datasets that meet have any on the {@code right}. */
+    void feed(Rows left, Rows right, Sink sink) {
+        Object[] values = this == TABLE ? Columns.construct(left.values()) : Columns.values(left.values());
+        Object[] keys = Columns.values(left.keys());
+        if (this == GROUP || isJoin()) {
+            feedGroups(new Side(left.places(), keys, values), Side.of(right), sink);
+        } else if (isSort()) {
+            feedSorted(keys, values, sink);
+        } else {
+            for (int row = 0; row < values.length; row++) {
+                sink.accept(keys.length == 0 ? values[row] : new Keyed<>(keys[row], values[row]));
+            }
+        }
+    }
+
+    private void feedSorted(Object[] keys, Object[] values, Sink sink) {
+        Keyed<?, ?>[] rows = new Keyed<?, ?>[values.length];
+        for (int row = 0; row < rows.length; row++) {
+            rows[row] = new Keyed<>(keys[row], values[row]);
+        }
+        Arrays.sort(rows, (first, second) -> this == SORT
+                ? Keys.compare(first.key(), second.key())
+                : Keys.compare(second.key(), first.key()));
+        for (Keyed<?, ?> row : rows) {
+            sink.accept(row.value());
+        }
+    }
+
+    /** Goes from hash to hash. Keys that share one come in the order of their first rows. */
+    private void feedGroups(Side left, Side right, Sink sink) {
+        while (left.hasMore() || right.hasMore()) {
+            int place = !right.hasMore() ? left.place() : !left.hasMore() ? right.place() : Math.min(left.place(), right.place());
+            Map<Object, CoGroup<Object, Object, Object>> groups = new LinkedHashMap<>(2);
+            int firstLeft = left.next;
+            left.moveInto(groups, place, true);
+            right.moveInto(groups, place, false);
+            if (isJoin()) {
+                for (int row = firstLeft; row < left.next; row++) {
+                    feedPairs(left.values[row], Objects.requireNonNull(groups.get(left.keys[row])).right(), sink);
+                }
+            } else {
+                for (Object group : groups.values()) {
+                    sink.accept(group);
+                }
+            }
+        }
+    }
+
+    private void feedPairs(Object left, List<Object> matches, Sink sink) {
+        if (matches.isEmpty() && this == LEFT_JOIN) {
+            sink.accept(new Keyed<>(left, Optional.empty()));
+        }
+        for (Object match : matches) {
+            sink.accept(new Keyed<>(left, this == JOIN ? match : Optional.ofNullable(match)));
+        }
+    }
+
+    private static final class Side {
+        final int[] places;
+        final Object[] keys;
+        final Object[] values;
+        int next;
+
+        Side(int[] places, Object[] keys, Object[] values) {
+            this.places = places;
+            this.keys = keys;
+            this.values = values;
+        }
+
+        static Side of(Rows rows) {
+            return new Side(rows.places(), Columns.values(rows.keys()), Columns.values(rows.values()));
+        }
+
+        boolean hasMore() {
+            return next < places.length;
+        }
+
+        int place() {
+            return places[next];
+        }
+
+        void moveInto(Map<Object, CoGroup<Object, Object, Object>> groups, int place, boolean isLeft) {
+            CoGroup<Object, Object, Object> group = null;
+            for (; hasMore() && place() == place; next++) {
+                Object key = keys[next];
+                if (group == null || !Objects.equals(group.key(), key)) {
+                    group = groups.get(key);
+                }
+                if (group == null) {
+                    group = new CoGroup<>(key, new ArrayList<>(), new ArrayList<>());
+                    groups.put(key, group);
+                }
+                (isLeft ? group.left() : group.right()).add(values[next]);
+            }
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package idem.api.data;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** How keys are hashed and ordered. */
+final class Keys {
+    static final int HASH_BITS = 31;
+
+    private Keys() {}
+
+    /** Places each row by its key's hash, which Idem makes the same on every machine. */
+    static Rows hashed(Object[] keys, Object[] values) {
+        int[] places = new int[keys.length];
+        for (int row = 0; row < keys.length; row++) {
+            int hash = Objects.hashCode(keys[row]);
+            // Every array hashes to 1.
+            if (hash == 1 && keys[row].getClass().isArray()) {
+                throw new IllegalArgumentException("an array equals only itself, so it can't be a key; use a List");
+            }
+            places[row] = mix(hash) >>> (Integer.SIZE - HASH_BITS);
+        }
+        return Rows.keyed(places, keys, values);
+    }
+
+    /** Puts null first, and compares the lists that stand for several keys element by element. */
+    @SuppressWarnings("unchecked") // Dataset.sortBy takes only comparable keys.
+    static int compare(@Nullable Object first, @Nullable Object second) {
+        if (first == null || second == null) {
+            return Boolean.compare(first != null, second != null);
+        } else if (first instanceof Comparable) {
+            return ((Comparable<Object>) first).compareTo(second);
+        }
+        List<?> firsts = (List<?>) first;
+        List<?> seconds = (List<?>) second;
+        int order = 0;
+        for (int at = 0; order == 0 && at < firsts.size(); at++) {
+            order = compare(firsts.get(at), seconds.get(at));
+        }
+        return order;
+    }
+
+    /** MurmurHash3's finalizer, since buckets go by the top bits. */
+    private static int mix(int hash) {
+        int mixed = (hash ^ (hash >>> 16)) * 0x85ebca6b;
+        mixed = (mixed ^ (mixed >>> 13)) * 0xc2b2ae35;
+        return mixed ^ (mixed >>> 16);
+    }
+}

@@ -1,0 +1,68 @@
+package idem.api.data;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Batches in the order in which they came. With a reducer it keeps about one row for each key. Each key's values are reduced from
+ * left to right, so the outcome does not depend on when that is done.
+ */
+final class Pile {
+    private static final long LEAST_REDUCED_BYTES = 1 << 16;
+
+    /** Small batches are joined, since a checkpoint pays for each array. */
+    private static final int MOST_LOOSE_BATCHES = 32;
+
+    private final Fn.@Nullable Binary<Object, Object, Object> reducer;
+    private final List<Rows> packed = new ArrayList<>();
+    private final List<Rows> loose = new ArrayList<>();
+    private long packedBytes;
+    private long looseBytes;
+
+    Pile(Fn.@Nullable Binary<Object, Object, Object> reducer) {
+        this.reducer = reducer;
+    }
+
+    void add(Rows rows) {
+        if (rows.count() > 0) {
+            loose.add(rows);
+            looseBytes += rows.bytes();
+            if (reducer == null
+                    ? loose.size() >= MOST_LOOSE_BATCHES
+                    : looseBytes >= Math.max(packedBytes, LEAST_REDUCED_BYTES)) {
+                pack();
+            }
+        }
+    }
+
+    long bytes() {
+        return packedBytes + looseBytes;
+    }
+
+    /** Returns all the rows, and keeps them. */
+    Rows all() {
+        pack();
+        return Rows.concat(packed);
+    }
+
+    private void pack() {
+        if (loose.isEmpty()) {
+            return;
+        } else if (reducer == null || packed.size() + loose.size() == 1) {
+            packed.add(Rows.concat(loose));
+            packedBytes += looseBytes;
+        } else {
+            var totals = new KeyedTotals(reducer);
+            packed.addAll(loose);
+            for (Rows rows : packed) {
+                totals.addAll(rows);
+            }
+            packed.clear();
+            packed.add(totals.toRows());
+            packedBytes = packed.getFirst().bytes();
+        }
+        loose.clear();
+        looseBytes = 0;
+    }
+}

@@ -1,0 +1,59 @@
+package idem.api.data;
+
+import idem.api.Future;
+import idem.api.Selective;
+import idem.api.Sender;
+import idem.api.TableWriter;
+import idem.api.spi.Columns;
+import idem.api.spi.RecordTables;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Takes the last stage's rows, and writes them as they come or makes one value of them. */
+final class RowCollector implements Collector, Selective {
+    private final Feed feed;
+    private final @Nullable TableWriter table;
+    private Pile pile = new Pile(null);
+
+    RowCollector(Feed feed, @Nullable TableWriter table) {
+        this.feed = feed;
+        this.table = table;
+    }
+
+    @Override
+    public @Nullable Sender nextSender() {
+        return null;
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // See Collector.
+    public Future<Object> collect(Closure reducer, Closure finish) {
+        pile = new Pile(StageWorker.reducerOf(reducer));
+        feed.serve(0, feed.blocks);
+        List<Object> elements = new ArrayList<>(Arrays.asList(Columns.values(pile.all().values())));
+        pile = new Pile(null);
+        return Future.of(((Fn<List<Object>, Object>) finish.open()).apply(elements));
+    }
+
+    @Override
+    public void write() {
+        feed.serve(0, feed.blocks);
+        Objects.requireNonNull(table).publish();
+    }
+
+    @Override
+    public void take(Rows rows, long batchBytes, boolean endsBlock) {
+        if (table == null) {
+            pile.add(rows);
+        } else {
+            for (Object record : Columns.values(rows.values())) {
+                RecordTables.add(table, (Record) record);
+                table.endRow();
+            }
+        }
+        feed.took(endsBlock);
+    }
+}

@@ -1,0 +1,113 @@
+package idem.api.data;
+
+import idem.api.spi.Columns;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** How a stage's tasks make the rows that they return out of their elements. */
+sealed interface Tail {
+    interface Output extends Sink {
+        Rows finish();
+    }
+
+    Output open();
+
+    /** Returns what combines the values that two tasks have for one key, or null if they are only appended. */
+    default Fn.@Nullable Binary<Object, Object, Object> reducer() {
+        return null;
+    }
+
+    /** Keeps the elements. */
+    record All() implements Tail {
+        @Override
+        public Output open() {
+            List<Object> elements = new ArrayList<>();
+            return new Output() {
+                @Override
+                public void accept(Object element) {
+                    elements.add(element);
+                }
+
+                @Override
+                public Rows finish() {
+                    return Rows.unkeyed(elements.size(), Columns.of(elements.toArray()));
+                }
+            };
+        }
+    }
+
+    /**
+     * Makes one value of the elements, if there are any.
+     *
+     * @param empty makes a container; without it, the first element is the start
+     */
+    record Fold(
+            Fn.@Nullable Source<Object> empty,
+            Fn.Binary<Object, Object, Object> next,
+            Fn.Binary<Object, Object, Object> reducer)
+            implements Tail {
+        @Override
+        public Output open() {
+            List<Object> total = new ArrayList<>(1);
+            return new Output() {
+                @Override
+                public void accept(Object element) {
+                    if (total.isEmpty()) {
+                        total.add(empty == null ? element : next.apply(empty.get(), element));
+                    } else {
+                        total.set(0, next.apply(total.getFirst(), element));
+                    }
+                }
+
+                @Override
+                public Rows finish() {
+                    return total.isEmpty() ? Rows.none() : Keys.hashed(new Object[] {0}, total.toArray());
+                }
+            };
+        }
+    }
+
+    /** Reduces by key, before anything is shuffled. */
+    record Combine(Fn<Object, Object> key, Fn<Object, Object> value, Fn.Binary<Object, Object, Object> reducer)
+            implements Tail {
+        @Override
+        public Output open() {
+            var totals = new KeyedTotals(reducer);
+            return new Output() {
+                @Override
+                public void accept(Object element) {
+                    totals.add(key.apply(element), value.apply(element));
+                }
+
+                @Override
+                public Rows finish() {
+                    return totals.toRows();
+                }
+            };
+        }
+    }
+
+    /** Places each element by its key's hash. One that is to be sorted gets its place later. */
+    record ByKey(Fn<Object, Object> key, boolean isHashed) implements Tail {
+        @Override
+        public Output open() {
+            List<Object> keys = new ArrayList<>();
+            List<Object> elements = new ArrayList<>();
+            return new Output() {
+                @Override
+                public void accept(Object element) {
+                    keys.add(key.apply(element));
+                    elements.add(element);
+                }
+
+                @Override
+                public Rows finish() {
+                    return isHashed
+                            ? Keys.hashed(keys.toArray(), elements.toArray())
+                            : Rows.keyed(new int[keys.size()], keys.toArray(), elements.toArray());
+                }
+            };
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package idem.api.data;
+
+import idem.api.Future;
+import org.jspecify.annotations.Nullable;
+
+/** What the {@link Driver} asks of the objects of a stage. Requests that run the program's functions are one-way, so that an exception fails the run. */
+interface Worker extends Inlet {
+    /**
+     * What a stage is to do with its blocks.
+     *
+     * @param copiedBytes what each task is given and returns, whatever its rows
+     * @param route null if the rows go to the {@link Collector}
+     * @param ranges null unless they go to a sort
+     */
+    record Orders(Closure work, Closure reducer, long copiedBytes, @Nullable Route route, @Nullable Ranges ranges) {}
+
+
+        /** Takes the buckets from {@code from} up to {@code to}. The first pass may keep fewer. */
+        void load(Closure reducer, int from, int to, boolean isFirst, long roomBytes);
+
+        Future<Buckets.Census> census();
+
+        /** Works on its blocks from {@code from} up to {@code to}. */
+        void emit(Orders orders, int from, int to);
+
+        /** Lets go of its buckets. */
+        Future<Boolean> clear();
+    }
+
