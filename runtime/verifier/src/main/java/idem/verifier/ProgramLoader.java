@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.tree.ClassNode;
 
@@ -59,6 +60,17 @@ public class ProgramLoader extends ClassLoader {
             new ClassReader(classFile).accept(node, ClassReader.SKIP_CODE);
         }
         return Objects.requireNonNullElse(node.sourceFile, "");
+    }
+
+    /** Loads each of the program's classes, in the order of their names, and initializes none. */
+    public final Stream<Class<?>> programClasses() {
+        return classes.keySet().stream().map(name -> {
+            try {
+                return loadClass(name);
+            } catch (ClassNotFoundException e) {
+                throw new LinkageError(name, e);
+            }
+        });
     }
 
     /** Defines a generated class beside the program's own, with access to the package that it is named in. */

@@ -57,6 +57,8 @@ public final class Corpus {
                 HiddenWaits.class,
                 Overflows.class,
                 Tasks.class,
+                TaskHelpers.class,
+                Datasets.class,
                 UnseenStatics.class,
                 JdkInsides.class,
                 EqualTwins.class,

@@ -1,6 +1,7 @@
 package idem.engine.partition;
 
 import idem.engine.partition.Roles.Role;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 
@@ -22,6 +23,8 @@ public record Partition(int shards, int[] shardOf, PlacementOrder line) {
 
     /** Or by this, where that keeps a merge's requests off the network. */
     private static final int WIDE_SLACK_DIVISOR = 4;
+
+    private static final double GOLDEN_SHARE = 0.618;
 
     /** Partitions the graph in which {@code sendersByObject.get(i)} are the ids of those who can call object i. */
     public static Partition of(List<int[]> sendersByObject, int wantedShards, int nodes) {
@@ -61,6 +64,22 @@ public record Partition(int shards, int[] shardOf, PlacementOrder line) {
     /** Adds empty shards, for children, until there are so many. */
     public Partition paddedTo(int wantedShards) {
         return shards >= wantedShards ? this : new Partition(wantedShards, shardOf, PlacementOrder.EMPTY);
+    }
+
+    /**
+     * Deals some objects out over the first {@code wantedShards}, like cards. Steps of the golden ratio spread any few that follow
+     * each other over all the nodes, too.
+     */
+    public Partition dealing(int[] objects, int wantedShards) {
+        long step = Math.round(wantedShards * GOLDEN_SHARE);
+        while (!BigInteger.valueOf(step).gcd(BigInteger.valueOf(wantedShards)).equals(BigInteger.ONE)) {
+            step++;
+        }
+        int[] dealt = objects.length == 0 ? shardOf : shardOf.clone();
+        for (int card = 0; card < objects.length; card++) {
+            dealt[objects[card]] = (int) (card * step % wantedShards);
+        }
+        return new Partition(shards, dealt, line);
     }
 
     private static void cut(

@@ -6,6 +6,7 @@ import idem.engine.partition.Partition;
 import idem.engine.partition.PlacementOrder;
 import idem.engine.partition.ShardGranularity;
 import idem.engine.ports.BlobRef;
+import idem.verifier.classes.ApiLibrary;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.WiredObject;
 import idem.verifier.program.WiringRequest;
@@ -66,8 +67,9 @@ public record Submission(byte[] plan, List<byte[]> packs, byte[] originals, int 
                 program.requests().stream().mapToInt(WiringRequest::receiver).toArray();
         // A lost node's work can still spread, and each core has a shard to turn to while another waits.
         int forShuffle = Math.min(many, Math.max(2 * cores, cores + (SHARDS_PER_CORE - 1) * Math.max(nodes, 1)));
-        int wanted = ShardGranularity.choose(senders, few, forShuffle, many);
-        Together together = wanted <= MOST_COLOCATED_SHARDS && Colocation.isRing(senders, started)
+        boolean hasStages = stageWorkersIn(program).length > 0;
+        int wanted = Math.max(ShardGranularity.choose(senders, few, forShuffle, many), hasStages ? forShuffle : 0);
+        Together together = hasStages ? Together.NONE : wanted <= MOST_COLOCATED_SHARDS && Colocation.isRing(senders, started)
                 ? Together.ALL
                 : Colocation.suits(senders, started, cores / Math.max(nodes, 1)) ? Together.FILLED : Together.NONE;
         int filled =
@@ -107,7 +109,7 @@ public record Submission(byte[] plan, List<byte[]> packs, byte[] originals, int 
         var runnable = CompletableFuture.supplyAsync(() -> runnableClasses(program.suspendable(), program.loader()));
         var names = CompletableFuture.supplyAsync(
                 () -> Names.of(program.objects().stream().map(WiredObject::name).toList()));
-        Partition partition = cut.get();
+        Partition partition = cut.get().dealing(stageWorkersIn(program), wantedShards);
         var writer = new InitialImages(program, partition);
         Packing packing = Packing.of(partition.shards(), writer::imageOf, onPack);
         var plan = new Plan(
@@ -135,6 +137,13 @@ public record Submission(byte[] plan, List<byte[]> packs, byte[] originals, int 
 
     private static List<int[]> sendersIn(CheckedProgram program) {
         return program.objects().stream().map(WiredObject::senders).toList();
+    }
+
+    /** The stages of a parallel collection work one after another, so each needs all the cores. */
+    private static int[] stageWorkersIn(CheckedProgram program) {
+        return IntStream.range(0, program.objects().size())
+                .filter(id -> ApiLibrary.isStageWorker(program.objects().get(id).type().getName()))
+                .toArray();
     }
 
     private static SortedMap<Integer, List<String>> patternsIn(CheckedProgram program) {

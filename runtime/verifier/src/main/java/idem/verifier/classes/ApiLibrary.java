@@ -36,6 +36,11 @@ public final class ApiLibrary {
         return name.startsWith("idem/api/data/") || name.startsWith("idem.api.data.");
     }
 
+    /** {@return whether an interface is that of the objects among which a stage of the collections is shared out} */
+    public static boolean isStageWorker(String binaryName) {
+        return binaryName.equals("idem.api.data.Worker");
+    }
+
     /** {@return whether {@code caller} may call the methods of an {@code owner} that programs may not} */
     public static boolean mayCallInternal(String caller, String owner) {
         return isCollections(caller) && (owner.equals("idem/api/spi/Columns") || owner.equals(RECORD_TABLES));

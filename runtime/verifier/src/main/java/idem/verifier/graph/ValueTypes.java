@@ -2,8 +2,11 @@ package idem.verifier.graph;
 
 import idem.api.Future;
 import idem.api.Sender;
+import idem.verifier.ProgramLoader;
+import idem.verifier.classes.ApiLibrary;
 import idem.verifier.heap.Nature;
 import java.lang.reflect.GenericArrayType;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -62,6 +65,10 @@ public final class ValueTypes {
             Set.of(List.class, Set.class, Map.class, Optional.class, Future.class);
 
     private final Map<TypeVariable<?>, Type> bindings;
+
+    /** Whether erased types may be left to the executors. What a lambda captures has no others. */
+    private final boolean allowsErased;
+
     private final Set<Type> entered = new HashSet<>();
 
     /**
@@ -77,8 +84,9 @@ public final class ValueTypes {
         }
     }
 
-    private ValueTypes(Map<TypeVariable<?>, Type> bindings) {
+    private ValueTypes(Map<TypeVariable<?>, Type> bindings, boolean allowsErased) {
         this.bindings = bindings;
+        this.allowsErased = allowsErased;
     }
 
     /** Tells whether {@code type} is a value with no parts. */
@@ -92,12 +100,16 @@ public final class ValueTypes {
 
     /** Judges {@code type}, in which an interface's type variables stand for what {@code bindings} says. */
     static Optional<Flaw> flawOf(Type type, Map<TypeVariable<?>, Type> bindings) {
-        return new ValueTypes(bindings).judge(type);
+        return new ValueTypes(bindings, false).judge(type);
     }
 
     /** Judges a class whose type arguments the compiler has erased. The executors check those as values travel. */
     static Optional<Flaw> flawOfErased(Class<?> type) {
-        return type.isArray() ? flawOfErased(type.getComponentType()) : new ValueTypes(Map.of()).judgeBody(type);
+        return new ValueTypes(Map.of(), true).judgeErased(type);
+    }
+
+    private Optional<Flaw> judgeErased(Class<?> type) {
+        return type.isArray() ? judgeErased(type.getComponentType()) : judgeBody(type);
     }
 
     private Optional<Flaw> judge(Type type) {
@@ -127,9 +139,13 @@ public final class ValueTypes {
         if (isScalar(type) || CONTAINERS.contains(type) || !entered.add(type)) {
             return Optional.empty();
         }
+        if (allowsErased && ApiLibrary.isTravellingFunction(type.getName().replace('.', '/'))) {
+            return judgeImplementations(type);
+        }
         if (type.isRecord()) {
             for (RecordComponent component : type.getRecordComponents()) {
-                Optional<Flaw> flaw = judge(component.getGenericType());
+                Optional<Flaw> flaw =
+                        allowsErased && type.isSynthetic() ? judgeErased(component.getType()) : judge(component.getGenericType());
                 if (flaw.isPresent()) {
                     return flaw.map(found -> found.under(type.getSimpleName() + "." + component.getName() + " is a "
                             + component.getGenericType().getTypeName()));
@@ -147,6 +163,17 @@ public final class ValueTypes {
             }
         }
         return Optional.empty();
+    }
+
+    /** The interface is open, but the program is not, so all its functions of that type can be judged. */
+    private Optional<Flaw> judgeImplementations(Class<?> function) {
+        return ((ProgramLoader) function.getClassLoader())
+                .programClasses()
+                .filter(type -> function.isAssignableFrom(type)
+                        && !Modifier.isAbstract(type.getModifiers())
+                        && !ApiLibrary.contains(type.getName()))
+                .flatMap(type -> judgeBody(type).stream())
+                .findFirst();
     }
 
     /** A variable that a permitted class does not pass up to its sealed interface could stand for anything. */

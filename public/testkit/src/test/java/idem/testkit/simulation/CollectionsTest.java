@@ -1,0 +1,171 @@
+package idem.testkit.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.api.Input;
+import idem.api.InputFile;
+import idem.api.Program;
+import idem.api.Table;
+import idem.reference.Rehearsal;
+import idem.testkit.simulation.Claims.Claim;
+import idem.testkit.simulation.Claims.Policy;
+import idem.verifier.outcome.History;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Parallel collections give what plain loops do, and the same bytes however their input and their work are divided. */
+class CollectionsTest {
+    private static final long PLENTY = 1L << 30;
+
+    @ParameterizedTest
+    @CsvSource({"0, 3, 1000000", "1, 3, 1000000", "777, 32, 1000000000", "777, 5, 20000", "130, 2, 1"})
+    void eachOperationGivesWhatAPlainLoopDoes(int count, int workers, long memoryBytes) {
+        Claims tables = new Claims(count);
+        List<Claim> claims = tables.claims;
+        Rehearsal run = rehearse(Claims.EachOperation.class, tables.input(workers, memoryBytes, 12, ".parquet", ".csv"));
+
+        List<String> steps = new ArrayList<>();
+        StringBuilder ids = new StringBuilder("ids ");
+        Map<String, List<String>> byYear = new HashMap<>();
+        Map<String, List<String>> joined = new HashMap<>();
+        Map<String, List<String>> leftJoined = new HashMap<>();
+        for (Claim claim : claims) {
+            for (int at = 0; claim.id() % 3 > 0 && at < claim.id() % 4 % 3; at++) {
+                steps.add((at == 0 ? claim.id() : -claim.policy()) + "/" + count);
+            }
+            ids.append(claim.id()).append(' ');
+            byYear.merge("" + claim.year(), List.of(claim.id() + " "), (a, b) -> List.of(a.getFirst() + b.getFirst()));
+            List<Policy> matches = having(tables.policies, Policy::policy, claim.policy());
+            for (Policy policy : matches) {
+                add(joined, claim.policy(), claim.id() + " " + policy.limit());
+                add(leftJoined, claim.policy(), claim.id() + " " + Optional.of(policy));
+            }
+            if (matches.isEmpty()) {
+                add(leftJoined, claim.policy(), claim.id() + " " + Optional.empty());
+            }
+        }
+        Map<String, List<String>> byRegion = new HashMap<>();
+        claims.stream().map(Claim::region).distinct().forEach(region -> add(byRegion, region, "" + having(claims, Claim::region, region)));
+        Map<String, List<String>> both = new HashMap<>();
+        Stream.concat(claims.stream().map(Claim::policy), tables.policies.stream().map(Policy::policy))
+                .distinct()
+                .forEach(key -> add(both, key, having(claims, Claim::policy, key) + " " + having(tables.policies, Policy::policy, key)));
+        Comparator<Claim> byYearAndRegion = Comparator.comparing(Claim::year, Comparator.nullsFirst(Comparator.<Integer>naturalOrder()))
+                .thenComparing(Claim::region);
+
+        assertThat(run.text("steps")).isEqualTo(steps.toString());
+        assertThat(run.text("reduce")).isEqualTo(ids.toString());
+        assertThat(run.text("collect")).isEqualTo(claims.stream().map(Claim::id).toList().toString());
+        assertThat(lines(run, "groupBy.parquet")).isEqualTo(byRegion);
+        assertThat(lines(run, "reduceByKey.parquet")).isEqualTo(byYear);
+        assertThat(lines(run, "coGroup.parquet")).isEqualTo(both);
+        assertThat(lines(run, "join.parquet")).isEqualTo(joined);
+        assertThat(lines(run, "leftJoin.parquet")).isEqualTo(leftJoined);
+        assertThat(run.text("sortBy")).isEqualTo(claims.stream().sorted(Comparator.comparing(Claim::policy)).toList().toString());
+        assertThat(run.text("sortByDescending")).isEqualTo(claims.stream().sorted(byYearAndRegion.reversed()).toList().toString());
+    }
+
+    @Test
+    void bracketsDependOnNeitherTheFilesNorTheWorkersNorThePasses() {
+        Claims tables = new Claims(5_000);
+        Rehearsal whole = rehearse(Claims.Brackets.class, tables.input(32, PLENTY, 1, ".parquet"));
+        long fromTheLeft = 0;
+        double sum = 0;
+        for (Claim claim : tables.claims) {
+            fromTheLeft = Claims.bracket(fromTheLeft, claim.id());
+            sum += claim.loss();
+        }
+        assertThat(whole.text("tree")).as("brackets that show").isNotEqualTo("" + fromTheLeft);
+        assertThat(Double.parseDouble(whole.text("sum")) / sum).isBetween(1 - 1e-12, 1 + 1e-12);
+
+        Rehearsal inPasses = rehearse(Claims.Brackets.class, tables.input(32, 60_000, 1, ".parquet"));
+        assertThat(requests(inPasses)).as("several passes").isGreaterThan(2 * requests(whole));
+        for (Rehearsal other : List.of(
+                inPasses,
+                rehearse(Claims.Brackets.class, tables.input(32, PLENTY, 23, ".parquet", ".csv.gz", ".csv")),
+                rehearse(Claims.Brackets.class, tables.input(1, PLENTY, 2, ".csv")),
+                rehearse(Claims.Brackets.class, tables.input(7, 100_000, 150, ".parquet")))) {
+            assertThat(other.results()).containsExactlyEntriesOf(whole.results());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 1000000000, 8", "2, 14000, 3"})
+    void aChainOfShufflesSurvivesFaults(int workers, long memoryBytes, int schedules) {
+        Claims tables = new Claims(120);
+        Subject subject = new Workload(Claims.Chain.class, tables.input(workers, memoryBytes, 3, ".parquet", ".csv"), "").subject();
+
+        assertThat(subject.outcome().reportWithTraces()).isEmpty();
+        assertThat(new String(subject.results().get("totals.csv"), UTF_8)).isEqualTo(chained(tables));
+        assertThat(Campaign.run(subject, 0, schedules, 2).failures()).isEmpty();
+    }
+
+    @Test
+    void allThatTheyHoldCanBeRestoredAtEveryWait() {
+        Subject subject = new Workload(Claims.EachOperation.class, new Claims(6).input(2, PLENTY, 2, ".parquet", ".csv"), "").subject();
+        assertThat(subject.outcome().reportWithTraces()).isEmpty();
+        assertThat(Simulation.runWithRoundTrips(subject).violations()).isEmpty();
+    }
+
+    /** The hot key's pairs are more than one task takes, and the table has several row groups. */
+    @Test
+    void aHotKeyIsJoinedInParts() {
+        Claims tables = new Claims(200_000);
+        assertThat(rehearse(Claims.Chain.class, tables.input(8, PLENTY, 1, ".parquet")).text("totals.csv"))
+                .isEqualTo(chained(tables));
+    }
+
+    private static String chained(Claims tables) {
+        long[] shares = new SplittableRandom(1).longs(500, 0, 9).toArray();
+        Map<Integer, Long> limits = new HashMap<>();
+        tables.policies.forEach(policy -> limits.merge(policy.policy(), policy.limit(), Long::sum));
+        Map<Integer, Long> totals = new TreeMap<>();
+        for (Claim claim : tables.claims) {
+            if (limits.containsKey(claim.policy())) {
+                totals.merge(claim.id() % 7, limits.get(claim.policy()) * shares[claim.id() % 500], Long::sum);
+            }
+        }
+        StringBuilder text = new StringBuilder("policy,limit\n");
+        totals.forEach((key, total) -> text.append(key + "," + total + "\n"));
+        return text.toString();
+    }
+
+    private static Rehearsal rehearse(Class<? extends Program> program, Input input) {
+        Rehearsal run = Rehearsal.of(program, input);
+        assertThat(run.outcome().reportWithTraces()).isEmpty();
+        return run;
+    }
+
+    private static long requests(Rehearsal run) {
+        return run.outcome().histories().stream().mapToLong(History::served).sum();
+    }
+
+    private static <T> List<T> having(List<T> rows, Function<T, Object> key, Object wanted) {
+        return rows.stream().filter(row -> key.apply(row).equals(wanted)).toList();
+    }
+
+    private static void add(Map<String, List<String>> lines, Object key, String value) {
+        lines.computeIfAbsent(key.toString(), _ -> new ArrayList<>()).add(value);
+    }
+
+    /** The order of the keys is left open, but not that of each key's lines. */
+    private static Map<String, List<String>> lines(Rehearsal run, String name) {
+        Map<String, List<String>> lines = new HashMap<>();
+        for (Table table = Table.open(InputFile.of(name, run.results().get(name))); table.next(); ) {
+            add(lines, table.text("key"), table.text("value"));
+        }
+        return lines;
+    }
+}

@@ -1,0 +1,155 @@
+package idem.corpus;
+
+import idem.api.Future;
+import idem.api.Program;
+import idem.api.Publisher;
+import idem.api.Wiring;
+import idem.api.data.Dataset;
+import idem.api.data.Deferred;
+import idem.api.data.Fn;
+import idem.api.data.Pipeline;
+import idem.api.spi.Columns;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Programs that try to get past the check by way of the parallel collections. */
+final class Datasets {
+    private Datasets() {}
+
+    abstract static class OnNumbers implements Program {
+        abstract Dataset<?> describe(Wiring wiring, Dataset<Long> numbers);
+
+        @Override
+        public void wire(Wiring wiring) {
+            Pipeline data = Pipeline.of(wiring).withWorkers(2);
+            Deferred<?> all = describe(wiring, data.range(0, 3)).toList();
+            data.publish(results -> results.publish(Scenario.RESULT, String.valueOf(all.get())), Scenario.RESULT);
+        }
+
+        static Scenario.Echo echo(Wiring wiring) {
+            return wiring.create("echo", Scenario.Echo.class, Future::of);
+        }
+    }
+
+    @Ends("result.txt = [14, 16, 18]")
+    public static final class ThroughAGenericHelper extends OnNumbers {
+        static <T> Dataset<T> twice(Dataset<T> elements, Fn<T, T> function) {
+            return elements.map(element -> function.apply(function.apply(element)));
+        }
+
+        @Override
+        Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
+            Map<String, List<Deferred<Integer>>> replies = Map.of("a", List.of(Deferred.of(echo(wiring).echo(7))));
+            return twice(numbers.map(number -> 2 * number), number -> number + replies.get("a").getFirst().get());
+        }
+    }
+
+    /** Each task has its own copy, and here its own number. */
+    @Ends("result.txt = [1, 1, 1]")
+    public static final class ChangesWhatItCaptures extends OnNumbers {
+        @Override
+        Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
+            Deferred<int[]> shared = Pipeline.of(wiring).broadcast(() -> new int[1]);
+            return numbers.map(_ -> ++shared.get()[0]);
+        }
+    }
+
+    /** The analysis of static state takes all lists for one. */
+    @Ends("result.txt = [1, 1, 1]")
+    public static final class ListsAMutableConstant extends OnNumbers {
+        static final List<String> NAMES = new ArrayList<>(List.of("a"));
+
+        @Override
+        Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
+            return numbers.map(_ -> List.of(NAMES)).map(List::size);
+        }
+    }
+
+    @Ends("refused: leaked-reference")
+    public static final class CapturesAReference extends OnNumbers {
+        @Override
+        Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
+            Scenario.Echo echo = echo(wiring);
+            return numbers.map(number -> echo.echo(number.intValue()));
+        }
+    }
+
+    @Ends("refused: leaked-reference")
+    public static final class CapturesAPublisher extends OnNumbers {
+        @Override
+        Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
+            Publisher results = wiring.publisher("other.txt");
+            return numbers.filter(_ -> {
+                results.append("other.txt", "x");
+                return true;
+            });
+        }
+    }
+
+    @Ends("refused: not-a-value")
+    public static final class CapturesANonValue extends OnNumbers {
+        @Override
+        Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
+            StringBuilder shared = new StringBuilder();
+            return numbers.map(number -> shared.append(number).length());
+        }
+    }
+
+    @Ends("refused: cannot-wait")
+    public static final class WaitsInAFunction extends OnNumbers {
+        @Override
+        Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
+            Future<Integer> reply = echo(wiring).echo(1);
+            return numbers.map(number -> number + reply.get());
+        }
+    }
+
+    @Ends("refused: static-state")
+    public static final class CountsInAStatic extends OnNumbers {
+        static int calls;
+
+        @Override
+        Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
+            return numbers.map(_ -> ++calls);
+        }
+    }
+
+    @Ends("refused: clock")
+    public static final class ReadsTheClockInAConstructor extends OnNumbers {
+        record Stamped(long at) {
+            Stamped {
+                at += System.nanoTime();
+            }
+        }
+
+        @Override
+        Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
+            return wiring.input().has("rows.csv") ? Pipeline.of(wiring).read("rows.csv", Stamped.class) : numbers;
+        }
+    }
+
+    @Ends("refused: not-allowed")
+    public static final class CallsTheirInternals extends OnNumbers {
+        @Override
+        Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
+            return numbers.map(Columns::weight);
+        }
+    }
+
+    @Ends("only values can travel")
+    public static final class ShufflesANonValue extends OnNumbers {
+        @Override
+        Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
+            return numbers.map(_ -> new StringBuilder()).groupBy(StringBuilder::length);
+        }
+    }
+
+    @Ends("an array equals only itself")
+    public static final class GroupsByAnArray extends OnNumbers {
+        @Override
+        Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
+            return numbers.groupBy(_ -> new int[1]);
+        }
+    }
+}
