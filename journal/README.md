@@ -62,6 +62,12 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [what-faults-cost-at-scale](what-faults-cost-at-scale.md): the faults of `night` and `million` one by one, and recovering before a verdict while machines keep going.
 - [blob-store](blob-store.md): three copies of everything, despite slow, dead and rotting disks.
 - [replication-policy](replication-policy.md): saved data on a majority of the voters, and why a new voter does not wait for its copies.
+- [night-and-sharing](night-and-sharing.md): a plan for sick machines and for many runs at once, and the order of its steps.
+- [one-rating](one-rating.md): how a fixed piece of work finds slow nodes, for all runs.
+- [what-the-leader-does](what-the-leader-does.md): what the leader's core goes on, and why the coordinators stay there.
+- [handing-over-a-shard](handing-over-a-shard.md): a design for moves that replay nothing.
+- [a-local-gate](a-local-gate.md): why a loss withholds results for so long, and a design that asks only witnesses.
+- [one-scheduler](one-scheduler.md): a design that gives each run its own nodes and weight, and keeps programs out of the voter's heap.
 - [stragglers](stragglers.md): how a node that was always slow is told from heavy shards, and why it gets none.
 - [workers-and-zones](workers-and-zones.md): checkpoints that outlive every worker, seats spread over zones, and when a node is forgotten.
 - [partial-commits](partial-commits.md): committing the survivors' checkpoints while machines keep going, and why that is safe.
@@ -145,7 +151,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [packing-columns-in-pairs](packing-columns-in-pairs.md): half the time to pack a request, and why batches within a machine are packed too.
 - [inboxes-in-blocks](inboxes-in-blocks.md): why the receiving ends stayed objects, and what unpacking on arrival cost in memory.
 - [staggered-checkpoints](staggered-checkpoints.md): senders first, so that queues need not be stored; and why tasks' arguments must be.
-- [spilling-the-logs](spilling-the-logs.md): logs that outgrow the heap, what else their limit had bounded, and how often checkpoints come.
+- [spilling-the-logs](spilling-the-logs.md): logs that outgrew the heap and why they were removed, what else their limit had bounded, and how often checkpoints come.
 - [copies-of-a-shard](copies-of-a-shard.md): splitting a hot sender, a live standby, and replaying a stretch to check it.
 - [seams-of-the-data-path](seams-of-the-data-path.md): the interfaces between the parts of those designs.
 

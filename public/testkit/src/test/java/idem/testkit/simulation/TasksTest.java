@@ -195,15 +195,16 @@ public class TasksTest {
         assertThat(Simulation.run(subject, seed).violations()).isEmpty();
     }
 
-    /** Each request to lend is mail, which goes before tasks. Shards that had none to spare were asked so often that they ran none. */
+    /**
+     * Each request to lend is mail, which goes before tasks. Shards that had none to spare were asked so often that they ran none. The
+     * first three schedules hang without the two guards that {@link StarvedTaskTest} patches out.
+     */
     @ParameterizedTest
-    @CsvSource({"12,168651414834007", "10,337545789003008", "12,168651414803029"})
+    @CsvSource({"12,259", "10,140", "10,152", "12,168651414834007", "10,337545789003008", "12,168651414803029"})
     void askingForTasksToLendDoesNotStarveThem(long tangle, long seed) {
         Subject subject =
                 Workload.sized(Tangle.class, "seed=" + tangle, "task_odds=3").subject();
-        assertThat(Simulation.run(subject, Conditions.drawWithSpills(new Dice(seed)), seed)
-                        .violations())
-                .isEmpty();
+        assertThat(Simulation.run(subject, seed).violations()).isEmpty();
     }
 
     /** Virtual time passes as the clock is read, so these programs take as long as is meant only at a fixed quantum. */

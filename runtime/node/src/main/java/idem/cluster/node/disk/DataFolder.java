@@ -17,6 +17,7 @@ import idem.cluster.transport.BadSetupException;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.Secrets;
+import idem.cluster.upgrade.OldSpills;
 import idem.engine.wire.RecordCodec;
 import idem.verifier.stored.Tag;
 import java.io.IOException;
@@ -30,7 +31,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +59,6 @@ import org.slf4j.LoggerFactory;
  * fenced-N/  the replicas of an earlier generation or identity, which never open again
  * blobs/
  * input-cache/   see {@link ChunkCache}
- * spill/     see {@link SpillFolder}
  * importing-4/, before-format-4/   see {@link idem.cluster.upgrade.Importer}
  * </pre>
  */
@@ -98,6 +97,7 @@ public final class DataFolder implements AutoCloseable {
             }
             imported = FolderFormat.upgrade(root, config.id().hashCode());
             this.identity = identify(config.id().hashCode());
+            OldSpills.deleteIn(root);
             keepRoomForGeneration();
             // Without its watermark, a disk is admitted to any history.
             if (MirroredFile.read(mark()).isEmpty()) {
@@ -186,11 +186,6 @@ public final class DataFolder implements AutoCloseable {
 
     public ChunkCache openInputCache(long heapBytes) {
         return new ChunkCache(root.resolve("input-cache"), new DurableFiles(blobs()), new FreeSpace(root), heapBytes);
-    }
-
-    public SpillFolder openSpills(long mostBytes, Executor writer, LongSupplier nanoClock) {
-        return new SpillFolder(
-                root.resolve("spill"), mostBytes, new FreeSpace(root), PageCache::hasRoom, writer, nanoClock);
     }
 
     public RecordLog changes() {
