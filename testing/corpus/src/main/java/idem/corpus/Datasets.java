@@ -137,7 +137,7 @@ final class Datasets {
         }
     }
 
-    @Ends("only values can travel")
+    @Ends("so make each element, key and container of a dataset a number")
     public static final class ShufflesANonValue extends OnNumbers {
         @Override
         Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {

@@ -2,8 +2,10 @@ package idem.api.data;
 
 import idem.api.Future;
 import idem.api.Idem;
+import idem.api.RequestFailedException;
 import idem.api.Selective;
 import idem.api.Sender;
+import idem.api.spi.Misuse;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -111,13 +113,25 @@ final class StageWorker implements Worker, Selective {
                 running.add(
                         start(orders.work(), left.slice(cut.from(), cut.to()), right.slice(cut.rightFrom(), cut.rightTo())));
             }
-            output.add(running.remove().get());
+            output.add(outputOf(running.remove()));
             if (reducer == null && output.bytes() > BATCH_BYTES) {
                 send(orders, block, output.all(), false);
                 output = new Pile(null);
             }
         }
         return output.all();
+    }
+
+    private static Rows outputOf(Future<Rows> task) {
+        try {
+            return task.get();
+        } catch (RequestFailedException failure) {
+            if (failure.detail().equals(Misuse.notAValue().getMessage())) {
+                throw new IllegalArgumentException(failure.detail() + ", so make each element, key and container of a dataset"
+                        + " a number, a string or an enum, or a record, array or collection of those");
+            }
+            throw failure;
+        }
     }
 
     /** The values go nowhere but into the argument, so the check lets a node's workers share one copy of each. */

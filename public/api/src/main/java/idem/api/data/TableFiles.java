@@ -15,12 +15,12 @@ final class TableFiles {
             return List.of(name);
         }
         String folder = name.endsWith("/") ? name.substring(0, name.length() - 1) : name;
-        // Spark and others leave _SUCCESS, _temporary and .crc files beside a table's parts.
+        // Spark and others leave _SUCCESS, _temporary and .crc files beside a table's parts, and Idem leaves checksums.
         Pattern pattern = Pattern.compile(
                 Pattern.quote(folder).replace("*", "\\E(?!(?<![^/])[._])[^/]*\\Q") + "(/[^._/][^/]*)*");
         List<String> files = new ArrayList<>();
         for (String file : input.files()) {
-            if (pattern.matcher(file).matches()) {
+            if (pattern.matcher(file).matches() && !file.matches("(?i)(.*/)?SHA256SUMS(\\.txt)?")) {
                 files.add(file);
             }
         }

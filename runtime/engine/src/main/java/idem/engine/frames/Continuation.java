@@ -38,11 +38,11 @@ public final class Continuation {
 
     /** {@return where the innermost frame of the program's own stopped, such as {@code Book.java:12}, or the empty string} */
     public String location() {
-        // The API's classes don't call each other while they send or wait.
-        List<StackTraceElement> frames = innermost(2);
-        StackTraceElement frame =
-                ApiLibrary.contains(frames.getFirst().getClassName()) ? frames.getLast() : frames.getFirst();
-        return Exceptions.location(String.valueOf(frame.getFileName()), frame.getLineNumber());
+        return innermost(Backtraces.MOST_FRAMES).stream()
+                .filter(frame -> !ApiLibrary.contains(frame.getClassName()))
+                .findFirst()
+                .map(frame -> Exceptions.location(String.valueOf(frame.getFileName()), frame.getLineNumber()))
+                .orElse("");
     }
 
     /** Lists {@code resumed}, whose frame has just been taken off, and then the innermost of these frames. */

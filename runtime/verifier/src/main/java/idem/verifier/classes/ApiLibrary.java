@@ -20,6 +20,7 @@ public final class ApiLibrary {
     private static final String FUNCTION = "idem/api/data/Fn";
 
     private static final String RECORD_TABLES = "idem/api/spi/RecordTables";
+    private static final Set<String> INTERNALS = Set.of(RECORD_TABLES, "idem/api/spi/Columns", "idem/api/spi/Misuse");
     private static final Set<String> NAMES = Set.of(Group.class.getName(), Replies.class.getName());
 
     private ApiLibrary() {}
@@ -43,7 +44,7 @@ public final class ApiLibrary {
 
     /** {@return whether {@code caller} may call the methods of an {@code owner} that programs may not} */
     public static boolean mayCallInternal(String caller, String owner) {
-        return isCollections(caller) && (owner.equals("idem/api/spi/Columns") || owner.equals(RECORD_TABLES));
+        return isCollections(caller) && INTERNALS.contains(owner);
     }
 
     /** {@return whether a method leads to the construction of records whose class it is given} */
