@@ -54,6 +54,7 @@ public final class Idem {
      */
     @SuppressWarnings("unchecked") // The future is filled with what the function returns.
     public static <A, R> Future<R> task(Function<A, R> function, A argument) {
-        return (Future<R>) Activity.current().task(Objects.requireNonNull(function, "a task's function is null"), argument);
+        return (Future<R>)
+                Activity.current().task(Objects.requireNonNull(function, "a task's function is null"), argument);
     }
 }

@@ -7,8 +7,10 @@ import idem.verifier.code.CheckedCode;
 import idem.verifier.code.CodeCheck;
 import idem.verifier.graph.Interfaces;
 import idem.verifier.graph.Node;
+import idem.verifier.graph.Origins;
 import idem.verifier.graph.Publishers;
 import idem.verifier.graph.Senders;
+import idem.verifier.graph.SentTrees;
 import idem.verifier.graph.Spawns;
 import idem.verifier.heap.StaticObjects;
 import idem.verifier.input.RecordedInput;
@@ -117,13 +119,13 @@ public final class Verifier {
     }
 
     private void judgeSpawns(CheckedCode code, ProgramLoader loader, Interfaces interfaces) {
-        Spawns spawns = new Spawns(loader, interfaces);
-        spawns.judge(
-                code.classes().keySet().stream()
-                        .map(source::classFile)
-                        .filter(Objects::nonNull)
-                        .toList(),
-                code::reaches);
+        List<byte[]> classFiles = code.classes().keySet().stream()
+                .map(source::classFile)
+                .filter(Objects::nonNull)
+                .toList();
+        var origins = new Origins(classFiles, code::reaches, loader);
+        new Spawns(loader, interfaces).judge(origins);
+        SentTrees.judge(origins, interfaces);
     }
 
     private CheckedProgram checkAll() {

@@ -40,8 +40,11 @@ final class Datasets {
 
         @Override
         Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
-            Map<String, List<Deferred<Integer>>> replies = Map.of("a", List.of(Deferred.of(echo(wiring).echo(7))));
-            return twice(numbers.map(number -> 2 * number), number -> number + replies.get("a").getFirst().get());
+            Map<String, List<Deferred<Integer>>> replies =
+                    Map.of("a", List.of(Deferred.of(echo(wiring).echo(7))));
+            return twice(
+                    numbers.map(number -> 2 * number),
+                    number -> number + replies.get("a").getFirst().get());
         }
     }
 

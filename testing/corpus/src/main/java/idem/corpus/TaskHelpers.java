@@ -23,7 +23,9 @@ final class TaskHelpers {
     }
 
     static <A, R> List<R> inStream(List<A> items, Function<A, R> function) {
-        return new Replies<>(items.stream().map(item -> Idem.task(function, item)).toList()).toList();
+        return new Replies<>(
+                        items.stream().map(item -> Idem.task(function, item)).toList())
+                .toList();
     }
 
     record Mapper<A, R>(Function<A, R> function) {
@@ -35,7 +37,12 @@ final class TaskHelpers {
     /** Its function may capture values, since it travels in the task's argument. */
     record Chunk<A, R>(Fn<A, R> function, List<A> items) {
         List<R> inOneTask() {
-            return Idem.task((Chunk<A, R> chunk) -> chunk.items.stream().map(chunk.function::apply).toList(), this).get();
+            return Idem.task(
+                            (Chunk<A, R> chunk) -> chunk.items.stream()
+                                    .map(chunk.function::apply)
+                                    .toList(),
+                            this)
+                    .get();
         }
     }
 
@@ -102,7 +109,9 @@ final class TaskHelpers {
 
         @Override
         public Object compute() {
-            return Idem.spawn(Applier.class, Applying::new, 1).apply(TaskHelpers::square).get();
+            return Idem.spawn(Applier.class, Applying::new, 1)
+                    .apply(TaskHelpers::square)
+                    .get();
         }
     }
 

@@ -78,7 +78,8 @@ record Closure(Object code, List<Future<?>> futures) {
         } else if (value instanceof Deferred<?> captured) {
             return replacement.of(captured);
         }
-        @Nullable Object[] parts = switch (value) {
+        @Nullable
+        Object[] parts = switch (value) {
             case Record record -> Columns.components(record);
             case Object[] array -> array.clone();
             case List<?> list -> list.toArray();

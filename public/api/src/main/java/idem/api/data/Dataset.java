@@ -18,7 +18,8 @@ import java.util.Optional;
  * <p>A reducer is given neighbours, the earlier first, and may change and return its first argument. If it is associative, the
  * outcome is that of a plain loop. If it is not, as with a sum of doubles, the brackets follow from the program and the rows alone.
  */
-@SuppressWarnings("unchecked") // The stages work on objects, whose types the signatures here keep straight.
+@SuppressWarnings({"unchecked", "varargs"
+}) // The stages work on objects, whose types the signatures here keep straight.
 public final class Dataset<T> {
     private final Pipeline pipeline;
     private final Stage stage;

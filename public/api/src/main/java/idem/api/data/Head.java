@@ -60,9 +60,11 @@ enum Head {
         for (int row = 0; row < rows.length; row++) {
             rows[row] = new Keyed<>(keys[row], values[row]);
         }
-        Arrays.sort(rows, (first, second) -> this == SORT
-                ? Keys.compare(first.key(), second.key())
-                : Keys.compare(second.key(), first.key()));
+        Arrays.sort(
+                rows,
+                (first, second) -> this == SORT
+                        ? Keys.compare(first.key(), second.key())
+                        : Keys.compare(second.key(), first.key()));
         for (Keyed<?, ?> row : rows) {
             sink.accept(row.value());
         }
@@ -71,14 +73,19 @@ enum Head {
     /** Goes from hash to hash. Keys that share one come in the order of their first rows. */
     private void feedGroups(Side left, Side right, Sink sink) {
         while (left.hasMore() || right.hasMore()) {
-            int place = !right.hasMore() ? left.place() : !left.hasMore() ? right.place() : Math.min(left.place(), right.place());
+            int place = !right.hasMore()
+                    ? left.place()
+                    : !left.hasMore() ? right.place() : Math.min(left.place(), right.place());
             Map<Object, CoGroup<Object, Object, Object>> groups = new LinkedHashMap<>(2);
             int firstLeft = left.next;
             left.moveInto(groups, place, true);
             right.moveInto(groups, place, false);
             if (isJoin()) {
                 for (int row = firstLeft; row < left.next; row++) {
-                    feedPairs(left.values[row], Objects.requireNonNull(groups.get(left.keys[row])).right(), sink);
+                    feedPairs(
+                            left.values[row],
+                            Objects.requireNonNull(groups.get(left.keys[row])).right(),
+                            sink);
                 }
             } else {
                 for (Object group : groups.values()) {

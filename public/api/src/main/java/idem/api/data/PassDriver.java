@@ -61,8 +61,8 @@ final class PassDriver implements Driver {
                 load(stage, next);
             }
             if (route != null && stage.shape.head() == Head.SAMPLE && stage.ranges == null) {
-                stage.ranges =
-                        Ranges.of(stage.samples, route.next().blocks(), route.next().head() == Head.SORT_DESCENDING);
+                stage.ranges = Ranges.of(
+                        stage.samples, route.next().blocks(), route.next().head() == Head.SORT_DESCENDING);
                 stage.samples.clear();
             }
             int end = stage.inputs.isEmpty() ? to : Math.min(to, stage.endHeld);
@@ -88,7 +88,11 @@ final class PassDriver implements Driver {
             censuses.add(worker.census());
         }
         for (Stage input : stage.inputs) {
-            emit(input, stage.shape.firstFed(from), stage.shape.endFed(to, input.shape.blocks()), new Route(stage.shape, from, to));
+            emit(
+                    input,
+                    stage.shape.firstFed(from),
+                    stage.shape.endFed(to, input.shape.blocks()),
+                    new Route(stage.shape, from, to));
         }
         long[] bytes = known == null ? new long[to] : known;
         for (Future<Buckets.Census> reply : censuses) {

@@ -18,7 +18,8 @@ record Ranges(List<Sample> bounds, boolean descending) {
     record Sample(Object key, int block, double rows) {}
 
     static void sample(Rows rows, int block, List<Sample> into) {
-        int[] chosen = new int[Math.min(rows.count(), Math.max(LEAST_SAMPLES_IN_A_BATCH, rows.count() / ROWS_PER_SAMPLE))];
+        int[] chosen =
+                new int[Math.min(rows.count(), Math.max(LEAST_SAMPLES_IN_A_BATCH, rows.count() / ROWS_PER_SAMPLE))];
         for (int at = 0; at < chosen.length; at++) {
             chosen[at] = (int) ((long) at * rows.count() / chosen.length);
         }

@@ -33,7 +33,8 @@ final class RowCollector implements Collector, Selective {
     public Future<Object> collect(Closure reducer, Closure finish) {
         pile = new Pile(StageWorker.reducerOf(reducer));
         feed.serve(0, feed.blocks);
-        List<Object> elements = new ArrayList<>(Arrays.asList(Columns.values(pile.all().values())));
+        List<Object> elements =
+                new ArrayList<>(Arrays.asList(Columns.values(pile.all().values())));
         pile = new Pile(null);
         return Future.of(((Fn<List<Object>, Object>) finish.open()).apply(elements));
     }

@@ -31,7 +31,12 @@ record Stage(Head head, int blocks, List<Source> sources, List<Input> inputs, Li
         }
         int buckets = Integer.highestOneBit(Math.clamp(2 * (rows / ROWS_PER_BUCKET), LEAST_BUCKETS, MOST_BUCKETS));
         return new Stage(
-                head, head == Head.SAMPLE ? inputs[0].stage.blocks : buckets, List.of(), List.of(inputs), List.of(), rows);
+                head,
+                head == Head.SAMPLE ? inputs[0].stage.blocks : buckets,
+                List.of(),
+                List.of(inputs),
+                List.of(),
+                rows);
     }
 
     Stage then(Step step) {

@@ -88,7 +88,9 @@ final class StageWorker implements Worker, Selective {
     public void emit(Orders orders, int from, int to) {
         Fn.Binary<Object, Object, Object> reducer = reducerOf(orders.reducer());
         for (int block = stage.firstOf(index, from); block < to; block += stage.workers()) {
-            Rows last = orders.ranges() == null ? compute(orders, block, reducer) : orders.ranges().place(rows(block, 0), block);
+            Rows last = orders.ranges() == null
+                    ? compute(orders, block, reducer)
+                    : orders.ranges().place(rows(block, 0), block);
             send(orders, block, last, true);
         }
     }
@@ -110,8 +112,8 @@ final class StageWorker implements Worker, Selective {
         for (int started = 0; started < cuts.size() || !running.isEmpty(); ) {
             for (; started < cuts.size() && running.size() < ahead; started++) {
                 Cuts.Cut cut = cuts.get(started);
-                running.add(
-                        start(orders.work(), left.slice(cut.from(), cut.to()), right.slice(cut.rightFrom(), cut.rightTo())));
+                running.add(start(
+                        orders.work(), left.slice(cut.from(), cut.to()), right.slice(cut.rightFrom(), cut.rightTo())));
             }
             output.add(outputOf(running.remove()));
             if (reducer == null && output.bytes() > BATCH_BYTES) {
@@ -127,8 +129,9 @@ final class StageWorker implements Worker, Selective {
             return task.get();
         } catch (RequestFailedException failure) {
             if (failure.detail().equals(Misuse.notAValue().getMessage())) {
-                throw new IllegalArgumentException(failure.detail() + ", so make each element, key and container of a dataset"
-                        + " a number, a string or an enum, or a record, array or collection of those");
+                throw new IllegalArgumentException(
+                        failure.detail() + ", so make each element, key and container of a dataset"
+                                + " a number, a string or an enum, or a record, array or collection of those");
             }
             throw failure;
         }

@@ -16,8 +16,8 @@ final class TableFiles {
         }
         String folder = name.endsWith("/") ? name.substring(0, name.length() - 1) : name;
         // Spark and others leave _SUCCESS, _temporary and .crc files beside a table's parts, and Idem leaves checksums.
-        Pattern pattern = Pattern.compile(
-                Pattern.quote(folder).replace("*", "\\E(?!(?<![^/])[._])[^/]*\\Q") + "(/[^._/][^/]*)*");
+        Pattern pattern =
+                Pattern.compile(Pattern.quote(folder).replace("*", "\\E(?!(?<![^/])[._])[^/]*\\Q") + "(/[^._/][^/]*)*");
         List<String> files = new ArrayList<>();
         for (String file : input.files()) {
             if (pattern.matcher(file).matches() && !file.matches("(?i)(.*/)?SHA256SUMS(\\.txt)?")) {
@@ -32,6 +32,7 @@ final class TableFiles {
     private static String sortKey(String file) {
         return Pattern.compile("0*([0-9]+)")
                 .matcher(file)
-                .replaceAll(number -> "0" + String.format("%03d", number.group(1).length()) + number.group(1));
+                .replaceAll(
+                        number -> "0" + String.format("%03d", number.group(1).length()) + number.group(1));
     }
 }

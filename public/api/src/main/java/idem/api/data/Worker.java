@@ -12,18 +12,21 @@ interface Worker extends Inlet {
      * @param route null if the rows go to the {@link Collector}
      * @param ranges null unless they go to a sort
      */
-    record Orders(Closure work, Closure reducer, long copiedBytes, @Nullable Route route, @Nullable Ranges ranges) {}
+    record Orders(
+            Closure work,
+            Closure reducer,
+            long copiedBytes,
+            @Nullable Route route,
+            @Nullable Ranges ranges) {}
 
+    /** Takes the buckets from {@code from} up to {@code to}. The first pass may keep fewer. */
+    void load(Closure reducer, int from, int to, boolean isFirst, long roomBytes);
 
-        /** Takes the buckets from {@code from} up to {@code to}. The first pass may keep fewer. */
-        void load(Closure reducer, int from, int to, boolean isFirst, long roomBytes);
+    Future<Buckets.Census> census();
 
-        Future<Buckets.Census> census();
+    /** Works on its blocks from {@code from} up to {@code to}. */
+    void emit(Orders orders, int from, int to);
 
-        /** Works on its blocks from {@code from} up to {@code to}. */
-        void emit(Orders orders, int from, int to);
-
-        /** Lets go of its buckets. */
-        Future<Boolean> clear();
-    }
-
+    /** Lets go of its buckets. */
+    Future<Boolean> clear();
+}

@@ -208,9 +208,8 @@ public final class Columns {
         RecordLayout layout =
                 Objects.requireNonNull(RecordLayout.of(column[0].getClass().componentType()));
         Object[] arrays = new Object[column.length - 1];
-        Arrays.setAll(arrays, at -> layout.components[at].getType().isPrimitive()
-                ? column[1 + at]
-                : values(column[1 + at]));
+        Arrays.setAll(
+                arrays, at -> layout.components[at].getType().isPrimitive() ? column[1 + at] : values(column[1 + at]));
         return layout.putTogether(arrays, Array.getLength(arrays[0]), areNew);
     }
 

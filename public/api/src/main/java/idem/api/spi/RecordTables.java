@@ -97,19 +97,18 @@ public final class RecordTables {
     /** Adds a record's fields to a row, which the caller then ends. */
     public static void add(TableWriter table, Record record) {
         for (Object component : Columns.components(record)) {
-            var _ =
-                    switch (component instanceof Optional<?> optional ? optional.orElse(null) : component) {
-                        case null -> table.addNull();
-                        case Integer value -> table.add(value.longValue());
-                        case Long value -> table.add(value.longValue());
-                        case BigDecimal value -> table.add(value);
-                        case Number value -> table.add(value.doubleValue());
-                        case Boolean value -> table.add(value.booleanValue());
-                        case LocalDate value -> table.add(value);
-                        case Instant value -> table.add(value);
-                        case Enum<?> value -> table.add(value.name());
-                        case Object value -> table.add((String) value);
-                    };
+            var _ = switch (component instanceof Optional<?> optional ? optional.orElse(null) : component) {
+                case null -> table.addNull();
+                case Integer value -> table.add(value.longValue());
+                case Long value -> table.add(value.longValue());
+                case BigDecimal value -> table.add(value);
+                case Number value -> table.add(value.doubleValue());
+                case Boolean value -> table.add(value.booleanValue());
+                case LocalDate value -> table.add(value);
+                case Instant value -> table.add(value);
+                case Enum<?> value -> table.add(value.name());
+                case Object value -> table.add((String) value);
+            };
         }
     }
 
@@ -203,7 +202,8 @@ public final class RecordTables {
             }
         }
         throw new IllegalArgumentException(component.getDeclaringRecord().getSimpleName() + "." + component.getName()
-                + " is a " + component.getType().getSimpleName() + ", which no column holds; use int, long, float, double,"
+                + " is a " + component.getType().getSimpleName()
+                + ", which no column holds; use int, long, float, double,"
                 + " boolean, String, BigDecimal, LocalDate, Instant, an enum, or an Optional of one");
     }
 }

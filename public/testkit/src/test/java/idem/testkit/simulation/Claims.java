@@ -52,7 +52,10 @@ final class Claims {
     /** Cuts the claims into files of uneven lengths, which take the endings in turn. */
     Input input(int workers, long memoryBytes, int parts, String... endings) {
         Map<String, byte[]> files = new TreeMap<>();
-        int[] ends = new SplittableRandom(parts).ints(parts - 1, 0, claims.size() + 1).sorted().toArray();
+        int[] ends = new SplittableRandom(parts)
+                .ints(parts - 1, 0, claims.size() + 1)
+                .sorted()
+                .toArray();
         for (int part = 0; part < parts; part++) {
             String name = "claims/part-" + part + endings[part % endings.length];
             TableWriter table = TableWriter.of(
@@ -62,7 +65,8 @@ final class Claims {
                     Column.text("region"),
                     Column.float64("loss"),
                     Column.int32("year"));
-            for (Claim claim : claims.subList(part == 0 ? 0 : ends[part - 1], part == parts - 1 ? claims.size() : ends[part])) {
+            for (Claim claim :
+                    claims.subList(part == 0 ? 0 : ends[part - 1], part == parts - 1 ? claims.size() : ends[part])) {
                 table.add(claim.id).add(claim.policy).add(claim.region).add(claim.loss);
                 (claim.year == null ? table.addNull() : table.add(claim.year)).endRow();
             }
@@ -72,7 +76,9 @@ final class Claims {
         TableWriter table = TableWriter.of("policies.parquet", Column.int32("policy"), Column.int64("limit"));
         policies.forEach(policy -> table.add(policy.policy).add(policy.limit).endRow());
         files.put("policies.parquet", table.finish());
-        files.put("settings.csv", ("workers,memory\n" + workers + "," + memoryBytes + "\n").getBytes(StandardCharsets.UTF_8));
+        files.put(
+                "settings.csv",
+                ("workers,memory\n" + workers + "," + memoryBytes + "\n").getBytes(StandardCharsets.UTF_8));
         return new MemoryInput(files);
     }
 
@@ -99,12 +105,18 @@ final class Claims {
         @Override
         void describe(Pipeline data, Dataset<Claim> claims, Dataset<Policy> policies) {
             Deferred<Long> count = claims.count();
-            publish(data, "steps", claims.filter(claim -> claim.id % 3 > 0)
-                    .flatMap(claim -> List.of(claim.id, -claim.policy).subList(0, claim.id % 4 % 3))
-                    .map(number -> number + "/" + count.get())
-                    .toList());
+            publish(
+                    data,
+                    "steps",
+                    claims.filter(claim -> claim.id % 3 > 0)
+                            .flatMap(claim -> List.of(claim.id, -claim.policy).subList(0, claim.id % 4 % 3))
+                            .map(number -> number + "/" + count.get())
+                            .toList());
             publish(data, "reduce", claims.map(claim -> claim.id + " ").reduce("ids ", String::concat));
-            publish(data, "collect", claims.collect(ArrayList<Integer>::new, (ids, claim) -> ids.add(claim.id), List::addAll));
+            publish(
+                    data,
+                    "collect",
+                    claims.collect(ArrayList<Integer>::new, (ids, claim) -> ids.add(claim.id), List::addAll));
             claims.groupBy(Claim::region)
                     .map(group -> new Line(group.key(), group.value().toString()))
                     .write("groupBy.parquet", Line.class);
@@ -114,12 +126,23 @@ final class Claims {
             claims.coGroup(policies, Claim::policy, Policy::policy)
                     .map(both -> new Line("" + both.key(), both.left() + " " + both.right()))
                     .write("coGroup.parquet", Line.class);
-            claims.join(policies, Claim::policy, Policy::policy, (claim, policy) -> new Line("" + claim.policy, claim.id + " " + policy.limit))
+            claims.join(
+                            policies,
+                            Claim::policy,
+                            Policy::policy,
+                            (claim, policy) -> new Line("" + claim.policy, claim.id + " " + policy.limit))
                     .write("join.parquet", Line.class);
-            claims.leftJoin(policies, Claim::policy, Policy::policy, (claim, policy) -> new Line("" + claim.policy, claim.id + " " + policy))
+            claims.leftJoin(
+                            policies,
+                            Claim::policy,
+                            Policy::policy,
+                            (claim, policy) -> new Line("" + claim.policy, claim.id + " " + policy))
                     .write("leftJoin.parquet", Line.class);
             publish(data, "sortBy", claims.sortBy(Claim::policy).toList());
-            publish(data, "sortByDescending", claims.sortByDescending(Claim::year, Claim::region).toList());
+            publish(
+                    data,
+                    "sortByDescending",
+                    claims.sortByDescending(Claim::year, Claim::region).toList());
         }
     }
 
@@ -131,9 +154,21 @@ final class Claims {
             publish(data, "tree", claims.map(claim -> (long) claim.id).reduce(0L, Claims::bracket));
             int[] seen = {0};
             publish(data, "counted", claims.map(_ -> seen[0]++).toList());
-            publish(data, "byKey", claims.reduceByKey(Claim::policy, claim -> (long) claim.id, Claims::bracket).toList());
-            publish(data, "grouped", claims.groupBy(Claim::policy).map(group -> (long) group.value().size()).reduce(0L, Claims::bracket));
-            publish(data, "sorted", claims.sortBy(Claim::region).map(claim -> (long) claim.id).reduce(0L, Claims::bracket));
+            publish(
+                    data,
+                    "byKey",
+                    claims.reduceByKey(Claim::policy, claim -> (long) claim.id, Claims::bracket)
+                            .toList());
+            publish(
+                    data,
+                    "grouped",
+                    claims.groupBy(Claim::policy)
+                            .map(group -> (long) group.value().size())
+                            .reduce(0L, Claims::bracket));
+            publish(
+                    data,
+                    "sorted",
+                    claims.sortBy(Claim::region).map(claim -> (long) claim.id).reduce(0L, Claims::bracket));
         }
     }
 
@@ -141,8 +176,13 @@ final class Claims {
     public static final class Chain extends OnClaims {
         @Override
         void describe(Pipeline data, Dataset<Claim> claims, Dataset<Policy> policies) {
-            Deferred<long[]> shares = data.broadcast(() -> new SplittableRandom(1).longs(500, 0, 9).toArray());
-            claims.join(policies, Claim::policy, Policy::policy, (claim, policy) -> new Policy(claim.id % 7, policy.limit * shares.get()[claim.id % 500]))
+            Deferred<long[]> shares = data.broadcast(
+                    () -> new SplittableRandom(1).longs(500, 0, 9).toArray());
+            claims.join(
+                            policies,
+                            Claim::policy,
+                            Policy::policy,
+                            (claim, policy) -> new Policy(claim.id % 7, policy.limit * shares.get()[claim.id % 500]))
                     .reduceByKey(Policy::policy, Policy::limit, Long::sum)
                     .map(total -> new Policy(total.key(), total.value()))
                     .sortBy(Policy::policy)

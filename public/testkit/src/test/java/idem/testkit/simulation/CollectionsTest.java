@@ -34,7 +34,8 @@ class CollectionsTest {
     void eachOperationGivesWhatAPlainLoopDoes(int count, int workers, long memoryBytes) {
         Claims tables = new Claims(count);
         List<Claim> claims = tables.claims;
-        Rehearsal run = rehearse(Claims.EachOperation.class, tables.input(workers, memoryBytes, 12, ".parquet", ".csv"));
+        Rehearsal run =
+                rehearse(Claims.EachOperation.class, tables.input(workers, memoryBytes, 12, ".parquet", ".csv"));
 
         List<String> steps = new ArrayList<>();
         StringBuilder ids = new StringBuilder("ids ");
@@ -57,24 +58,42 @@ class CollectionsTest {
             }
         }
         Map<String, List<String>> byRegion = new HashMap<>();
-        claims.stream().map(Claim::region).distinct().forEach(region -> add(byRegion, region, "" + having(claims, Claim::region, region)));
-        Map<String, List<String>> both = new HashMap<>();
-        Stream.concat(claims.stream().map(Claim::policy), tables.policies.stream().map(Policy::policy))
+        claims.stream()
+                .map(Claim::region)
                 .distinct()
-                .forEach(key -> add(both, key, having(claims, Claim::policy, key) + " " + having(tables.policies, Policy::policy, key)));
-        Comparator<Claim> byYearAndRegion = Comparator.comparing(Claim::year, Comparator.nullsFirst(Comparator.<Integer>naturalOrder()))
+                .forEach(region -> add(byRegion, region, "" + having(claims, Claim::region, region)));
+        Map<String, List<String>> both = new HashMap<>();
+        Stream.concat(
+                        claims.stream().map(Claim::policy),
+                        tables.policies.stream().map(Policy::policy))
+                .distinct()
+                .forEach(key -> add(
+                        both,
+                        key,
+                        having(claims, Claim::policy, key) + " " + having(tables.policies, Policy::policy, key)));
+        Comparator<Claim> byYearAndRegion = Comparator.comparing(
+                        Claim::year, Comparator.nullsFirst(Comparator.<Integer>naturalOrder()))
                 .thenComparing(Claim::region);
 
         assertThat(run.text("steps")).isEqualTo(steps.toString());
         assertThat(run.text("reduce")).isEqualTo(ids.toString());
-        assertThat(run.text("collect")).isEqualTo(claims.stream().map(Claim::id).toList().toString());
+        assertThat(run.text("collect"))
+                .isEqualTo(claims.stream().map(Claim::id).toList().toString());
         assertThat(lines(run, "groupBy.parquet")).isEqualTo(byRegion);
         assertThat(lines(run, "reduceByKey.parquet")).isEqualTo(byYear);
         assertThat(lines(run, "coGroup.parquet")).isEqualTo(both);
         assertThat(lines(run, "join.parquet")).isEqualTo(joined);
         assertThat(lines(run, "leftJoin.parquet")).isEqualTo(leftJoined);
-        assertThat(run.text("sortBy")).isEqualTo(claims.stream().sorted(Comparator.comparing(Claim::policy)).toList().toString());
-        assertThat(run.text("sortByDescending")).isEqualTo(claims.stream().sorted(byYearAndRegion.reversed()).toList().toString());
+        assertThat(run.text("sortBy"))
+                .isEqualTo(claims.stream()
+                        .sorted(Comparator.comparing(Claim::policy))
+                        .toList()
+                        .toString());
+        assertThat(run.text("sortByDescending"))
+                .isEqualTo(claims.stream()
+                        .sorted(byYearAndRegion.reversed())
+                        .toList()
+                        .toString());
     }
 
     @Test
@@ -105,7 +124,9 @@ class CollectionsTest {
     @CsvSource({"4, 1000000000, 8", "2, 14000, 3"})
     void aChainOfShufflesSurvivesFaults(int workers, long memoryBytes, int schedules) {
         Claims tables = new Claims(120);
-        Subject subject = new Workload(Claims.Chain.class, tables.input(workers, memoryBytes, 3, ".parquet", ".csv"), "").subject();
+        Subject subject = new Workload(
+                        Claims.Chain.class, tables.input(workers, memoryBytes, 3, ".parquet", ".csv"), "")
+                .subject();
 
         assertThat(subject.outcome().reportWithTraces()).isEmpty();
         assertThat(new String(subject.results().get("totals.csv"), UTF_8)).isEqualTo(chained(tables));
@@ -114,7 +135,9 @@ class CollectionsTest {
 
     @Test
     void allThatTheyHoldCanBeRestoredAtEveryWait() {
-        Subject subject = new Workload(Claims.EachOperation.class, new Claims(6).input(2, PLENTY, 2, ".parquet", ".csv"), "").subject();
+        Subject subject = new Workload(
+                        Claims.EachOperation.class, new Claims(6).input(2, PLENTY, 2, ".parquet", ".csv"), "")
+                .subject();
         assertThat(subject.outcome().reportWithTraces()).isEmpty();
         assertThat(Simulation.runWithRoundTrips(subject).violations()).isEmpty();
     }
@@ -123,7 +146,8 @@ class CollectionsTest {
     @Test
     void aHotKeyIsJoinedInParts() {
         Claims tables = new Claims(200_000);
-        assertThat(rehearse(Claims.Chain.class, tables.input(8, PLENTY, 1, ".parquet")).text("totals.csv"))
+        assertThat(rehearse(Claims.Chain.class, tables.input(8, PLENTY, 1, ".parquet"))
+                        .text("totals.csv"))
                 .isEqualTo(chained(tables));
     }
 

@@ -53,20 +53,24 @@ class RecordTablesTest {
     public static final class Copies implements Program {
         @Override
         public void wire(Wiring wiring) {
-            Pipeline.of(wiring).withWorkers(2).read("rows-*.csv", Row.class).sortBy(Row::peril).write(
-                    "out.csv",
-                    Row.class,
-                    Column.int64("limit"),
-                    Column.int32("n"),
-                    Column.float32("f"),
-                    Column.bool("paid"),
-                    Column.text("name"),
-                    Column.text("peril"),
-                    Column.date("day"),
-                    Column.timestamp("at"),
-                    Column.text("note"),
-                    Column.float64("spare"),
-                    Column.decimal("price", 9, 2));
+            Pipeline.of(wiring)
+                    .withWorkers(2)
+                    .read("rows-*.csv", Row.class)
+                    .sortBy(Row::peril)
+                    .write(
+                            "out.csv",
+                            Row.class,
+                            Column.int64("limit"),
+                            Column.int32("n"),
+                            Column.float32("f"),
+                            Column.bool("paid"),
+                            Column.text("name"),
+                            Column.text("peril"),
+                            Column.date("day"),
+                            Column.timestamp("at"),
+                            Column.text("note"),
+                            Column.float64("spare"),
+                            Column.decimal("price", 9, 2));
         }
     }
 
@@ -81,7 +85,10 @@ class RecordTablesTest {
     public static final class WritesDecimals implements Program {
         @Override
         public void wire(Wiring wiring) {
-            Pipeline.of(wiring).range(0, 3).map(n -> new Price("", BigDecimal.valueOf(n))).write("out.csv", Price.class);
+            Pipeline.of(wiring)
+                    .range(0, 3)
+                    .map(n -> new Price("", BigDecimal.valueOf(n)))
+                    .write("out.csv", Price.class);
         }
     }
 
@@ -108,8 +115,10 @@ class RecordTablesTest {
     void aBadFieldFailsTheRunWithItsLine() {
         assertThat(reportOf("1,1,0.5,true,a,hail,2027-01-01,2027-01-01T10:00:00Z,x,1.5,1"))
                 .contains("rows-1.csv:2: peril must be one of WIND, FLOOD");
-        assertThat(reportOf("1,,0.5,true,a,wind,2027-01-01,2027-01-01T10:00:00Z,x,1.5,1")).contains("rows-1.csv:2: n must be");
-        assertThat(reportOf("1,-1,0.5,true,a,wind,2027-01-01,2027-01-01T10:00:00Z,x,1.5,1")).contains("n is negative");
+        assertThat(reportOf("1,,0.5,true,a,wind,2027-01-01,2027-01-01T10:00:00Z,x,1.5,1"))
+                .contains("rows-1.csv:2: n must be");
+        assertThat(reportOf("1,-1,0.5,true,a,wind,2027-01-01,2027-01-01T10:00:00Z,x,1.5,1"))
+                .contains("n is negative");
     }
 
     @Test
@@ -121,7 +130,8 @@ class RecordTablesTest {
                 .isInstanceOf(InvalidInputException.class)
                 .hasMessageContaining("rows-*.csv");
         assertThatThrownBy(() -> Rehearsal.of(GetsTooSoon.class)).hasMessageContaining("use Pipeline.publish");
-        assertThatThrownBy(() -> Rehearsal.of(WritesDecimals.class)).hasMessageContaining("Price.price is a BigDecimal");
+        assertThatThrownBy(() -> Rehearsal.of(WritesDecimals.class))
+                .hasMessageContaining("Price.price is a BigDecimal");
     }
 
     private static String reportOf(String row) {

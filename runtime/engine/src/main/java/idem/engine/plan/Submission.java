@@ -69,9 +69,13 @@ public record Submission(byte[] plan, List<byte[]> packs, byte[] originals, int 
         int forShuffle = Math.min(many, Math.max(2 * cores, cores + (SHARDS_PER_CORE - 1) * Math.max(nodes, 1)));
         boolean hasStages = stageWorkersIn(program).length > 0;
         int wanted = Math.max(ShardGranularity.choose(senders, few, forShuffle, many), hasStages ? forShuffle : 0);
-        Together together = hasStages ? Together.NONE : wanted <= MOST_COLOCATED_SHARDS && Colocation.isRing(senders, started)
-                ? Together.ALL
-                : Colocation.suits(senders, started, cores / Math.max(nodes, 1)) ? Together.FILLED : Together.NONE;
+        Together together = hasStages
+                ? Together.NONE
+                : wanted <= MOST_COLOCATED_SHARDS && Colocation.isRing(senders, started)
+                        ? Together.ALL
+                        : Colocation.suits(senders, started, cores / Math.max(nodes, 1))
+                                ? Together.FILLED
+                                : Together.NONE;
         int filled =
                 together == Together.NONE ? wanted : Math.min(wanted, Colocation.mostShards(senders, started, nodes));
         return inShards(
@@ -142,7 +146,8 @@ public record Submission(byte[] plan, List<byte[]> packs, byte[] originals, int 
     /** The stages of a parallel collection work one after another, so each needs all the cores. */
     private static int[] stageWorkersIn(CheckedProgram program) {
         return IntStream.range(0, program.objects().size())
-                .filter(id -> ApiLibrary.isStageWorker(program.objects().get(id).type().getName()))
+                .filter(id -> ApiLibrary.isStageWorker(
+                        program.objects().get(id).type().getName()))
                 .toArray();
     }
 

@@ -129,8 +129,12 @@ final class Reachability {
             }
         } else if (instruction instanceof LdcInsnNode constant && constant.cst instanceof Type literal) {
             String name = literal.getInternalName();
-            ClassNode type = literal.getSort() != Type.OBJECT || Hierarchy.isPlatform(name) ? null : hierarchy.find(name);
-            if (type != null && type.recordComponents != null && namedRecords.putIfAbsent(type, site) == null && readsRecords) {
+            ClassNode type =
+                    literal.getSort() != Type.OBJECT || Hierarchy.isPlatform(name) ? null : hierarchy.find(name);
+            if (type != null
+                    && type.recordComponents != null
+                    && namedRecords.putIfAbsent(type, site) == null
+                    && readsRecords) {
                 readRecord(type, site);
             }
         } else if (instruction instanceof MethodInsnNode call) {

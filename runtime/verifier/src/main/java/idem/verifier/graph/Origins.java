@@ -1,6 +1,7 @@
 package idem.verifier.graph;
 
 import idem.verifier.ProgramLoader;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
@@ -42,7 +42,7 @@ import org.objectweb.asm.tree.analysis.SourceValue;
  * many rather than too few. Where a value may come from the platform, or from an array or a collection, it stops, and gives the
  * place where it stopped.
  */
-final class Origins {
+public final class Origins {
     /** An instruction in a method. */
     record Place(ClassNode owner, MethodNode method, AbstractInsnNode instruction) {
         Place at(AbstractInsnNode other) {
@@ -71,11 +71,12 @@ final class Origins {
 
     private final List<Place> code = new ArrayList<>();
     private final List<ClassNode> classes = new ArrayList<>();
-    private final Function<Type, Class<?>> loader;
+    private final ClassLoader loader;
     private final Map<MethodNode, Frame<SourceValue>[]> frames = new HashMap<>();
     private final Set<Class<?>> platformTypes = new HashSet<>();
 
-    Origins(List<byte[]> classFiles, BiPredicate<ClassNode, MethodNode> isReached, Function<Type, Class<?>> loader) {
+    /** Takes the class files of a program that {@code loader} defines. */
+    public Origins(List<byte[]> classFiles, BiPredicate<ClassNode, MethodNode> isReached, ClassLoader loader) {
         this.loader = loader;
         for (byte[] classFile : classFiles) {
             ClassNode owner = new ClassNode();
@@ -89,6 +90,11 @@ final class Origins {
         }
     }
 
+    static Class<?> load(Type type, ClassLoader loader) {
+        return MethodType.fromMethodDescriptorString("()" + type.getDescriptor(), loader)
+                .returnType();
+    }
+
     /** {@return every instruction of the reachable methods} */
     List<Place> code() {
         return code;
@@ -97,12 +103,14 @@ final class Origins {
     /** {@return what may have produced an operand within its method, which is nothing if that code can't be reached} */
     List<Place> local(Place use, int fromTop) {
         var instructions = use.method.instructions;
-        Frame<SourceValue> frame = frames.computeIfAbsent(use.method, _ -> analyze(use))[instructions.indexOf(use.instruction)];
+        Frame<SourceValue> frame =
+                frames.computeIfAbsent(use.method, _ -> analyze(use))[instructions.indexOf(use.instruction)];
         return frame == null
                 ? List.of()
                 : frame.getStack(frame.getStackSize() - fromTop).insns.stream()
-                        .sorted(Comparator.comparingInt(
-                                made -> made instanceof Parameter parameter ? -1 - parameter.index : instructions.indexOf(made)))
+                        .sorted(Comparator.comparingInt(made -> made instanceof Parameter parameter
+                                ? -1 - parameter.index
+                                : instructions.indexOf(made)))
                         .map(use::at)
                         .toList();
     }
@@ -179,7 +187,8 @@ final class Origins {
         if (!isProgram(read.owner)
                 || platformTypes()
                         .flatMap(type -> Stream.of(type.getDeclaredFields()))
-                        .anyMatch(field -> !Modifier.isPrivate(field.getModifiers()) && field.getName().equals(read.name))) {
+                        .anyMatch(field -> !Modifier.isPrivate(field.getModifiers())
+                                && field.getName().equals(read.name))) {
             return null;
         }
         return code.stream()
@@ -194,7 +203,9 @@ final class Origins {
 
     /** A call through an interface may enter a lambda or be a request, so only those of classes are followed. */
     private @Nullable List<Place> results(MethodInsnNode call) {
-        if (call.getOpcode() == Opcodes.INVOKEINTERFACE || !isProgram(call.owner) || isPlatforms(call.name, call.desc)) {
+        if (call.getOpcode() == Opcodes.INVOKEINTERFACE
+                || !isProgram(call.owner)
+                || isPlatforms(call.name, call.desc)) {
             return null;
         }
         return code.stream()
@@ -211,10 +222,11 @@ final class Origins {
 
     /** Two classes may name one field if they have one of the program's among the supertypes of both. */
     private boolean areRelated(String first, String second) {
-        Class<?> other = loader.apply(Type.getObjectType(second));
+        Class<?> other = load(Type.getObjectType(second), loader);
         return isProgram(first)
-                && supertypes(loader.apply(Type.getObjectType(first)))
-                        .anyMatch(type -> type.getClassLoader() instanceof ProgramLoader && type.isAssignableFrom(other));
+                && supertypes(load(Type.getObjectType(first), loader))
+                        .anyMatch(
+                                type -> type.getClassLoader() instanceof ProgramLoader && type.isAssignableFrom(other));
     }
 
     /** Says whether some class of the program inherits such a method from the platform, which may then call it or answer for it. */
@@ -228,7 +240,7 @@ final class Origins {
     private Stream<Class<?>> platformTypes() {
         if (platformTypes.isEmpty()) {
             classes.stream()
-                    .flatMap(type -> supertypes(loader.apply(Type.getObjectType(type.name))))
+                    .flatMap(type -> supertypes(load(Type.getObjectType(type.name), loader)))
                     .filter(type -> !(type.getClassLoader() instanceof ProgramLoader))
                     .forEach(platformTypes::add);
         }

@@ -42,8 +42,8 @@ record SpawnSite(
                         instructions(origins.local(use, 1))));
             } else if (isCall(TASK, use) && !ApiLibrary.isCollections(use.owner().name)) {
                 for (Place function : origins.all(use, 2)) {
-                    boolean isElsewhere =
-                            function.instruction() instanceof InvokeDynamicInsnNode && !function.method().equals(use.method());
+                    boolean isElsewhere = function.instruction() instanceof InvokeDynamicInsnNode
+                            && !function.method().equals(use.method());
                     sites.add(new SpawnSite(
                             true,
                             (isElsewhere ? function : use).location(),
@@ -66,6 +66,10 @@ record SpawnSite(
                         .anyMatch(argument -> argument instanceof Handle handle
                                 && handle.getOwner().equals(IDEM)
                                 && handle.getName().equals(name));
+    }
+
+    static boolean isSpawn(String owner, String name) {
+        return owner.equals(IDEM) && (name.equals(SPAWN) || name.equals(TASK));
     }
 
     private static boolean isCall(String name, Place use) {

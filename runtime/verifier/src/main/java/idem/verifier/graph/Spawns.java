@@ -1,21 +1,17 @@
 package idem.verifier.graph;
 
 import idem.verifier.refusal.RefusalCode;
-import java.lang.invoke.MethodType;
 import java.lang.reflect.Executable;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
-import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
-import org.objectweb.asm.tree.MethodNode;
 
 /**
  * The rules on children and tasks. They are not in the wired graph, so their interfaces are found where they are spawned. A child
@@ -35,8 +31,8 @@ public final class Spawns {
     }
 
     /** Judges each spawn and task in the reachable methods of a program's class files, as the compiler wrote them. */
-    public void judge(List<byte[]> classFiles, BiPredicate<ClassNode, MethodNode> isReached) {
-        for (SpawnSite site : SpawnSite.findIn(new Origins(classFiles, isReached, this::load))) {
+    public void judge(Origins origins) {
+        for (SpawnSite site : SpawnSite.findIn(origins)) {
             try {
                 site.functions()
                         .forEach(
@@ -147,7 +143,6 @@ public final class Spawns {
     }
 
     private Class<?> load(Type type) {
-        return MethodType.fromMethodDescriptorString("()" + type.getDescriptor(), loader)
-                .returnType();
+        return Origins.load(type, loader);
     }
 }

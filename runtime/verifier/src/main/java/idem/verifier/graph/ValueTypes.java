@@ -144,8 +144,9 @@ public final class ValueTypes {
         }
         if (type.isRecord()) {
             for (RecordComponent component : type.getRecordComponents()) {
-                Optional<Flaw> flaw =
-                        allowsErased && type.isSynthetic() ? judgeErased(component.getType()) : judge(component.getGenericType());
+                Optional<Flaw> flaw = allowsErased && type.isSynthetic()
+                        ? judgeErased(component.getType())
+                        : judge(component.getGenericType());
                 if (flaw.isPresent()) {
                     return flaw.map(found -> found.under(type.getSimpleName() + "." + component.getName() + " is a "
                             + component.getGenericType().getTypeName()));

@@ -51,7 +51,8 @@ final class LambdaClass {
     }
 
     /** Builds the class for {@code site}, which is in {@code host} at {@code line}, as a member of the nest. */
-    static ClassNode build(String name, ClassNode host, ClassNode nest, InvokeDynamicInsnNode site, int line, boolean asRecord) {
+    static ClassNode build(
+            String name, ClassNode host, ClassNode nest, InvokeDynamicInsnNode site, int line, boolean asRecord) {
         ClassNode lambda = new LambdaClass(site, line).build(name, asRecord);
         lambda.sourceFile = host.sourceFile;
         lambda.nestHostClass = nest.name;
@@ -117,7 +118,8 @@ final class LambdaClass {
             GeneratorAdapter code = begin(Opcodes.ACC_PUBLIC, name, descriptor);
             code.loadThis();
             code.loadArgs();
-            code.invokeDynamic(name, "(" + self.getDescriptor() + descriptor.substring(1), OBJECT_METHODS, arguments.toArray());
+            code.invokeDynamic(
+                    name, "(" + self.getDescriptor() + descriptor.substring(1), OBJECT_METHODS, arguments.toArray());
             end(code, descriptor);
         }
     }
