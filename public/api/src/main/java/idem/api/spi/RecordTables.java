@@ -62,16 +62,12 @@ public final class RecordTables {
         for (int row = 0; row < rows && table.next(); row++) {
             for (int at = 0; at < arrays.length; at++) {
                 Binding binding = bindings[at];
-                if (arrays[at] instanceof double[] doubles) {
-                    doubles[row] = table.number(binding.name);
-                } else if (arrays[at] instanceof int[] ints) {
-                    ints[row] = table.integer(binding.name, Integer.MIN_VALUE, Integer.MAX_VALUE);
-                } else if (arrays[at] instanceof long[] longs) {
-                    longs[row] = table.longInteger(binding.name);
-                } else if (arrays[at] instanceof Object[] values) {
-                    put(values, row, table, binding);
-                } else {
-                    Array.set(arrays[at], row, field(table, binding));
+                switch (arrays[at]) {
+                    case double[] doubles -> doubles[row] = table.number(binding.name);
+                    case long[] longs -> longs[row] = table.longInteger(binding.name);
+                    case int[] ints -> ints[row] = table.integer(binding.name, Integer.MIN_VALUE, Integer.MAX_VALUE);
+                    case Object[] values -> put(values, row, table, binding);
+                    default -> Array.set(arrays[at], row, field(table, binding));
                 }
             }
         }
