@@ -59,9 +59,9 @@ final class Buckets {
         }
     }
 
-    Rows rows(int number, int side) {
+    List<Rows> batches(int number, int side) {
         Bucket bucket = buckets.get(number);
-        return bucket == null ? Rows.none() : bucket.sides.get(side).all();
+        return bucket == null ? List.of() : bucket.sides.get(side).batches();
     }
 
     Census census(List<Ranges.Sample> samples) {

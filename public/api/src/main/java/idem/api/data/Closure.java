@@ -63,6 +63,12 @@ record Closure(Object code, List<Future<?>> futures) {
         return fill(code, values);
     }
 
+    /** Opens the closure of an {@code Optional} with a reducer. */
+    @SuppressWarnings("unchecked") // See Action.reducerOf.
+    Fn.@Nullable Binary<Object, Object, Object> openReducer() {
+        return ((Optional<Fn.Binary<Object, Object, Object>>) open()).orElse(null);
+    }
+
     private static Object replace(Object code, Replacement replacement) {
         Object replaced = replace(code, replacement, 0);
         return replaced == null ? code : replaced;

@@ -63,7 +63,7 @@ public final class Dataset<T> {
         return with(Stage.shuffle(Head.GROUP, by(key), right.by(rightKey)));
     }
 
-    /** {@return the function's result for each pair of elements with equal keys} A key's pairs come as in two nested loops, with this dataset's outside. */
+    /** {@return the function's result for each pair of elements with equal keys} A key's pairs are in the order of two nested loops, with this dataset's outside, though other keys' may come between them. */
     public <K, U, R> Dataset<R> join(
             Dataset<U> right,
             Fn<? super T, K> key,

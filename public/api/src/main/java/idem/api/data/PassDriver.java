@@ -34,6 +34,9 @@ final class PassDriver implements Driver {
         }
     }
 
+    /** The room is that of all nodes, while a bucket is on one. */
+    private static final int LARGEST_BUCKETS_IN_ROOM = 3;
+
     private final Stage last;
     private final long roomBytes;
     private List<Code> codes = List.of();
@@ -57,43 +60,41 @@ final class PassDriver implements Driver {
             stage.copiedBytes = copiedBytes((Job.Work) code.work().open());
         }
         for (int next = from; next < to; ) {
-            while (!stage.inputs.isEmpty() && (next < stage.firstHeld || next >= stage.endHeld)) {
+            if (stage.inputs.isEmpty() || (next >= stage.firstHeld && next < stage.endHeld)) {
+                int end = stage.inputs.isEmpty() ? to : Math.min(to, stage.endHeld);
+                Worker.Orders orders = ordersFor(stage, route);
+                for (Worker worker : stage.workers) {
+                    worker.emit(orders, next, end);
+                }
+                next = end;
+            } else if (isStreamed(stage, next)) {
+                stream(stage, next++, route);
+            } else {
                 load(stage, next);
             }
-            if (route != null && stage.shape.head() == Head.SAMPLE && stage.ranges == null) {
-                stage.ranges = Ranges.of(
-                        stage.samples, route.next().blocks(), route.next().head() == Head.SORT_DESCENDING);
-                stage.samples.clear();
-            }
-            int end = stage.inputs.isEmpty() ? to : Math.min(to, stage.endHeld);
-            var orders = new Worker.Orders(code.work(), code.reducer(), stage.copiedBytes, route, stage.ranges);
-            for (Worker worker : stage.workers) {
-                worker.emit(orders, next, end);
-            }
-            next = end;
         }
+    }
+
+    private Worker.Orders ordersFor(Stage stage, @Nullable Route route) {
+        if (route != null && stage.shape.head() == Head.SAMPLE && stage.ranges == null) {
+            stage.ranges = Ranges.of(stage.samples, route.next().blocks(), route.next().head() == Head.SORT_DESCENDING);
+            stage.samples.clear();
+        }
+        Code code = codes.get(stage.number);
+        return new Worker.Orders(code.work(), code.reducer(), stage.copiedBytes, route, stage.ranges);
     }
 
     /** Makes one pass, which fills as many buckets from {@code from} on as there is room for. The first tries them all. */
     private void load(Stage stage, int from) {
         long[] known = stage.bucketBytes;
-        int to = known == null ? stage.shape.blocks() : endOfPass(known, from);
-        // The stages before would only pile up their output while the workers are busy with the last pass.
-        for (Future<Boolean> cleared : clear(stage)) {
-            var _ = cleared.get();
-        }
+        int to = known == null ? stage.shape.blocks() : endOfPass(stage, known, from);
+        awaitEmpty(stage);
         List<Future<Buckets.Census>> censuses = new ArrayList<>();
         for (Worker worker : stage.workers) {
             worker.load(codes.get(stage.inputs.getFirst().number).reducer(), from, to, known == null, roomBytes);
             censuses.add(worker.census());
         }
-        for (Stage input : stage.inputs) {
-            emit(
-                    input,
-                    stage.shape.firstFed(from),
-                    stage.shape.endFed(to, input.shape.blocks()),
-                    new Route(stage.shape, from, to));
-        }
+        feed(stage, from, to);
         long[] bytes = known == null ? new long[to] : known;
         for (Future<Buckets.Census> reply : censuses) {
             Buckets.Census census = reply.get();
@@ -113,12 +114,44 @@ final class PassDriver implements Driver {
         }
     }
 
-    private int endOfPass(long[] bucketBytes, int from) {
+    /** Makes a pass for one bucket of a join that is too large for one worker to hold. */
+    private void stream(Stage stage, int bucket, @Nullable Route route) {
+        awaitEmpty(stage);
+        for (Worker worker : stage.workers) {
+            worker.stream(ordersFor(stage, route), bucket);
+        }
+        feed(stage, bucket, bucket + 1);
+    }
+
+    /** The right side goes first, as the workers expect. */
+    private void feed(Stage stage, int from, int to) {
+        Shape shape = stage.shape;
+        for (Stage input : stage.inputs.reversed()) {
+            emit(input, shape.firstFed(from), shape.endFed(to, input.shape.blocks()), new Route(shape, from, to));
+        }
+    }
+
+    private boolean isStreamed(Stage stage, int bucket) {
+        return stage.shape.head().isJoin()
+                && stage.bucketBytes != null
+                && stage.bucketBytes[bucket] > roomBytes / LARGEST_BUCKETS_IN_ROOM;
+    }
+
+    private int endOfPass(Stage stage, long[] bucketBytes, int from) {
         int to = from + 1;
-        for (long bytes = bucketBytes[from]; to < bucketBytes.length && bytes + bucketBytes[to] <= roomBytes; to++) {
+        for (long bytes = bucketBytes[from];
+                to < bucketBytes.length && bytes + bucketBytes[to] <= roomBytes && !isStreamed(stage, to);
+                to++) {
             bytes += bucketBytes[to];
         }
         return to;
+    }
+
+    /** The stages before would only pile up their output while the workers are busy with the last pass. */
+    private static void awaitEmpty(Stage stage) {
+        for (Future<Boolean> cleared : clear(stage)) {
+            var _ = cleared.get();
+        }
     }
 
     /** Frees a stage whose rows will not be asked for again, and so all those before it. */
@@ -131,6 +164,7 @@ final class PassDriver implements Driver {
 
     private static List<Future<Boolean>> clear(Stage stage) {
         List<Future<Boolean>> cleared = new ArrayList<>();
+        stage.endHeld = 0;
         if (stage.bucketBytes != null) {
             for (Worker worker : stage.workers) {
                 cleared.add(worker.clear());

@@ -40,10 +40,18 @@ final class Pile {
         return packedBytes + looseBytes;
     }
 
-    /** Returns all the rows, and keeps them. */
+    boolean reduces() {
+        return reducer != null;
+    }
+
     Rows all() {
+        return Rows.concat(batches());
+    }
+
+    /** Returns all the rows, and keeps them. */
+    List<Rows> batches() {
         pack();
-        return Rows.concat(packed);
+        return packed;
     }
 
     private void pack() {

@@ -31,7 +31,7 @@ final class RowCollector implements Collector, Selective {
     @Override
     @SuppressWarnings("unchecked") // See Collector.
     public Future<Object> collect(Closure reducer, Closure finish) {
-        pile = new Pile(StageWorker.reducerOf(reducer));
+        pile = new Pile(reducer.openReducer());
         feed.serve(0, feed.blocks);
         List<Object> elements =
                 new ArrayList<>(Arrays.asList(Columns.values(pile.all().values())));

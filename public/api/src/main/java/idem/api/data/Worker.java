@@ -24,6 +24,9 @@ interface Worker extends Inlet {
 
     Future<Buckets.Census> census();
 
+    /** Takes one bucket of a join, and works on its left rows as they come. */
+    void stream(Orders orders, int bucket);
+
     /** Works on its blocks from {@code from} up to {@code to}. */
     void emit(Orders orders, int from, int to);
 

@@ -190,6 +190,18 @@ final class Claims {
         }
     }
 
+    /** Gives a join's sum, and a number that shows its order and its brackets. */
+    public static final class HotJoin extends OnClaims {
+        record Brief(int id, int policy) {}
+
+        @Override
+        void describe(Pipeline data, Dataset<Claim> claims, Dataset<Policy> policies) {
+            publish(data, "both", data.read("claims", Brief.class)
+                    .join(policies, Brief::policy, Policy::policy, (claim, policy) -> List.of(claim.id * policy.limit, (long) claim.id))
+                    .reduce(List.of(0L, 0L), (first, second) -> List.of(first.getFirst() + second.getFirst(), bracket(first.getLast(), second.getLast()))));
+        }
+    }
+
     static long bracket(long first, long second) {
         return Long.rotateLeft(first * 31 + 7, 13) ^ (second * 0x9E3779B97F4A7C15L + 1);
     }

@@ -121,7 +121,7 @@ class CollectionsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"4, 1000000000, 8", "2, 14000, 3"})
+    @CsvSource({"4, 1000000000, 8", "2, 9000, 3"})
     void aChainOfShufflesSurvivesFaults(int workers, long memoryBytes, int schedules) {
         Claims tables = new Claims(120);
         Subject subject = new Workload(
@@ -130,6 +130,7 @@ class CollectionsTest {
 
         assertThat(subject.outcome().reportWithTraces()).isEmpty();
         assertThat(new String(subject.results().get("totals.csv"), UTF_8)).isEqualTo(chained(tables));
+        assertThat(subject.outcome().requestsByMethod().containsKey("Worker.stream")).isEqualTo(memoryBytes < 1_000_000);
         assertThat(Campaign.run(subject, 0, schedules, 2).failures()).isEmpty();
     }
 
@@ -142,13 +143,22 @@ class CollectionsTest {
         assertThat(Simulation.runWithRoundTrips(subject).violations()).isEmpty();
     }
 
-    /** The hot key's pairs are more than one task takes, and the table has several row groups. */
+    /** The hot key has more than one segment of rows, and the table has several row groups. */
     @Test
-    void aHotKeyIsJoinedInParts() {
-        Claims tables = new Claims(200_000);
-        assertThat(rehearse(Claims.Chain.class, tables.input(8, PLENTY, 1, ".parquet"))
-                        .text("totals.csv"))
-                .isEqualTo(chained(tables));
+    void aHotKeyIsJoinedAlikeWhetherItIsHeldOrStreamed() {
+        Claims tables = new Claims(1_100_000);
+        Map<Integer, Long> limits = new HashMap<>();
+        tables.policies.forEach(policy -> limits.merge(policy.policy(), policy.limit(), Long::sum));
+        long sum = 0;
+        for (Claim claim : tables.claims) {
+            sum += claim.id() * limits.getOrDefault(claim.policy(), 0L);
+        }
+        Rehearsal held = rehearse(Claims.HotJoin.class, tables.input(8, PLENTY, 1, ".parquet"));
+        Rehearsal streamed = rehearse(Claims.HotJoin.class, tables.input(3, 20 << 20, 3, ".parquet"));
+
+        assertThat(held.text("both")).startsWith("[" + sum + ", ").isEqualTo(streamed.text("both"));
+        assertThat(held.outcome().requestsByMethod()).doesNotContainKey("Worker.stream");
+        assertThat(streamed.outcome().requestsByMethod()).containsKey("Worker.stream");
     }
 
     private static String chained(Claims tables) {

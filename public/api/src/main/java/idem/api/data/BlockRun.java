@@ -1,0 +1,135 @@
+package idem.api.data;
+
+import idem.api.Future;
+import idem.api.Idem;
+import idem.api.RequestFailedException;
+import idem.api.spi.Misuse;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has tasks work on one block, and sends on what they return. A join takes its left rows a <em>segment</em> at a time, so a hot
+ * key's rows need not be in memory together.
+ */
+final class BlockRun {
+    /** Tasks are started ahead, so that idle cores can take them, until they hold this much or are so many. */
+    private static final long AHEAD_BYTES = 8 << 20;
+
+    private static final int MOST_TASKS_AHEAD = 64;
+
+    /** A block's output is sent on in several batches if it is larger. */
+    private static final long BATCH_BYTES = 16 << 20;
+
+    /** A bucket without a hot key is seldom larger. */
+    private static final int SEGMENT_ROWS = 1 << 19;
+
+    private final Shape stage;
+    private final int block;
+    private final Worker.Orders orders;
+    private final List<Inlet> receivers;
+    private final Rows right;
+    private final int segmentRows;
+    private final List<Rows> pending = new ArrayList<>();
+    private long pendingRows;
+    private Pile output;
+
+    BlockRun(
+            Shape stage,
+            int block,
+            Worker.Orders orders,
+            Fn.@Nullable Binary<Object, Object, Object> reducer,
+            List<Inlet> receivers,
+            Rows right) {
+        this.stage = stage;
+        this.block = block;
+        this.orders = orders;
+        this.receivers = receivers;
+        this.right = right.sortedByPlace();
+        segmentRows = stage.head().isJoin() ? Math.max(SEGMENT_ROWS, right.count()) : Integer.MAX_VALUE;
+        output = new Pile(reducer);
+    }
+
+    /** Takes the block's next rows. How they are divided among calls makes no difference. */
+    void add(Rows rows) {
+        for (int from = 0; from < rows.count(); ) {
+            int to = (int) Math.min(rows.count(), from + segmentRows - pendingRows);
+            pending.add(rows.slice(from, to));
+            pendingRows += to - from;
+            from = to;
+            if (pendingRows == segmentRows) {
+                compute(takePending());
+            }
+        }
+    }
+
+    void finish() {
+        Ranges ranges = orders.ranges();
+        if (ranges == null) {
+            compute(takePending());
+        } else {
+            output.add(ranges.place(takePending(), block));
+        }
+        send(output.all(), true);
+    }
+
+    private Rows takePending() {
+        Rows rows = Rows.concat(pending);
+        pending.clear();
+        pendingRows = 0;
+        return stage.head().isHashed() ? rows.sortedByPlace() : rows;
+    }
+
+    private void compute(Rows left) {
+        List<Cuts.Cut> cuts = Cuts.of(stage, left, right, orders.copiedBytes());
+        long taskBytes = 1 + orders.copiedBytes() + (left.bytes() + right.bytes()) / Math.max(1, cuts.size());
+        int ahead = Math.clamp(AHEAD_BYTES / taskBytes, 1, MOST_TASKS_AHEAD);
+        Deque<Future<Rows>> running = new ArrayDeque<>();
+        for (int started = 0; started < cuts.size() || !running.isEmpty(); ) {
+            for (; started < cuts.size() && running.size() < ahead; started++) {
+                Cuts.Cut cut = cuts.get(started);
+                running.add(start(orders.work(), left.slice(cut.from(), cut.to()), right.slice(cut.rightFrom(), cut.rightTo())));
+            }
+            output.add(outputOf(running.remove()));
+            if (!output.reduces() && output.bytes() > BATCH_BYTES) {
+                send(output.all(), false);
+                output = new Pile(null);
+            }
+        }
+    }
+
+    /** The values go nowhere but into the argument, so the check lets a node's workers share one copy of each. */
+    private static Future<Rows> start(Closure work, Rows left, Rows right) {
+        List<Object> captured = new ArrayList<>();
+        for (Future<?> future : work.futures()) {
+            captured.add(future.get());
+        }
+        return Idem.task(Job::compute, new Job(work.code(), captured, left, right));
+    }
+
+    private static Rows outputOf(Future<Rows> task) {
+        try {
+            return task.get();
+        } catch (RequestFailedException failure) {
+            if (failure.detail().equals(Misuse.notAValue().getMessage())) {
+                throw new IllegalArgumentException(failure.detail() + ", so make each element, key and container of a dataset"
+                        + " a number, a string or an enum, or a record, array or collection of those");
+            }
+            throw failure;
+        }
+    }
+
+    private void send(Rows rows, boolean endsBlock) {
+        Route route = orders.route();
+        if (route == null) {
+            receivers.getFirst().take(rows, 0, endsBlock);
+            return;
+        } else if (route.next().head() == Head.SAMPLE) {
+            Arrays.fill(rows.places(), block);
+        }
+        route.send(rows, endsBlock, receivers);
+    }
+}
