@@ -91,7 +91,8 @@ final class BlockRun {
         for (int started = 0; started < cuts.size() || !running.isEmpty(); ) {
             for (; started < cuts.size() && running.size() < ahead; started++) {
                 Cuts.Cut cut = cuts.get(started);
-                running.add(start(orders.work(), left.slice(cut.from(), cut.to()), right.slice(cut.rightFrom(), cut.rightTo())));
+                running.add(start(
+                        orders.work(), left.slice(cut.from(), cut.to()), right.slice(cut.rightFrom(), cut.rightTo())));
             }
             output.add(outputOf(running.remove()));
             if (!output.reduces() && output.bytes() > BATCH_BYTES) {
@@ -115,8 +116,9 @@ final class BlockRun {
             return task.get();
         } catch (RequestFailedException failure) {
             if (failure.detail().equals(Misuse.notAValue().getMessage())) {
-                throw new IllegalArgumentException(failure.detail() + ", so make each element, key and container of a dataset"
-                        + " a number, a string or an enum, or a record, array or collection of those");
+                throw new IllegalArgumentException(
+                        failure.detail() + ", so make each element, key and container of a dataset"
+                                + " a number, a string or an enum, or a record, array or collection of those");
             }
             throw failure;
         }

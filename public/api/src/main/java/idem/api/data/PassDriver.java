@@ -77,7 +77,8 @@ final class PassDriver implements Driver {
 
     private Worker.Orders ordersFor(Stage stage, @Nullable Route route) {
         if (route != null && stage.shape.head() == Head.SAMPLE && stage.ranges == null) {
-            stage.ranges = Ranges.of(stage.samples, route.next().blocks(), route.next().head() == Head.SORT_DESCENDING);
+            stage.ranges =
+                    Ranges.of(stage.samples, route.next().blocks(), route.next().head() == Head.SORT_DESCENDING);
             stage.samples.clear();
         }
         Code code = codes.get(stage.number);

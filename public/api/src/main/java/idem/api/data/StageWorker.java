@@ -59,7 +59,13 @@ final class StageWorker implements Worker, Selective {
         serve(RIGHT, bucket, bucket + 1);
         BlockRun run = stage.firstOf(index, bucket) != bucket
                 ? null
-                : new BlockRun(stage, bucket, orders, orders.reducer().openReducer(), receivers, Rows.concat(held.batches(bucket, RIGHT)));
+                : new BlockRun(
+                        stage,
+                        bucket,
+                        orders,
+                        orders.reducer().openReducer(),
+                        receivers,
+                        Rows.concat(held.batches(bucket, RIGHT)));
         streamed = run;
         serve(LEFT, bucket, bucket + 1);
         streamed = null;

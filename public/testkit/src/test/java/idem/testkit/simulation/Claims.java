@@ -196,9 +196,20 @@ final class Claims {
 
         @Override
         void describe(Pipeline data, Dataset<Claim> claims, Dataset<Policy> policies) {
-            publish(data, "both", data.read("claims", Brief.class)
-                    .join(policies, Brief::policy, Policy::policy, (claim, policy) -> List.of(claim.id * policy.limit, (long) claim.id))
-                    .reduce(List.of(0L, 0L), (first, second) -> List.of(first.getFirst() + second.getFirst(), bracket(first.getLast(), second.getLast()))));
+            publish(
+                    data,
+                    "both",
+                    data.read("claims", Brief.class)
+                            .join(
+                                    policies,
+                                    Brief::policy,
+                                    Policy::policy,
+                                    (claim, policy) -> List.of(claim.id * policy.limit, (long) claim.id))
+                            .reduce(
+                                    List.of(0L, 0L),
+                                    (first, second) -> List.of(
+                                            first.getFirst() + second.getFirst(),
+                                            bracket(first.getLast(), second.getLast()))));
         }
     }
 

@@ -130,7 +130,8 @@ class CollectionsTest {
 
         assertThat(subject.outcome().reportWithTraces()).isEmpty();
         assertThat(new String(subject.results().get("totals.csv"), UTF_8)).isEqualTo(chained(tables));
-        assertThat(subject.outcome().requestsByMethod().containsKey("Worker.stream")).isEqualTo(memoryBytes < 1_000_000);
+        assertThat(subject.outcome().requestsByMethod().containsKey("Worker.stream"))
+                .isEqualTo(memoryBytes < 1_000_000);
         assertThat(Campaign.run(subject, 0, schedules, 2).failures()).isEmpty();
     }
 
