@@ -15,6 +15,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [oasis-in-batches](oasis-in-batches.md): why the first `oasis` sent 64 events in a request.
 - [oasis-as-tasks](oasis-as-tasks.md): why `oasis` now runs batches of events as tasks over flat arrays, and what it costs.
 - [oasis-beyond-its-documents](oasis-beyond-its-documents.md): what Oasis's documents leave out, and how each such rule was settled.
+- [oasis-follows-a-runs-folder](oasis-follows-a-runs-folder.md): where a run of Oasis leaves its options, and which defaults differ.
 - [where-an-exception-came-from](where-an-exception-came-from.md): whole stacks from suspended frames, and following a failure across futures.
 - [program-logs](program-logs.md): why nodes keep logs beside the protocol, and how printing is kept from changing a result.
 - [groups-are-program-code](groups-are-program-code.md): how a class of the API can wait.
