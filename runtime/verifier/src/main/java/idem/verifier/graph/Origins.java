@@ -83,8 +83,15 @@ public final class Origins {
             new ClassReader(classFile).accept(owner, ClassReader.SKIP_FRAMES);
             classes.add(owner);
             for (MethodNode method : owner.methods) {
-                if (isReached.test(owner, method)) {
-                    method.instructions.forEach(instruction -> code.add(new Place(owner, method, instruction)));
+                boolean isLive = isReached.test(owner, method);
+                for (AbstractInsnNode instruction : method.instructions) {
+                    var place = new Place(owner, method, instruction);
+                    if (isLive) {
+                        code.add(place);
+                    } else if (instruction instanceof MethodInsnNode call && SpawnSite.isSpawn(call.owner, call.name)) {
+                        // This throws if the method is corrupt, which may be why nothing reaches it.
+                        var _ = analyze(place);
+                    }
                 }
             }
         }
