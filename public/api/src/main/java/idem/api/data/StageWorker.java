@@ -1,0 +1,128 @@
+package idem.api.data;
+
+import idem.api.Future;
+import idem.api.Selective;
+import idem.api.Sender;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One of the objects of a stage. It reads or is sent its blocks, and has a {@link BlockRun} work on each. */
+final class StageWorker implements Worker, Selective {
+    private static final int LEFT = 0;
+    private static final int RIGHT = 1;
+
+    private final Shape stage;
+    private final int index;
+    private final Sender driver;
+    private final List<Source> sources;
+    private final List<Feed> feeds;
+    private final List<Inlet> receivers;
+    private final List<Ranges.Sample> samples = new ArrayList<>();
+    private @Nullable Buckets buckets;
+
+    /** Null unless left rows are being joined as they come. */
+    private @Nullable BlockRun streamed;
+
+    private boolean isSampling;
+    private int side;
+
+    /** Has {@code sources} for its own blocks if the stage is a first one, and otherwise one or two {@code feeds}. */
+    StageWorker(Shape stage, int index, Sender driver, List<Source> sources, List<Feed> feeds, List<Inlet> receivers) {
+        this.stage = stage;
+        this.index = index;
+        this.driver = driver;
+        this.sources = sources;
+        this.feeds = feeds;
+        this.receivers = receivers;
+    }
+
+    @Override
+    public Sender nextSender() {
+        return driver;
+    }
+
+    @Override
+    public void load(Closure reducer, int from, int to, boolean isFirst, long roomBytes) {
+        buckets = new Buckets(stage, reducer.openReducer(), isFirst ? roomBytes : Long.MAX_VALUE);
+        isSampling = isFirst && stage.head() == Head.SAMPLE;
+        for (int each = feeds.size() - 1; each >= LEFT; each--) {
+            serve(each, from, to);
+        }
+    }
+
+    @Override
+    public void stream(Orders orders, int bucket) {
+        var held = new Buckets(stage, null, Long.MAX_VALUE);
+        buckets = held;
+        serve(RIGHT, bucket, bucket + 1);
+        BlockRun run = stage.firstOf(index, bucket) != bucket
+                ? null
+                : new BlockRun(
+                        stage,
+                        bucket,
+                        orders,
+                        orders.reducer().openReducer(),
+                        receivers,
+                        Rows.concat(held.batches(bucket, RIGHT)));
+        streamed = run;
+        serve(LEFT, bucket, bucket + 1);
+        streamed = null;
+        if (run != null) {
+            run.finish();
+        }
+    }
+
+    @Override
+    public void take(Rows rows, long batchBytes, boolean endsBlock) {
+        Feed feed = feeds.get(side);
+        if (isSampling) {
+            Ranges.sample(rows, feed.block(), samples);
+        }
+        if (streamed == null) {
+            Objects.requireNonNull(buckets).add(side, rows, batchBytes);
+        } else {
+            streamed.add(rows);
+        }
+        feed.took(endsBlock);
+    }
+
+    @Override
+    public Future<Buckets.Census> census() {
+        var census = Objects.requireNonNull(buckets).census(new ArrayList<>(samples));
+        samples.clear();
+        return Future.of(census);
+    }
+
+    @Override
+    public void emit(Orders orders, int from, int to) {
+        Fn.Binary<Object, Object, Object> reducer = orders.reducer().openReducer();
+        for (int block = stage.firstOf(index, from); block < to; block += stage.workers()) {
+            var run = new BlockRun(stage, block, orders, reducer, receivers, Rows.concat(batches(block, RIGHT)));
+            for (Rows batch : batches(block, LEFT)) {
+                run.add(batch);
+            }
+            run.finish();
+        }
+    }
+
+    @Override
+    public Future<Boolean> clear() {
+        buckets = null;
+        return Future.of(true);
+    }
+
+    private void serve(int ofSide, int from, int to) {
+        side = ofSide;
+        Feed feed = feeds.get(side);
+        feed.serve(stage.firstFed(from), stage.endFed(to, feed.blocks));
+    }
+
+    private List<Rows> batches(int block, int ofSide) {
+        if (buckets != null) {
+            return buckets.batches(block, ofSide);
+        }
+        return ofSide == LEFT ? List.of(sources.get(block / stage.workers()).read()) : List.of();
+    }
+}
