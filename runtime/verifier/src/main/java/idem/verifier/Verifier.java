@@ -7,6 +7,7 @@ import idem.verifier.code.CheckedCode;
 import idem.verifier.code.CodeCheck;
 import idem.verifier.graph.Interfaces;
 import idem.verifier.graph.Node;
+import idem.verifier.graph.Origins;
 import idem.verifier.graph.Publishers;
 import idem.verifier.graph.Senders;
 import idem.verifier.graph.SentTrees;
@@ -118,13 +119,13 @@ public final class Verifier {
     }
 
     private void judgeSpawns(CheckedCode code, ProgramLoader loader, Interfaces interfaces) {
-        Spawns spawns = new Spawns(loader, interfaces);
         List<byte[]> classFiles = code.classes().keySet().stream()
                 .map(source::classFile)
                 .filter(Objects::nonNull)
                 .toList();
-        classFiles.forEach(classFile -> spawns.judge(classFile, code::reaches));
-        classFiles.forEach(classFile -> SentTrees.judge(classFile, code::reaches, interfaces));
+        var origins = new Origins(classFiles, code::reaches, loader);
+        new Spawns(loader, interfaces).judge(origins);
+        SentTrees.judge(origins, interfaces);
     }
 
     private CheckedProgram checkAll() {

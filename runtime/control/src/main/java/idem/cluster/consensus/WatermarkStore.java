@@ -63,7 +63,7 @@ public final class WatermarkStore {
         retryAtNs = loop.nanoTime();
         memoDueNs = retryAtNs;
         latest = new AtomicReference<>(synced);
-        progress = new ProgressNote(disk, this::drawsUpTo);
+        progress = new ProgressNote(disk, this::drawsUpTo, memo.progress(), this::remember);
         NotedProgress noted = progress.inherited().note();
         if (drawsUpTo(synced).isEmpty()
                 && noted.mark().draw() == synced.draw()
@@ -166,16 +166,23 @@ public final class WatermarkStore {
         }
     }
 
-    /** Takes the leaders that a replica has applied. It writes the memo once for each new leader. */
+    /** Takes the leaders that a replica has applied. It adds them to the memo once for each new leader, and never moves its mark back. */
     void noteLeaders(LeaderHistory applied) throws IOException {
         synchronized (noting) {
-            CommitWatermark now = synced;
-            CommitWatermark noted = memo.mark();
-            if (applied.latestDraw() == now.draw()
-                    && (noted == null || noted.draw() != now.draw())
+            CommitWatermark noted = memo.progress().mark();
+            CommitWatermark later = noted.log().isBefore(synced.log()) ? synced : noted;
+            if (later.draw() != 0
+                    && applied.latestDraw() == later.draw()
+                    && memo.at(later).lineage() == null
                     && !contradicts(applied)) {
-                keepMemo(new RestartMarker(growth, now, applied));
+                keepMemo(new RestartMarker(growth, later, applied));
             }
+        }
+    }
+
+    private void remember(CommitWatermark noted) throws IOException {
+        synchronized (noting) {
+            keepMemo(memo.at(noted).with(growth));
         }
     }
 

@@ -70,7 +70,7 @@ public final class ClientMemory {
     }
 
     /** Must come before the leader is asked, so that a sound cluster is never behind what this returns. */
-    synchronized List<LedgerPosition> read() {
+    public synchronized List<LedgerPosition> read() {
         return Stream.concat(unwritten.stream(), written().stream()).distinct().toList();
     }
 

@@ -1,21 +1,17 @@
 package idem.verifier.graph;
 
 import idem.verifier.refusal.RefusalCode;
-import java.lang.invoke.MethodType;
 import java.lang.reflect.Executable;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
-import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
-import org.objectweb.asm.tree.MethodNode;
 
 /**
  * The rules on children and tasks. They are not in the wired graph, so their interfaces are found where they are spawned. A child
@@ -34,9 +30,9 @@ public final class Spawns {
         this.interfaces = interfaces;
     }
 
-    /** Judges each spawn and task in the reachable methods of a class file, as the compiler wrote it. */
-    public void judge(byte[] classFile, BiPredicate<ClassNode, MethodNode> isReached) {
-        for (SpawnSite site : SpawnSite.findIn(classFile, isReached)) {
+    /** Judges each spawn and task in the reachable methods of a program's class files, as the compiler wrote them. */
+    public void judge(Origins origins) {
+        for (SpawnSite site : SpawnSite.findIn(origins)) {
             try {
                 site.functions()
                         .forEach(
@@ -99,8 +95,8 @@ public final class Spawns {
                     RefusalCode.LEAKED_REFERENCE,
                     site.location(),
                     "a task's function may carry its caller's variables, and so its references and mutable data",
-                    "write a method reference such as Job::run, or a lambda that uses only its parameter, in the call"
-                            + " of Idem.task; pass everything else in the argument");
+                    "give Idem.task a method reference such as Job::run, or a lambda that uses only its parameter, directly"
+                            + " or through parameters and fields; pass everything else in the argument");
         } else {
             judgeArgument(site, lambda, "the argument of a task");
             flawOfErased(load(((Type) lambda.bsmArgs[2]).getReturnType()))
@@ -147,7 +143,6 @@ public final class Spawns {
     }
 
     private Class<?> load(Type type) {
-        return MethodType.fromMethodDescriptorString("()" + type.getDescriptor(), loader)
-                .returnType();
+        return Origins.load(type, loader);
     }
 }
