@@ -18,7 +18,7 @@ class BlockedLogTest {
     public static final class Gagged {
         public static void main(String[] arguments) throws InterruptedException {
             var _ = Thread.ofPlatform().daemon().start(Gagged::fillThePipe).join(Duration.ofMillis(500));
-            NodeMain.main(new String[] {arguments[0], "0", "1", "false", Lifetime.TIED.name()});
+            NodeMain.main(new String[] {arguments[0], "0", "1", "false", Lifetime.TIED.name(), "true"});
         }
 
         private static void fillThePipe() {

@@ -59,7 +59,7 @@ class DisabledClassTest {
                 }
             }
             System.out.println(READY);
-            NodeMain.main(new String[] {arguments[0], "0", "1", "false", Lifetime.TIED.name()});
+            NodeMain.main(new String[] {arguments[0], "0", "1", "false", Lifetime.TIED.name(), "true"});
         }
 
         @SuppressWarnings("InfiniteRecursion")
@@ -82,7 +82,7 @@ class DisabledClassTest {
             if (System.getProperty("idem.lastLife") == null) {
                 Thread.ofPlatform().start(new FutureTask<>(() -> starveOnce(Path.of(arguments[0], SERVING))));
             }
-            NodeMain.main(new String[] {arguments[0], "0", "1", "false", Lifetime.TIED.name()});
+            NodeMain.main(new String[] {arguments[0], "0", "1", "false", Lifetime.TIED.name(), "true"});
         }
 
         private static boolean starveOnce(Path sign) throws Exception {

@@ -49,7 +49,7 @@ class SelfRestartTest {
                         lockTheReplica(NodeFiles.of(cluster, 0).data());
                 }
             }
-            NodeMain.main(new String[] {arguments[0], "0", "1", "false", Lifetime.TIED.name()});
+            NodeMain.main(new String[] {arguments[0], "0", "1", "false", Lifetime.TIED.name(), "true"});
         }
 
         private static void eatTheHeapOnce(Path listening) {
