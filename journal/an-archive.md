@@ -9,6 +9,8 @@ beside the programs that it runs. So clients archive, and `idem archive` sweeps 
 Inputs are stored by hash, since a nightly run's input is mostly last night's. Results are stored by name, since they are what other tools read.
 
 ## The library
+[Amazon's SDK has since replaced it](confirmed-writes-to-s3.md).
+
 `aws-lightweight-client-java` is one small jar with no dependencies, and we give it its endpoint and keys. Amazon's SDK and MinIO's were not tried: each brings many jars, which every command and node would have on its class path.
 The library signs requests and parses XML. We use neither of two other parts, after reading them:
 
