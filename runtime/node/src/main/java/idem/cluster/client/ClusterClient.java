@@ -1,6 +1,7 @@
 package idem.cluster.client;
 
 import idem.cluster.ledger.Checks;
+import idem.cluster.ledger.Deletions;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.RunOptions;
@@ -119,6 +120,16 @@ public final class ClusterClient implements AutoCloseable {
     /** From now on, believes only what a witness vouches for. One that can't be reached counts as an outage. */
     public void consult(Witness witness) {
         line.consult(witness);
+    }
+
+    /** From now on, refuses a cluster that is behind what the {@code memory} holds, and keeps that up to date before any call returns. */
+    public void rememberIn(ClientMemory memory) {
+        line.rememberIn(memory);
+    }
+
+    /** If the cluster is behind the memory, says so, and from now on answers for it all the same, without noting anything of it. */
+    public Optional<String> acceptIfBehind() {
+        return line.acceptIfBehind();
     }
 
     /** Tells a listener of every status that this client gets. */
@@ -355,7 +366,12 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Has runs deleted once they have been over for so long, or with zero never. */
     public void retain(Duration time, boolean awaitsArchive) {
-        line.ask(new Request.Retain(time.toMillis(), awaitsArchive, line.newCommandId()), Reply.Done.class);
+        retain(time, awaitsArchive, Deletions.NOT_SUSPENDED);
+    }
+
+    /** Does the same, and lets runs be deleted again if the {@link ClusterStatus#suspension} is still the one that this {@code confirms}. */
+    public void retain(Duration time, boolean awaitsArchive, long confirms) {
+        line.ask(new Request.Retain(time.toMillis(), awaitsArchive, confirms, line.newCommandId()), Reply.Done.class);
     }
 
     /** Tells a retention rule that awaits the cluster's archive which runs are whole there. See {@link Request.Archived}. */

@@ -32,6 +32,7 @@ public final class DeletionHandler {
     private final Term term;
     private final VoterIndexes indexes;
     private final RunPorts ports;
+    private CompletableFuture<?> suspension = CompletableFuture.completedFuture(true);
     private long countedUntilMs;
     private long searchedVersion;
     private Tombstones repeated = Tombstones.NONE;
@@ -117,7 +118,21 @@ public final class DeletionHandler {
                                 asked.keepMs(),
                                 asked.awaitsArchive()
                                         || (now.rule().awaitsArchive()
-                                                && !now.safeguards().archive().isSet())))))
+                                                && !now.safeguards().archive().isSet()),
+                                asked.confirms()))))
+                .thenApply(_ -> new Reply.Done());
+    }
+
+    /** A client has seen a later state, which may have had a hold. Any reader could make that up, so nothing else follows from it. */
+    public void suspendOnAClientsWord(Ledger ledger) {
+        if (!ledger.deletions().areSuspended() && suspension.isDone()) {
+            LOG.warn("a client has seen a later state than this cluster's, so deletions are suspended");
+            suspension = suspend();
+        }
+    }
+
+    public CompletableFuture<Reply> suspend() {
+        return term.commit(new Entry.SuspendDeletions(term.loop().random().nextLong() | 1))
                 .thenApply(_ -> new Reply.Done());
     }
 
@@ -147,8 +162,7 @@ public final class DeletionHandler {
         RetentionRule rule = ledger.deletions().rule();
         long elapsedMs = nowMs - countedUntilMs;
         boolean knowsArchive = ledger.deletions().safeguards().archive().isSet();
-        // What was reported before the cluster knew its archive may be in any other.
-        if (!rule.isOn() || (rule.awaitsArchive() && !knowsArchive)) {
+        if (!ledger.deletions().ruleRuns()) {
             countedUntilMs = nowMs;
         } else if (elapsedMs
                 >= Math.clamp(rule.keepMs() / STEPS_PER_PERIOD, SHORTEST_STEP.toMillis(), LONGEST_STEP.toMillis())) {
