@@ -90,3 +90,9 @@ Deletions are left out on purpose. Every reader may write to the witness, and a 
 Both are deleted. Each disk now names every old hold that its index has, as a member of the set of holds, and only a release by name lifts it. A run that was released and deleted can thus come back held, and is listed.
 
 The fix for an erased worker's key is the one that was once undone: `Roster.forget` keeps the record of a worker that knew more than the ledger. The entry has a flag for that, since one voter may replay an old log while another has a snapshot.
+
+## How it was checked
+
+With each of the fixes for the suspension, the memo, the fence, the witness's holds, old holds in the index and the erased worker taken out, its tests failed.
+The audits `recovered_apart`, `interrupted_recovery` and `deleted_runs` broke no promise on real processes, with one seed each. The first now also requires that the recovery behind its partition is refused until the others are named.
+A first run of it broke D7, since it was started without `--own-folders`, which the suite gives it: the shared folder told the old side's client of the recovery, and that client was rightly turned away.

@@ -81,6 +81,7 @@ class RestoredClusterTest {
 
         Backups.restore(folder.resolve("backup"), cluster);
         Backups.becomeANewClient(cluster);
+        Backups.reboot(cluster);
 
         assertThat(idem(0, "cluster", "up").err()).contains("after a restore", "idem cluster recover");
     }
