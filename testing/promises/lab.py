@@ -102,6 +102,7 @@ class Lab:
     def __init__(self, scratch, heap="500m", cores=1, jit=False, app=None, own_disks=False, open_files=None, unlike=False, hosts=None,
                  own_folders=False, node_options=lambda node: [], init_options=(), archived=False):
         self.aliases = {}  # The build from which each other one was made.
+        self.throttles = {}  # Of the nodes whose machines are at times sick.
         self.builds = {}  # The command of each node or client that does not use self.idem.
         self.node_options, self.init_options, self.archive = node_options, list(init_options), f"{scratch}/archive"
         if archived:
@@ -295,6 +296,12 @@ class Lab:
                  "MACHINE_STATE": f"{self.dir}/machine{node}"})
 
     def signal(self, node, number):
+        if node in self.throttles:
+            self.throttles[node].signal(number)
+        else:
+            self.signal_directly(node, number)
+
+    def signal_directly(self, node, number):
         try:
             os.killpg(self.nodes[node].pid, number)
         except (KeyError, ProcessLookupError):

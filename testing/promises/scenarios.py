@@ -2,6 +2,7 @@
 import contextlib, glob, os, random, resource, shutil, signal, socket, ssl, subprocess, time, urllib.error, urllib.request
 import lab as labs
 from access import Access
+from ailing import Ailing
 from archiving import Archiving
 from bundled import Bundled
 from clients import ENDLESS, UNDETERMINED
@@ -22,8 +23,8 @@ from upgrading import Upgrading
 KINDS_OF_FILE = "index", "log_*", "identity*", "mark*", "vote*", "raft-meta*"
 
 
-class Scenarios(Faults, Access, Archiving, Bundled, Dealing, Deleting, Expecting, Keeping, Leftovers, Operating, Programming, Queueing,
-                Recomputing, Renting, Upgrading):
+class Scenarios(Faults, Access, Ailing, Archiving, Bundled, Dealing, Deleting, Expecting, Keeping, Leftovers, Operating, Programming,
+                Queueing, Recomputing, Renting, Upgrading):
     def voters(self):
         return self.having(lambda n: n["role"] != "worker")
 
@@ -722,7 +723,7 @@ SCENARIOS = {"storm": (5, None, {}), "back_to_back": (5, None, {}), "grow": (7, 
              "queued_runs": (3, None, {}), "backlog": (3, None, {}), "trimmed": (7, None, {}), "restored_in_part": (8, None, {}),
              "restored_beside_a_voter": (8, None, {}), "interrupted_queue": (5, None, {}), "unlike_builds": (4, None, {}),
              "unlogged_changes": (3, None, dict(own_disks=True)), "operating": (3, None, dict(node_options=with_probes)),
-             "programming": (3, None, {}), "bundled": (3, None, {}), "scripting": (3, None, {}),
+             "programming": (3, None, {}), "bundled": (3, None, {}), "scripting": (3, None, {}), "sick_machines": (8, None, {}),
              **{name: (7, None, {}) for name in ("dealt_outages", "dealt_at_gatherings", "dealt_to_disks", "dealt_at_moves", "lost_group")},
              "rolling_upgrade": (5, None, {}), "roles": (3, None, {}), "brief_silences": (11, None, {}), "swelling_tasks": (1, None, {}),
              "chunks": (6, None, {}), **{name: (9, SERVERS, dict(node_options=node_options)) for name in ("lost_zone", "preempted")}}

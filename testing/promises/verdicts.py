@@ -17,7 +17,7 @@ DERIVED = {
     "U6": (jobs("tally"), f"{WRONG}|U1", "tally"),
     "U7": (faults("resets|loss|links|long_cuts"), WRONG, SOUND_RUNS),
     "U9": (jobs("Passing"), f"{WRONG}|U1", "Passing"),
-    "U10": (scenarios("delays"), f"{WRONG}|{STOPPED}", ""),
+    "U10": (scenarios("delays|sick_machines"), f"{WRONG}|{STOPPED}", ""),
     "U11": (lambda e: e["op"] == "copies" and e["on_voters"] >= 3, "D9", ""),
     "D7": (scenarios("long_outages|.*_and_restarted|one_stays_down|quick_restarts|new_and_wiped|removed_beside_dead"), f"{STOPPED}|U4", ""),
     "D8": (faults("kill_all|power_cut"), STOPPED, ""),

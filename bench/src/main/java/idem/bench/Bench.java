@@ -1,6 +1,7 @@
 package idem.bench;
 
 import idem.bench.faults.Schedule;
+import idem.bench.faults.SickNodes;
 import idem.bench.history.Promises;
 import idem.bench.history.Violation;
 import idem.bench.history.Waits;
@@ -96,6 +97,7 @@ public final class Bench implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         NodeOptions options = faults.allowedIn(local.forEachOf(local.nodes()));
+        SickNodes sick = faults.sickAmong(local.nodes(), input.seed());
         Printout.line(
                 "%s, seed %d, on %d nodes of %d cores and %d MiB",
                 workload, input.seed(), local.nodes(), options.cores(), options.heapMiB());
@@ -104,14 +106,17 @@ public final class Bench implements Callable<Integer> {
         try (Workspace workspace = new Workspace()) {
             Job job = input.prepare(workload, workspace.folder());
             if (faults.areStandard() && usualWaitSeconds == null) {
-                Report calm = run(workspace, options, job, Schedule.NONE);
+                Report calm = run(workspace, options, job, Schedule.NONE, SickNodes.none());
                 if (!keptPromises(calm, job)) {
                     return 1;
                 }
                 usualWaitSeconds = new Waits(calm.history()).median();
                 Printout.line("without faults: %.2f s, usual wait %.3f s", calm.seconds(), usualWaitSeconds);
+                Printout.line(
+                        "without faults, from the client's launch: %s",
+                        new Printout(calm).pace().describe());
             }
-            report = run(workspace, options, job, faults.schedule(job, input.seed()));
+            report = run(workspace, options, job, faults.schedule(job, input.seed()), sick);
             describe(report);
             if (!keptPromises(report, job)) {
                 return 1;
@@ -126,12 +131,13 @@ public final class Bench implements Callable<Integer> {
         return 0;
     }
 
-    private Report run(Workspace workspace, NodeOptions options, Job job, Schedule schedule)
+    private Report run(Workspace workspace, NodeOptions options, Job job, Schedule schedule, SickNodes sick)
             throws IOException, InterruptedException {
-        try (LocalCluster cluster = workspace.startCluster(local.nodes(), directUpTo, options)) {
+        try (sick;
+                LocalCluster cluster = workspace.startCluster(local.nodes(), directUpTo, options, sick)) {
             Faults links = Objects.requireNonNullElse(options.faults(), Faults.NONE);
             return new Trial(cluster, links, workspace.folder(), Duration.ofSeconds(patienceSeconds), counters)
-                    .run(job, schedule);
+                    .run(job, schedule, sick);
         }
     }
 
@@ -142,6 +148,7 @@ public final class Bench implements Callable<Integer> {
         Printout printout = new Printout(report);
         printout.faults(usualWaitSeconds);
         printout.counters();
+        printout.sickness();
         printout.details();
     }
 

@@ -2,10 +2,12 @@ package idem.bench;
 
 import idem.bench.faults.LoseObjects;
 import idem.bench.faults.Schedule;
+import idem.bench.faults.SickNodes;
 import idem.bench.faults.StandardFaults;
 import idem.bench.jobs.Job;
 import idem.cluster.local.NodeOptions;
 import idem.cluster.transport.Faults;
+import idem.testkit.simulation.SickMachines;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,9 @@ final class FaultOptions {
 
     @Option(names = "--faults", paramLabel = "KIND", description = "none or standard (default: none).")
     private Kind kind = Kind.NONE;
+
+    @Option(names = "--sick", description = "Make some nodes very slow from before they start, and others in turn.")
+    private boolean sick;
 
     @Option(names = "--fault-seed", paramLabel = "SEED", description = "Draw the faults from this, not from --seed.")
     private @Nullable Long faultSeed;
@@ -59,11 +64,18 @@ final class FaultOptions {
         if (loss != null && kind != Kind.NONE) {
             throw new IllegalArgumentException("--lose is a schedule of its own; leave out --faults");
         }
-        long drawn = faultSeed == null ? seed : faultSeed;
         return switch (kind) {
             case NONE -> loss == null ? Schedule.NONE : loss.schedule();
-            case STANDARD -> new StandardFaults(job, drawn);
+            case STANDARD -> new StandardFaults(job, seedFor(seed));
         };
+    }
+
+    SickNodes sickAmong(int nodes, long seed) {
+        return sick ? SickNodes.of(new SickMachines(nodes, seedFor(seed))) : SickNodes.none();
+    }
+
+    private long seedFor(long inputSeed) {
+        return faultSeed == null ? inputSeed : faultSeed;
     }
 
     /** Adds what the faults need to the nodes' options. A delay that was asked for stands. */

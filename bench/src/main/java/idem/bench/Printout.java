@@ -1,10 +1,12 @@
 package idem.bench;
 
+import idem.bench.faults.SickNodes;
 import idem.bench.history.Event;
 import idem.bench.history.History;
 import idem.bench.history.Waits;
 import idem.bench.trial.Cost;
 import idem.bench.trial.Report;
+import idem.testkit.simulation.Pace;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.Locale;
@@ -33,18 +35,28 @@ record Printout(Report report) {
         report.counters().forEach((node, counts) -> line("node %d: %s", node, counts));
     }
 
+    /** Prints how fast each sick node really was, which is more than was meant if the harness was itself short of cores. */
+    void sickness() {
+        for (SickNodes.Suffered sick : report.sick()) {
+            line(
+                    "node %d was sick for %.0f s, and ran for %.1f%% of that; it used %.1f core-seconds in the run",
+                    sick.node(),
+                    sick.sickS(),
+                    100 * sick.ranS() / sick.sickS(),
+                    report.cost().nodeCoreSeconds()[sick.node()]);
+        }
+    }
+
+    Pace pace() {
+        return Pace.of(secondsOf(Event.Saved.class), secondsOf(Event.Ended.class)[0]);
+    }
+
     void details() {
         History history = report.history();
-        double[] saved = secondsOf(Event.Saved.class);
-        line(
-                "from the client's launch: accepted %.2f s, first result %.2f s, last %.2f s, end %.2f s",
-                secondsOf(Event.Accepted.class)[0],
-                saved.length == 0 ? Double.NaN : saved[0],
-                saved.length == 0 ? Double.NaN : saved[saved.length - 1],
-                secondsOf(Event.Ended.class)[0]);
+        line("from the client's launch: accepted %.2f s, %s", secondsOf(Event.Accepted.class)[0], pace().describe());
         line(
                 "results %d, read back %d times; epochs %d, recoveries %d, shards rolled back %d; usual wait %.3f s",
-                saved.length,
+                history.all(Event.Saved.class).size(),
                 history.all(Event.Read.class).size(),
                 report.status().committedEpoch(),
                 report.status().recoveries(),

@@ -1,5 +1,6 @@
 package idem.bench;
 
+import idem.bench.faults.SickNodes;
 import idem.cluster.local.Lifetime;
 import idem.cluster.local.LocalCluster;
 import idem.cluster.local.NodeOptions;
@@ -25,13 +26,14 @@ final class Workspace implements AutoCloseable {
 
     /** Starts a new cluster on empty data folders. */
     LocalCluster startCluster(int nodes, NodeOptions options) throws IOException, InterruptedException {
-        return startCluster(nodes, ClusterConfig.USUAL_DIRECT_UP_TO, options);
+        return startCluster(nodes, ClusterConfig.USUAL_DIRECT_UP_TO, options, SickNodes.none());
     }
 
-    LocalCluster startCluster(int nodes, int directUpTo, NodeOptions options) throws IOException, InterruptedException {
+    LocalCluster startCluster(int nodes, int directUpTo, NodeOptions options, SickNodes sick)
+            throws IOException, InterruptedException {
         Path cluster = Files.createTempDirectory(folder, "cluster-");
         ClusterConfig.create(cluster, FreePorts.onLoopback(nodes), false, directUpTo);
-        return LocalCluster.start(cluster, options, Lifetime.TIED);
+        return LocalCluster.start(cluster, options, Lifetime.TIED, sick::afflict);
     }
 
     void discard() {

@@ -24,6 +24,9 @@ import java.util.concurrent.TimeUnit;
 public final class Saboteur {
     private static final Duration POLL = Duration.ofMillis(50);
 
+    /** A sick node may be slow to answer a request about its links. */
+    private static final Duration PATIENCE_WITH_SICK = Duration.ofSeconds(60);
+
     private final LocalCluster cluster;
     private final ClusterClient client;
     private final long run;
@@ -33,14 +36,15 @@ public final class Saboteur {
     private final List<FutureTask<Boolean>> undoings = new ArrayList<>();
 
     /** The nodes must have been started with {@code links}, to which they return after a cut. */
-    public Saboteur(LocalCluster cluster, Faults links, ClusterClient client, long run, History history) {
+    public Saboteur(
+            LocalCluster cluster, Faults links, SickNodes sick, ClusterClient client, long run, History history) {
         this.cluster = cluster;
         this.client = client;
         this.run = run;
         this.history = history;
-        FaultInjector injector = new FaultInjector(cluster, Duration.ZERO);
+        FaultInjector injector = new FaultInjector(cluster, sick.areAny() ? PATIENCE_WITH_SICK : Duration.ZERO);
         this.targets = cluster.nodes().stream()
-                .map(node -> new Target(injector, node, links))
+                .map(node -> new Target(injector, node, links, sick))
                 .toList();
     }
 

@@ -15,15 +15,17 @@ final class Target {
     private final FaultInjector injector;
     private final LocalNode node;
     private final Faults usual;
+    private final SickNodes sick;
     private final List<Address> cutTo = new ArrayList<>();
     private final List<Address> cutFrom = new ArrayList<>();
     private int kills;
     private int pauses;
 
-    Target(FaultInjector injector, LocalNode node, Faults usual) {
+    Target(FaultInjector injector, LocalNode node, Faults usual, SickNodes sick) {
         this.injector = injector;
         this.node = node;
         this.usual = usual;
+        this.sick = sick;
     }
 
     synchronized boolean isAwake() {
@@ -45,6 +47,7 @@ final class Target {
             }
             case PAUSE -> {
                 pauses++;
+                sick.setPaused(node, true);
                 injector.pause(List.of(node));
             }
             case CUT, DEAFEN, MUTE -> changeCuts(fault, cuts -> cuts.addAll(others));
@@ -62,6 +65,7 @@ final class Target {
             case PAUSE -> {
                 if (--pauses == 0) {
                     injector.resume(List.of(node));
+                    sick.setPaused(node, false);
                 }
             }
             case CUT, DEAFEN, MUTE -> changeCuts(fault, cuts -> others.forEach(cuts::remove));
@@ -71,7 +75,9 @@ final class Target {
 
     synchronized void copyDisk() throws IOException, InterruptedException {
         injector.requireAccountedFor(node);
+        sick.setPaused(node, true);
         injector.backUp(node);
+        sick.setPaused(node, pauses > 0);
     }
 
     private void changeCuts(Fault fault, Consumer<List<Address>> change) throws IOException, InterruptedException {

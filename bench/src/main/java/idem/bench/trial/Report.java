@@ -1,7 +1,9 @@
 package idem.bench.trial;
 
+import idem.bench.faults.SickNodes;
 import idem.bench.history.History;
 import idem.cluster.protocol.RunStatus;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 
@@ -11,6 +13,12 @@ import java.util.SortedMap;
  * @param seconds from the start of submission, the check included, to the last saved result
  * @param status the last that the cluster gave
  * @param counters the last that each node gave while the run was going, by its number, if they were asked for
+ * @param sick the nodes that were sick at some time
  */
 public record Report(
-        History history, double seconds, Cost cost, RunStatus status, SortedMap<Integer, Map<String, Long>> counters) {}
+        History history,
+        double seconds,
+        Cost cost,
+        RunStatus status,
+        SortedMap<Integer, Map<String, Long>> counters,
+        List<SickNodes.Suffered> sick) {}

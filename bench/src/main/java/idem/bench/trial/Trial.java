@@ -2,6 +2,7 @@ package idem.bench.trial;
 
 import idem.bench.faults.Saboteur;
 import idem.bench.faults.Schedule;
+import idem.bench.faults.SickNodes;
 import idem.bench.history.Event;
 import idem.bench.history.History;
 import idem.bench.jobs.Job;
@@ -38,16 +39,22 @@ public record Trial(LocalCluster cluster, Faults links, Path folder, Duration pa
     private static final Duration COUNT_PAUSE = Duration.ofMillis(20);
 
     public Report run(Job job, Schedule schedule) throws IOException, InterruptedException {
+        return run(job, schedule, SickNodes.none());
+    }
+
+    /** The {@code sick} nodes are made well once the run has stopped. */
+    public Report run(Job job, Schedule schedule, SickNodes sick) throws IOException, InterruptedException {
         try (ClusterClient client = ClusterClient.connect(cluster.config());
                 ClusterClient second = ClusterClient.connect(cluster.config())) {
             List<Long> earlierRuns = runsOf(client);
             History history = new History(System::nanoTime);
+            sick.submitted();
             try (Submitter submitter = submit(job.name(), job.input());
                     Chores chores = new Chores()) {
                 Meter meter = new Meter(cluster.nodes(), submitter.process());
                 long run = submitter.awaitRunId();
                 history.add(new Event.Accepted(run));
-                Saboteur saboteur = new Saboteur(cluster, links, second, run, history);
+                Saboteur saboteur = new Saboteur(cluster, links, sick, second, run, history);
                 if (!schedule.equals(Schedule.NONE)) {
                     chores.once(() -> saboteur.play(schedule));
                     chores.repeat(REREAD_PAUSE, new Reader(second, run, history)::readAll);
@@ -67,12 +74,13 @@ public record Trial(LocalCluster cluster, Faults links, Path folder, Duration pa
                 }
                 Outcome outcome = status.phase() == Phase.FINISHED ? client.outcome(status) : null;
                 history.add(new Event.Ended(status.phase(), status.error(), outcome));
+                sick.close();
                 chores.finish();
                 if (status.phase() != Phase.RUNNING) {
                     history.add(submitter.awaitExit());
                 }
                 audit(run, earlierRuns, history);
-                return new Report(history, submitter.seconds(), cost, status, counters);
+                return new Report(history, submitter.seconds(), cost, status, counters, sick.suffered());
             }
         }
     }

@@ -24,6 +24,15 @@ class SimulateCommandTest {
     }
 
     @Test
+    void aRunWithSickMachinesIsTimedAgainstOneWithout() {
+        Invocation timed = Invocation.of("simulate", "hello", "--nodes", 6, "--standard-faults", "--sick");
+        assertThat(timed.exitCode()).as(timed.err()).isZero();
+        assertThat(timed.out()).contains("with neither: total ", "times as long: total ", "the machines' speeds");
+        assertThat(Invocation.of("simulate", "hello", "--nodes", 5, "--sick").err())
+                .contains("--sick needs at least 6 nodes");
+    }
+
+    @Test
     void aRefusedProgramIsNotSimulated() {
         assertThat(Invocation.of("simulate", "racy").exitCode()).isEqualTo(3);
     }

@@ -20,6 +20,7 @@ import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
+import idem.testkit.simulation.Pace;
 import idem.testkit.simulation.Violation.Promise;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,6 +50,9 @@ final class Client {
     private @Nullable Leader leader;
     private @Nullable ClusterStatus cluster;
     private @Nullable RunStatus stopped;
+    private final List<Double> toldS = new ArrayList<>();
+    private long submittedNs;
+    private double stoppedS = Double.NaN;
 
     Client(World world) {
         this.world = world;
@@ -71,11 +75,16 @@ final class Client {
         return Optional.ofNullable(stopped);
     }
 
+    Pace pace() {
+        return Pace.of(toldS.stream().mapToDouble(atS -> atS).toArray(), stoppedS);
+    }
+
     void submit() {
         submit(Checks.NONE);
     }
 
     void submit(Checks checks) {
+        submittedNs = world.timeline.nowNs();
         submit("only", "", RunOptions.NONE.with(checks), run -> {
             if (checks.confirm()) {
                 submit("twin", "", RunOptions.NONE.with(checks.ofTwin("only")), _ -> {});
@@ -173,10 +182,13 @@ final class Client {
     private void watch(long run) {
         var _ = ask(new Request.Watch(run, results.size(), WATCH_MS), Reply.Watched.class)
                 .thenAccept(news -> {
+                    double nowS = StandardFaults.seconds(world.timeline.nowNs() - submittedNs);
                     results.addAll(news.results());
+                    news.results().forEach(_ -> toldS.add(nowS));
                     if (news.status().phase() != Phase.RUNNING
                             && results.size() >= news.status().results()) {
                         stopped = news.status();
+                        stoppedS = nowS;
                     } else {
                         watch(run);
                     }

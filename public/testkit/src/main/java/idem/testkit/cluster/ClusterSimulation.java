@@ -21,6 +21,8 @@ import idem.testkit.simulation.Conditions;
 import idem.testkit.simulation.Dice;
 import idem.testkit.simulation.ExactlyOnce;
 import idem.testkit.simulation.SameAnswer;
+import idem.testkit.simulation.SickMachines;
+import idem.testkit.simulation.Sickness;
 import idem.testkit.simulation.Subject;
 import idem.testkit.simulation.Timeline;
 import idem.testkit.simulation.Verdict;
@@ -58,6 +60,7 @@ public final class ClusterSimulation {
     private Ledger seen = Ledger.EMPTY;
     private final Map<Long, Long> furthestByRun = new HashMap<>();
     private @Nullable Rivals rivals;
+    private @Nullable Sickness sickness;
 
     ClusterSimulation(Subject subject, Conditions conditions, int directUpTo, long seed) {
         this(subject, conditions, directUpTo, Fleet.ALL_SERVERS, seed);
@@ -121,16 +124,51 @@ public final class ClusterSimulation {
         });
     }
 
+    /** As {@link #run}, with {@link SickMachines} beside the other faults. */
+    public static Verdict runSick(Subject subject, int nodes, long seed) {
+        return onOwnThread(() -> {
+            Dice dice = new Dice(seed);
+            Conditions drawn = Conditions.draw(dice);
+            int machines = nodes > 0 ? nodes : dice.between(SickMachines.LEAST_MACHINES, 14);
+            int directUpTo = nodes == 0 && dice.oneIn(4) ? 0 : ClusterConfig.USUAL_DIRECT_UP_TO;
+            var simulation = new ClusterSimulation(subject, drawn.on(machines), directUpTo, seed);
+            simulation.world.warmsUp = true;
+            simulation.sicken();
+            return simulation.startAfter(dice.upTo(ModelWarmUp.LENGTH_NS))
+                    ? simulation.finish(new RandomFaults(simulation.world, simulation.client)::areOver)
+                    : simulation.verdict();
+        });
+    }
+
     /** A checkpoint can hold an exception, whose stack trace would otherwise make the schedule depend on who called. */
     static <T> T onOwnThread(Supplier<T> schedule) {
         return CompletableFuture.supplyAsync(schedule, task -> new ProgramThread(task, "schedule").start())
                 .join();
     }
 
+    /** Makes the seed's {@link SickMachines} sick for good. Call it before any time has passed. */
+    void sicken() {
+        var sick = new Sickness(new SickMachines(world.servers.size(), seed), world.timeline);
+        for (int i = 0; i < world.servers.size(); i++) {
+            int machine = i;
+            world.servers.get(machine).sickSlowdown = () -> sick.slowdown(machine);
+        }
+        sickness = sick;
+    }
+
     /** Waits for all the nodes to join, and submits the program. Says whether they did. */
     boolean start() {
+        return startAfter(0);
+    }
+
+    /** Does the same, but lets the nodes idle for so long once they have joined. */
+    boolean startAfter(long idleNs) {
         boolean joined = await("the cluster did not form", REST_PATIENCE_NS, this::isSettled);
         if (joined) {
+            var _ = holdsWithin(idleNs, () -> false);
+            if (sickness != null) {
+                sickness.submitted();
+            }
             client.submit(checks);
         }
         return joined;

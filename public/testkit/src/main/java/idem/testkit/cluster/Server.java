@@ -8,6 +8,7 @@ import idem.cluster.transport.Address;
 import idem.engine.plan.LoadedProgram;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A place in the network, with a disk. It outlives the nodes that run on it. */
@@ -53,6 +54,10 @@ final class Server {
 
     /** How many times as long as a usual machine this one takes. */
     double slowness;
+
+    /** By how much its sickness multiplies that just now. */
+    IntSupplier sickSlowdown = () -> 1;
+
     /** A machine without power does not even refuse a connection. */
     boolean powered = true;
 
@@ -74,6 +79,10 @@ final class Server {
         this.address = address;
         this.disk = disk;
         this.slowness = slowness;
+    }
+
+    double slownessNow() {
+        return slowness * sickSlowdown.getAsInt();
     }
 
     boolean reaches(Server other) {

@@ -47,6 +47,7 @@ final class SimulatedNode implements Machine {
     final ModelLinks links;
     final Worker worker;
     final ClusterMember member;
+    final ModelWarmUp warmUp;
     private final UncommittedBudget uncommittedBudget = new UncommittedBudget();
     private final Map<Long, RunHost> hosts = new HashMap<>();
     private final World world;
@@ -77,6 +78,7 @@ final class SimulatedNode implements Machine {
                 server.twin,
                 build);
         member = new ClusterMember(world.config, who, transport, this);
+        warmUp = new ModelWarmUp(core, speed -> member.hosts().ifPresent(joined -> joined.reportSpeed(speed)));
     }
 
     @Override
@@ -171,6 +173,7 @@ final class SimulatedNode implements Machine {
 
     @Override
     public Hosted host(long run, int node, BlobRef plan, Network network, Blobs blobs) {
+        warmUp.end();
         var host = new RunHost(
                 node,
                 plan,

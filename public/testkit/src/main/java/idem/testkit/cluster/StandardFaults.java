@@ -77,7 +77,17 @@ public final class StandardFaults {
 
     /** Plays the faults from a random one on, without timing them, until a run that has been submitted stops. */
     void strikeUntilStopped() {
-        for (int turn = world.dice.between(0, Fault.values().length); !hasStopped(); turn++) {
+        strikeFrom(world.dice.between(0, Fault.values().length));
+    }
+
+    /** Does the same from the first fault on, once that run has a result. */
+    void strikeFromFirstResult() {
+        awaitFirstSaved();
+        strikeFrom(0);
+    }
+
+    private void strikeFrom(int firstTurn) {
+        for (int turn = firstTurn; !hasStopped(); turn++) {
             strike(Fault.values()[turn % Fault.values().length]);
             pass(GAP_NS);
         }
@@ -199,8 +209,13 @@ public final class StandardFaults {
     }
 
     private void awaitFirstResult() {
-        var _ = simulation.start()
-                && simulation.await("no result came", 30 * GAP_NS, () -> !savedNs.isEmpty() || hasStopped());
+        if (simulation.start()) {
+            awaitFirstSaved();
+        }
+    }
+
+    private void awaitFirstSaved() {
+        var _ = simulation.await("no result came", 30 * GAP_NS, () -> !savedNs.isEmpty() || hasStopped());
     }
 
     private void pass(long timeNs) {

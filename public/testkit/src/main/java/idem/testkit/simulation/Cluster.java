@@ -58,6 +58,10 @@ final class Cluster {
     @Nullable
     Consumer<Node> midSlice;
 
+    /** Null if every machine is well. */
+    @Nullable
+    Sickness sickness;
+
     private int disks;
 
     Cluster(Subject subject, Conditions conditions, Dice dice) {
@@ -78,6 +82,11 @@ final class Cluster {
     Machine addMachine() {
         machines.add(new Machine(machines.size(), new Disk(disks++)));
         return machines.getLast();
+    }
+
+    /** Returns how many times as long as usual everything takes on a machine just now. */
+    int slowdownOf(Machine machine) {
+        return sickness == null ? 1 : sickness.slowdown(machine.index);
     }
 
     List<Node> running() {

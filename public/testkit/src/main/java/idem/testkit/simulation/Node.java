@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class Node implements Network, Threads {
     static final long TICK_NS = 20 * Timeline.MS;
 
+    private static final long SICK_PERIOD_NS = SickMachines.PERIOD.toNanos();
+
     final int number;
     /** The number of the node that ran on its machine before it, or its own. */
     final int former;
@@ -89,9 +91,11 @@ final class Node implements Network, Threads {
         return fresh;
     }
 
-    /** Does something in this process later: not while it is paused, and never once it is dead. */
+    /** Does something in this process later: not while it is paused or its sick machine stands still, and never once it is dead. */
     void post(long delayNs, Runnable action) {
-        timeline.after(delayNs, () -> {
+        long intoPeriodNs = (timeline.nowNs() + delayNs) % SICK_PERIOD_NS;
+        long stillNs = intoPeriodNs < SICK_PERIOD_NS / cluster.slowdownOf(machine) ? 0 : SICK_PERIOD_NS - intoPeriodNs;
+        timeline.after(delayNs + stillNs, () -> {
             if (isPaused()) {
                 heldUp.add(action);
             } else if (!dead) {
@@ -110,7 +114,8 @@ final class Node implements Network, Threads {
                 working = true;
             }
         }
-        clockNs = Math.max(clockNs, timeline.nowNs()) + (working ? dice.upTo(cluster.conditions.clockStepNs()) : 1);
+        clockNs = Math.max(clockNs, timeline.nowNs())
+                + (working ? cluster.slowdownOf(machine) * dice.upTo(cluster.conditions.clockStepNs()) : 1);
         return originNs + clockNs;
     }
 

@@ -71,6 +71,17 @@ public final class Simulation {
         });
     }
 
+    /** As {@link #run}, with {@link SickMachines} besides, and so on enough machines for those. */
+    public static Verdict runSick(Subject subject, long seed) {
+        return onOwnThread(() -> {
+            Conditions drawn = Conditions.draw(new Dice(seed));
+            var simulation =
+                    new Simulation(subject, drawn.on(drawn.machines() + SickMachines.LEAST_MACHINES - 1), seed);
+            simulation.sicken();
+            return simulation.finish();
+        });
+    }
+
     /** Runs without faults, but suspends objects at every poll, and each time replaces them with a restored snapshot. */
     public static Verdict runWithRoundTrips(Subject subject) {
         return runAndReplay(subject, Conditions.calm(3, 3, new Tuning(0, 1, 1 << 20, true)), 1);
@@ -92,6 +103,13 @@ public final class Simulation {
     private static Verdict onOwnThread(Supplier<Verdict> schedule) {
         return CompletableFuture.supplyAsync(schedule, task -> new ProgramThread(task, "schedule").start())
                 .join();
+    }
+
+    /** Makes the seed's {@link SickMachines} sick for good. The run has been submitted, so the first spell begins. */
+    void sicken() {
+        var sickness = new Sickness(new SickMachines(cluster.machines.size(), seed), cluster.timeline);
+        sickness.submitted();
+        cluster.sickness = sickness;
     }
 
     /** Runs until {@code condition} holds, and says whether it did so before the run stopped or was stuck. */

@@ -115,8 +115,16 @@ public final class LocalCluster implements AutoCloseable {
     /** Starts those nodes of an existing cluster folder that are not running, and waits until all have joined. */
     public static LocalCluster start(Path folder, NodeOptions options, Lifetime lifetime)
             throws IOException, InterruptedException {
+        return start(folder, options, lifetime, _ -> {});
+    }
+
+    /** Does the same, but first shows the nodes to a harness whose faults must begin before they start. */
+    public static LocalCluster start(
+            Path folder, NodeOptions options, Lifetime lifetime, Consumer<List<LocalNode>> beforeStart)
+            throws IOException, InterruptedException {
         try (var _ = lockToStart(folder)) {
             var cluster = new LocalCluster(folder, null, options, lifetime);
+            beforeStart.accept(cluster.nodes());
             if (cluster.mark.isOnlyACopy()) {
                 throw new IOException(cluster.mark.withoutData());
             }

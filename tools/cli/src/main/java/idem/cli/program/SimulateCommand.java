@@ -6,12 +6,16 @@ import idem.reference.RunAbortedException;
 import idem.testkit.cluster.ClusterSimulation;
 import idem.testkit.cluster.FaultReport;
 import idem.testkit.cluster.StandardFaults;
+import idem.testkit.cluster.TimedRun;
 import idem.testkit.simulation.Campaign;
+import idem.testkit.simulation.SickMachines;
 import idem.testkit.simulation.Simulation;
 import idem.testkit.simulation.Subject;
 import idem.testkit.simulation.Verdict;
 import java.io.PrintWriter;
+import java.util.EnumSet;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +68,11 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--upgrade", description = "With --nodes, also restart the nodes one by one on other builds.")
     private boolean upgrade;
 
+    @Option(
+            names = "--sick",
+            description = "Also make some machines very slow from before they start, and others in turn.")
+    private boolean sick;
+
     @Override
     public Integer call() {
         if (schedules < 1) {
@@ -79,6 +88,10 @@ public final class SimulateCommand implements Callable<Integer> {
         }
         if (upgrade && (nodes == null || rented || standardFaults)) {
             throw CommandException.badUsage("--upgrade needs --nodes, and excludes --rented and --standard-faults");
+        }
+        if (sick && (rented || upgrade || (nodes != null && nodes > 0 && nodes < SickMachines.LEAST_MACHINES))) {
+            throw CommandException.badUsage("--sick needs at least " + SickMachines.LEAST_MACHINES
+                    + " nodes, and excludes --rented and --upgrade");
         }
         // The simulated nodes' logs would bury the report.
         System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "error");
@@ -96,6 +109,13 @@ public final class SimulateCommand implements Callable<Integer> {
 
     private LongFunction<Verdict> simulator(Subject subject, PrintWriter out) {
         Integer whole = nodes;
+        if (sick) {
+            return whole == null
+                    ? each -> Simulation.runSick(subject, each)
+                    : standardFaults
+                            ? each -> timeWithAndWithout(subject, whole, each, out)
+                            : each -> ClusterSimulation.runSick(subject, whole, each);
+        }
         if (whole == null) {
             return each -> rented ? Simulation.runRented(subject, each) : Simulation.run(subject, each);
         }
@@ -115,9 +135,24 @@ public final class SimulateCommand implements Callable<Integer> {
         };
     }
 
+    private static Verdict timeWithAndWithout(Subject subject, int nodes, long seed, PrintWriter out) {
+        TimedRun calm = TimedRun.of(subject, nodes, seed, Set.of());
+        TimedRun struck = TimedRun.of(subject, nodes, seed, EnumSet.allOf(TimedRun.Trouble.class));
+        out.printf(
+                Locale.ROOT,
+                "seed %d, with neither: %s%nwith faults and sick machines, %.2f times as long: %s%n%s%n",
+                seed,
+                calm.pace().describe(),
+                struck.pace().totalS() / calm.pace().totalS(),
+                struck.pace().describe(),
+                struck.describeMachines());
+        return calm.verdict().passed() ? struck.verdict() : calm.verdict();
+    }
+
     private String options() {
         return (nodes == null ? "" : " --nodes " + nodes)
                 + (standardFaults ? " --standard-faults" : "")
+                + (sick ? " --sick" : "")
                 + (rented ? " --rented" : "")
                 + (upgrade ? " --upgrade" : "");
     }

@@ -1,0 +1,1 @@
+../../bench/machines/sickness.py
