@@ -39,10 +39,10 @@ record Printout(Report report) {
     void sickness() {
         for (SickNodes.Suffered sick : report.sick()) {
             line(
-                    "node %d was sick for %.0f s, and ran for %.1f%% of that; it used %.1f core-seconds in the run",
+                    "node %d was sick for %.0f s, and then used %.3f of a core; it used %.1f core-seconds in the run",
                     sick.node(),
                     sick.sickS(),
-                    100 * sick.ranS() / sick.sickS(),
+                    sick.usedS() / sick.sickS(),
                     report.cost().nodeCoreSeconds()[sick.node()]);
         }
     }

@@ -33,7 +33,7 @@ final class Workspace implements AutoCloseable {
             throws IOException, InterruptedException {
         Path cluster = Files.createTempDirectory(folder, "cluster-");
         ClusterConfig.create(cluster, FreePorts.onLoopback(nodes), false, directUpTo);
-        return LocalCluster.start(cluster, options, Lifetime.TIED, sick::afflict);
+        return LocalCluster.start(cluster, options, Lifetime.TIED, all -> sick.afflict(all, options.cores()));
     }
 
     void discard() {

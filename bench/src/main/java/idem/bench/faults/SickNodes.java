@@ -24,9 +24,9 @@ public final class SickNodes implements AutoCloseable {
      * What was measured of one node.
      *
      * @param sickS for how long it was slowed down, before the submission too
-     * @param ranS the part of that for which it was let run
+     * @param usedS the CPU time that it used meanwhile
      */
-    public record Suffered(int node, double sickS, double ranS) {}
+    public record Suffered(int node, double sickS, double usedS) {}
 
     private SickNodes(@Nullable SickMachines sick) {
         this.sick = sick;
@@ -43,14 +43,14 @@ public final class SickNodes implements AutoCloseable {
         return new SickNodes(sick);
     }
 
-    /** Takes charge of a cluster's nodes. Call it once, before they start. */
-    public void afflict(List<LocalNode> nodes) {
+    /** Takes charge of a cluster's nodes, which have so many cores each. Call it once, before they start. */
+    public void afflict(List<LocalNode> nodes, int cores) {
         SickMachines timetable = sick;
         if (timetable == null) {
             return;
         }
         for (LocalNode node : nodes) {
-            var throttle = new Throttle(node::process);
+            var throttle = new Throttle(node::process, cores);
             throttles.add(throttle);
             keepers.add(CompletableFuture.runAsync(
                     () -> keepSick(node.index(), throttle, timetable),
@@ -70,7 +70,7 @@ public final class SickNodes implements AutoCloseable {
         for (int node = 0; node < throttles.size(); node++) {
             Throttle throttle = throttles.get(node);
             if (throttle.sickNs() > 0) {
-                all.add(new Suffered(node, throttle.sickNs() / 1e9, throttle.ranNs() / 1e9));
+                all.add(new Suffered(node, throttle.sickNs() / 1e9, throttle.usedNs() / 1e9));
             }
         }
         return all;

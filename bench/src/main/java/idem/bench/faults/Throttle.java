@@ -1,37 +1,60 @@
 package idem.bench.faults;
 
+import idem.bench.trial.Meter;
 import idem.testkit.simulation.SickMachines;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
-/** Slows one node down, through all its lives, by stopping its process for most of each period. Only one thread may {@link #cycle}. */
+/**
+ * Slows one node down, through all its lives, by stopping its process for most of each period. Only one thread may {@link #cycle}.
+ *
+ * <p>A node that shares a machine can use more cores in its turn than it is meant to have, as when it compiles. Its turns are then
+ * that much shorter.
+ */
 final class Throttle {
     private static final long PERIOD_NS = SickMachines.PERIOD.toNanos();
 
     /** A turn that lasted too long is made up for by a longer stop, but never by one that would pass for a pause. */
     private static final long LONGEST_STOP_NS = 4 * PERIOD_NS;
 
+    /** CPU time is counted in ticks that are longer than a turn, so it is averaged over about twenty. */
+    private static final double KEPT_PER_CYCLE = 0.95;
+
     private final Supplier<Optional<ProcessHandle>> process;
+    private final int cores;
     private boolean overruled;
-    private long ranNs;
-    private long stoppedNs;
+    private long sickNs;
+    private long usedNs;
+
+    /** The CPU time of the process at the end of the last cycle, and when that was. */
+    private long lastCpuNs;
+
+    private long lastEndNs = System.nanoTime() - 2 * PERIOD_NS;
+    private double recentUsedNs;
+    private double recentTurnsNs = 1;
 
     /** @param process gives the one that the node has just then */
-    Throttle(Supplier<Optional<ProcessHandle>> process) {
+    Throttle(Supplier<Optional<ProcessHandle>> process, int cores) {
         this.process = process;
+        this.cores = cores;
     }
 
     /** Lets the node run for its share of a period, and stops it for the rest. It is running again afterwards. */
     void cycle(int slowdown) {
-        long turnNs = pass(PERIOD_NS / slowdown);
+        double turnsPerPeriod = slowdown * Math.max(1, recentUsedNs / recentTurnsNs / cores);
+        long startNs = System.nanoTime();
+        LockSupport.parkNanos((long) (PERIOD_NS / turnsPerPeriod));
         send(Signal.STOP);
-        long stopNs = pass(Math.min(turnNs * (slowdown - 1), LONGEST_STOP_NS));
+        long turnNs = System.nanoTime() - startNs;
+        LockSupport.parkNanos(Math.min((long) (turnNs * (turnsPerPeriod - 1)), LONGEST_STOP_NS));
+        long cpuNs = process.get().map(Meter::cpuNs).orElse(0L);
+        // What a node used while it was well, or in an earlier life, does not count.
+        boolean followsOn = startNs - lastEndNs < PERIOD_NS && cpuNs >= lastCpuNs;
+        lastEndNs = System.nanoTime();
+        count(turnNs, followsOn ? cpuNs - lastCpuNs : 0, lastEndNs - startNs);
+        lastCpuNs = cpuNs;
         send(Signal.CONTINUE);
-        synchronized (this) {
-            ranNs += turnNs;
-            stoppedNs += stopNs;
-        }
     }
 
     /** Leaves the process alone while another fault has paused it, or takes it over again. */
@@ -41,23 +64,24 @@ final class Throttle {
 
     /** Counts the time of all its cycles so far. */
     synchronized long sickNs() {
-        return ranNs + stoppedNs;
+        return sickNs;
     }
 
-    synchronized long ranNs() {
-        return ranNs;
+    /** Counts the CPU time that the node used in them. */
+    synchronized long usedNs() {
+        return usedNs;
+    }
+
+    private synchronized void count(long turnNs, long cpuNs, long cycleNs) {
+        sickNs += cycleNs;
+        usedNs += cpuNs;
+        recentTurnsNs = KEPT_PER_CYCLE * recentTurnsNs + turnNs;
+        recentUsedNs = KEPT_PER_CYCLE * recentUsedNs + cpuNs;
     }
 
     private synchronized void send(Signal signal) {
         if (!overruled) {
             process.get().ifPresent(signal::sendTo);
         }
-    }
-
-    /** Returns how long it really took. */
-    private static long pass(long ns) {
-        long startNs = System.nanoTime();
-        LockSupport.parkNanos(ns);
-        return System.nanoTime() - startNs;
     }
 }

@@ -19,7 +19,7 @@ class ThrottleTest {
     private static final int CYCLES = 30;
 
     private final Process busy = new ProcessBuilder("sh", "-c", "while :; do :; done").start();
-    private final Throttle throttle = new Throttle(() -> Optional.of(busy.toHandle()));
+    private final Throttle throttle = new Throttle(() -> Optional.of(busy.toHandle()), 1);
 
     ThrottleTest() throws IOException {}
 
@@ -38,7 +38,7 @@ class ThrottleTest {
         }
 
         assertThat(Meter.cpuNs(busy.toHandle()) - beforeNs).isLessThan(throttle.sickNs() / 4);
-        assertThat(throttle.ranNs()).isPositive().isLessThan(throttle.sickNs() / 4);
+        assertThat(throttle.usedNs()).isPositive().isLessThan(throttle.sickNs() / 4);
         assertThat(isStopped()).isFalse();
     }
 
