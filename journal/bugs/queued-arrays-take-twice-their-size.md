@@ -22,3 +22,4 @@ Room for a header in each power of two would have mended this program alone. Cou
 **Test.** That case is unchanged, and peaks at 32.4 MB. `BlocksTest.aLargeBlockHasAtMostAQuarterMore` is new.
 
 **Cost.** A large block finds a spare page less often, and one that grows word by word is copied more often. The 420 schedules have the same traces as before.
+`transpose` with 16 bands of 181 rows, 40 rounds and no sweeps, on two nodes and four cores of a busy machine, took 32.0, 30.5 and 32.5 core-seconds, in turn with 33.6, 32.2 and 31.3 before. The main job was not timed.

@@ -27,7 +27,7 @@ class Ailing:
         for throttle in throttles.values():
             throttle.submitted = time.monotonic()
         self.at_random(minutes, ["kill", "pause", "partition", "resets"], 1, 10)
-        self.must_save("U4", "some machines were sick", limit=400)
+        self.must_save("U10", "some machines were sick", limit=400)
         for node, throttle in throttles.items():
             throttle.over = True
             self.lab.note("was_sick", node=node, seconds=throttle.sick_s, ran_seconds=throttle.ran_s)
