@@ -9,8 +9,8 @@ import java.util.function.Supplier;
 /**
  * Slows one node down, through all its lives, by stopping its process for most of each period. Only one thread may {@link #cycle}.
  *
- * <p>A node that shares a machine can use more cores in its turn than it is meant to have, as when it compiles. Its turns are then
- * that much shorter.
+ * <p>A node that shares a machine can use more cores in its turn than it is meant to have, as when it compiles. It pays for that
+ * with longer stops.
  */
 final class Throttle {
     private static final long PERIOD_NS = SickMachines.PERIOD.toNanos();
@@ -18,8 +18,8 @@ final class Throttle {
     /** A turn that lasted too long is made up for by a longer stop, but never by one that would pass for a pause. */
     private static final long LONGEST_STOP_NS = 4 * PERIOD_NS;
 
-    /** CPU time is counted in ticks that are longer than a turn, so it is averaged over about twenty. */
-    private static final double KEPT_PER_CYCLE = 0.95;
+    /** CPU time is counted in ticks that are longer than a turn, so each stop pays only this part of what is owed. */
+    private static final int OWED_DIVISOR = 8;
 
     private final Supplier<Optional<ProcessHandle>> process;
     private final int cores;
@@ -30,9 +30,10 @@ final class Throttle {
     /** The CPU time of the process at the end of the last cycle, and when that was. */
     private long lastCpuNs;
 
-    private long lastEndNs = System.nanoTime() - 2 * PERIOD_NS;
-    private double recentUsedNs;
-    private double recentTurnsNs = 1;
+    private long lastEndNs = System.nanoTime() - LONGEST_STOP_NS;
+
+    /** For how long it would have to stand still for its CPU time to be within its share. */
+    private long owedNs;
 
     /** @param process gives the one that the node has just then */
     Throttle(Supplier<Optional<ProcessHandle>> process, int cores) {
@@ -42,18 +43,20 @@ final class Throttle {
 
     /** Lets the node run for its share of a period, and stops it for the rest. It is running again afterwards. */
     void cycle(int slowdown) {
-        double turnsPerPeriod = slowdown * Math.max(1, recentUsedNs / recentTurnsNs / cores);
         long startNs = System.nanoTime();
-        LockSupport.parkNanos((long) (PERIOD_NS / turnsPerPeriod));
+        boolean followsOn = startNs - lastEndNs < LONGEST_STOP_NS;
+        LockSupport.parkNanos(PERIOD_NS / slowdown);
         send(Signal.STOP);
         long turnNs = System.nanoTime() - startNs;
-        LockSupport.parkNanos(Math.min((long) (turnNs * (turnsPerPeriod - 1)), LONGEST_STOP_NS));
+        LockSupport.parkNanos(Math.min(turnNs * (slowdown - 1) + owedNs / OWED_DIVISOR, LONGEST_STOP_NS));
         long cpuNs = process.get().map(Meter::cpuNs).orElse(0L);
+        long endNs = System.nanoTime();
         // What a node used while it was well, or in an earlier life, does not count.
-        boolean followsOn = startNs - lastEndNs < PERIOD_NS && cpuNs >= lastCpuNs;
-        lastEndNs = System.nanoTime();
-        count(turnNs, followsOn ? cpuNs - lastCpuNs : 0, lastEndNs - startNs);
+        long turnCpuNs = followsOn ? Math.max(0, cpuNs - lastCpuNs) : 0;
+        owedNs = followsOn ? Math.max(0, owedNs + turnCpuNs * slowdown / cores - (endNs - lastEndNs)) : 0;
+        count(turnCpuNs, endNs - (followsOn ? lastEndNs : startNs));
         lastCpuNs = cpuNs;
+        lastEndNs = endNs;
         send(Signal.CONTINUE);
     }
 
@@ -72,11 +75,9 @@ final class Throttle {
         return usedNs;
     }
 
-    private synchronized void count(long turnNs, long cpuNs, long cycleNs) {
+    private synchronized void count(long cpuNs, long cycleNs) {
         sickNs += cycleNs;
         usedNs += cpuNs;
-        recentTurnsNs = KEPT_PER_CYCLE * recentTurnsNs + turnNs;
-        recentUsedNs = KEPT_PER_CYCLE * recentUsedNs + cpuNs;
     }
 
     private synchronized void send(Signal signal) {
