@@ -37,10 +37,10 @@ This is the runtime of `505b6631` without spills. Every byte was right in every 
 | 64, 1 | 0.021, 0.022 | 15.0 | 18.5 | 65.4 | **169.0** | 11.2 | 4.3 | 0.5 | 4.6 |
 | 64, 2 | 0.023, 0.029 | 15.5 | 19.9 | 59.4 | **118.7** | 7.7 | 5.8 | 0.3 | 22.4 |
 | 64, 3 | 0.033, 0.040 | 14.5 | 18.1 | 53.1 | **58.0** | 4.0 | 2.5 | 0.4 | 4.7 |
-SIM200
+| 200, 1 | 0.022, 0.046 | 17.3 | 21.2 | 370.2 | **166.7** | 9.6 | 3.2 | 0.9 | 8.9 |
 
 The last three columns are for both troubles. With neither, the first result took 0.3 to 0.4 s, and the longest wait 0.3 to 0.6 s.
-The faults alone cost a quarter, and sickness alone far more. Together they can cost more than their product, probably since each loss hands shards to a slow node that looks empty.
+The faults alone cost a quarter, and sickness alone far more. Together they mostly cost more than their product, probably since a loss hands shards to a slow node that looks empty. On 200 nodes the faults helped instead. We traced neither.
 
 **Processes:** eight nodes on four cores of a machine that was otherwise very busy. Half of so small a cluster is sick, and these nodes have no warm-up, so this is far harsher than 600 machines.
 
@@ -56,4 +56,4 @@ With neither, the first result took 11 to 12 s, and the longest wait 1 to 2 s. T
 
 **Separate machines** have not been timed. The series of `bench/machines` ran once, with `small` on eight addresses of loopback, and met only the first fault.
 
-SEARCH
+**Promises.** 60 random schedules of the engine and 72 of whole nodes kept every one with sick machines. So did one audit of `sick_machines`, with seed 1, 12 other faults and 8 runs, in which the chronic nodes ran for 5.3% of the time.
