@@ -15,8 +15,10 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [oasis-in-batches](oasis-in-batches.md): why the first `oasis` sent 64 events in a request.
 - [oasis-as-tasks](oasis-as-tasks.md): why `oasis` now runs batches of events as tasks over flat arrays, and what it costs.
 - [oasis-beyond-its-documents](oasis-beyond-its-documents.md): what Oasis's documents leave out, and how each such rule was settled.
+- [oasis-follows-a-runs-folder](oasis-follows-a-runs-folder.md): where a run of Oasis leaves its options, and which defaults differ.
 - [where-an-exception-came-from](where-an-exception-came-from.md): whole stacks from suspended frames, and following a failure across futures.
 - [program-logs](program-logs.md): why nodes keep logs beside the protocol, and how printing is kept from changing a result.
+- [parallel-collections](parallel-collections.md): how functions travel, why no cut of the input shows, and passes for what does not fit.
 - [groups-are-program-code](groups-are-program-code.md): how a class of the API can wait.
 
 ## The check
@@ -102,6 +104,9 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [deleting-runs](deleting-runs.md): tombstones that are exact and do not grow, and a retention rule that trusts no date.
 - [roles](roles.md): who may send what, and why revocations and the log of changes stay out of the ledger.
 - [restores-and-fences](restores-and-fences.md): why a recovery must fence the old group, suspends deletions, and takes holds and cancels from the witness.
+- [workers-certificates](workers-certificates.md): six ways round a role for workers, and what a worker's key can still do.
+- [clients-remember](clients-remember.md): how a client notices that a whole cluster has gone back, and how a recovery tells it to go on.
+- [founding-permit](founding-permit.md): why `--found` counts for an hour.
 - [an-archive](an-archive.md): why clients archive, which library speaks S3, and how the archive witnesses a cluster's history.
 - [run-queue](run-queue.md): admitting runs whose needs nobody knows, and telling a greedy run from one that was crowded out.
 - [memory-guard](memory-guard.md): failing the greedy run, and not its neighbour.
@@ -178,6 +183,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [a-node-of-many-cores](a-node-of-many-cores.md): why one node kept only half of its 32 cores busy.
 - [the-floor-of-a-sample](the-floor-of-a-sample.md): how a sample of the main job came to take less than the best C, and what new trial loops showed.
 - [a-loop-compiler](a-loop-compiler.md): why loops are compiled to machine code in scalar and vector stages, and what each step gained.
+- [kernels-that-do-not-pay](kernels-that-do-not-pay.md): how kernels count the work that they waste, and where 34 ordinary models stand against stock Java.
 - [faults-on-real-processes](faults-on-real-processes.md): the harness that times a run and breaks its nodes.
 - [review-of-wrong-answers](review-of-wrong-answers.md): what an independent review tried against the fixes of wrong answers and losses, and its verdict on the changed tests.
 - [exceeding-the-roles](exceeding-the-roles.md): what an independent review got each role to do.

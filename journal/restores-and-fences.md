@@ -16,6 +16,7 @@ Turning the rule off after the backup ended the same way.
 
 The suspension is a recovery's first entry, and not a new meaning of `EndRecovery`, since an old log with a recovery and then a deletion must replay as it was written.
 It is a random number, which the confirmation repeats, so a request that is delayed past another recovery confirms nothing. The operator must name the rule to confirm it.
+A client that has seen a later state suspends them too, since the rule would otherwise run on while that client is being refused. A reader can fake that, which costs an operator one command.
 Tombstones that a returning disk brings still apply, since those deletions were confirmed before.
 
 ## The note of progress in memory
@@ -43,6 +44,7 @@ Our first design asked for nothing if a majority of the known voters answered, a
 - A voter that is cut off is replaced by a spare server within seconds, and never hears of that. So the survivor's list of voters is likely to be old just when it matters.
 
 So every silent *server* counts, unless a ledger or a running node knows the address as a worker's, as removed, or as having missed an earlier recovery. A recovery that keeps a restored group needs the same, since the voters may have changed after the backup.
+So does one whose own client remembers a state that a working group lacks.
 
 The archive fences too. Before anything else the recovery leaves a mark that no history includes, and clients list the marks before they report anything. That fails if the old group has meanwhile been given another archive,
 so `cluster set` first leaves a file `replaced-…` in the one that it gives up. If it can't reach that one, it warns, and a recovery that later trusts that archive fences nobody. The client then has no record of the later state in reach.

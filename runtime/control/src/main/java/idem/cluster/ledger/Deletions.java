@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The ledger's part in deleting runs.
  *
  * @param recent the identities of the latest to have gone, by which a request that is sent again is known
- * @param suspension a random number that names the latest recovery, until an operator has confirmed the holds and the rule, and otherwise
+ * @param suspension a random number that names the latest recovery or sign of a restore, until an operator has confirmed the holds and the rule, and otherwise
  *     {@link #NOT_SUSPENDED}. No run is deleted meanwhile, since that recovery may have lost a hold or a change of the rule.
  */
 public record Deletions(
@@ -25,7 +25,7 @@ public record Deletions(
     /** Says what a suspension means, and how to end it. */
     public static final String WHILE_SUSPENDED =
             "no run is deleted until an operator has confirmed the holds and the retention rule,"
-                    + " since a recovery may have lost changes to them; `idem retention` shows both, and how to confirm them";
+                    + " since a restore or a recovery may have lost changes to them; `idem retention` shows both, and how to confirm them";
 
     private static final int MOST_RECENT = 256;
 

@@ -32,6 +32,7 @@ public final class DeletionHandler {
     private final Term term;
     private final VoterIndexes indexes;
     private final RunPorts ports;
+    private CompletableFuture<?> suspension = CompletableFuture.completedFuture(true);
     private long countedUntilMs;
     private long searchedVersion;
     private Tombstones repeated = Tombstones.NONE;
@@ -120,6 +121,14 @@ public final class DeletionHandler {
                                                 && !now.safeguards().archive().isSet()),
                                 asked.confirms()))))
                 .thenApply(_ -> new Reply.Done());
+    }
+
+    /** A client has seen a later state, which may have had a hold. Any reader could make that up, so nothing else follows from it. */
+    public void suspendOnAClientsWord(Ledger ledger) {
+        if (!ledger.deletions().areSuspended() && suspension.isDone()) {
+            LOG.warn("a client has seen a later state than this cluster's, so deletions are suspended");
+            suspension = suspend();
+        }
     }
 
     public CompletableFuture<Reply> suspend() {
