@@ -101,7 +101,7 @@ We never did time them with small heaps and a disk for each node, where they mig
 - `Log` is again the file that it was before `94811889`. `BatchIndex` went too, since an object for each batch costs less than the header that the batch is already charged for.
 - `Inflow` stays, for the price of a move and the call after a loss. A checkpoint is still declined when the disks are full.
 - A node that starts deletes `spill/` (`OldSpills`), as the old build did. That does not wait for an import, so one that is cut off leaves nothing behind.
-- D66 is retired. Only `spoilt_spills` had checked D67, that no checkpoint outlasts its run, so it stays as `leftovers`, with its full, dead and hung disks twice each.
+- D66 is retired. Only `spoilt_spills` had checked D67, that no checkpoint outlasts its run, so it stays as `leftovers`, with its full, dead and hung disks twice each. It passed once, with seed 1.
 
 **The default seeds mean what they did.** `Conditions.draw` drew for spills even where it dropped the result, and several callers go on with the same dice. So it still makes those draws.
 We compared the hash of all events and packets before and after, for 420 schedules of twelve programs, on both simulators, with and without rented machines. All were equal.
