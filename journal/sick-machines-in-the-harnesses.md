@@ -54,6 +54,7 @@ The faults alone cost a quarter, and sickness alone far more. Together they most
 
 With neither, the first result took 11 to 12 s, and the longest wait 1 to 2 s. The sick cluster took 45 to 80 s to start. A local cluster allows 90 s for a node to listen and as much to join, so a slower machine may fail there.
 
-**Separate machines** have not been timed. The series of `bench/machines` ran once, with `small` on eight addresses of loopback, and met only the first fault.
+**Separate machines** have not been timed. The series of `bench/machines` ran twice, with `small` on eight addresses of loopback, where a cut does nothing. It met five of the six faults, and the bytes were right.
+A try between those failed at once, since the scripts took the time of the founders' new permit for a host's address. They now read only the line of the founders.
 
 **Promises.** 60 random schedules of the engine and 72 of whole nodes kept every one with sick machines. So did one audit of `sick_machines`, with seed 1, 12 other faults and 8 runs, in which the chronic nodes ran for 5.3% of the time.

@@ -19,7 +19,8 @@ def java() -> str:
 
 def hosts_of(cluster: Path) -> tuple[list[str], int]:
     """Lists the hosts that a cluster's folder names, in order, and their port."""
-    addresses = re.findall(r"([\w.-]+)\\?:(\d+)", re.sub(r"(?m)^#.*", "", (cluster / "cluster.properties").read_text()))
+    (founders,) = re.findall(r"(?m)^founders *=(.*)", (cluster / "cluster.properties").read_text())
+    addresses = re.findall(r"([\w.-]+)\\?:(\d+)", founders)
     return [host for host, _ in addresses], int(addresses[0][1])
 
 
