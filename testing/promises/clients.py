@@ -1,5 +1,6 @@
 """The jobs, their answers on the reference, and the clients that submit, watch, read and cancel them, all at once."""
 import concurrent.futures, contextlib, glob, os, random, re, threading
+import collecting
 from lab import HERE, sh
 from session import Session
 
@@ -63,8 +64,12 @@ def draw_special_jobs(rng, scale):
             "Swelling": dict(seed=rng.randrange(1 << 30), mebibytes=150)}
 
 
+def draw_collections(rng, scale):
+    return {**collecting.draw_jobs(rng, scale), ONCE: draw_jobs(rng, scale)[ONCE]}
+
+
 WORKLOADS = {"fresh": draw_fresh_jobs, "streams": draw_streams, "usual": draw_jobs, "large": draw_large_jobs, "examples": draw_examples,
-             "special": draw_special_jobs}
+             "special": draw_special_jobs, "collections": draw_collections}
 # These run to their end on the reference. A cluster is also given their doom, and must fail them having saved nothing else.
 DOOMS = {"Serving-memory": ["--set=doom=1"], "Serving-stack": ["--set=doom=2"], ENDLESS: ["--set=doom=3"]}
 PUBLISHING = """package probe;
@@ -97,6 +102,9 @@ class Clients:
                 self.jobs[job] = ["--input", folder]
             else:
                 self.jobs[job] = [f"--set={key}={value}" for key, value in settings.items()]
+            if job in collecting.PARTS:
+                collecting.write_claims(folder := lab.fresh("input"), seed, settings["rows"], collecting.PARTS[job])
+                self.jobs[job].append(f"--input={folder}")
         if "Streaming-a" in self.jobs:
             self.prepare_streams()
         with concurrent.futures.ThreadPoolExecutor(3) as pool:

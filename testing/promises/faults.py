@@ -3,7 +3,7 @@ import contextlib, glob, itertools, os, random, shutil, signal, threading, time
 import lab as labs
 
 
-def both_ways(left, right):
+def both_ways(left: list[int], right: list[int]) -> list[tuple[int, int]]:
     return [pair for a in left for b in right if a != b for pair in ((a, b), (b, a))]
 
 

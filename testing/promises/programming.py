@@ -23,6 +23,7 @@ class Programming:
         self.rules_of_the_api()
         self.splits_and_settings()
         self.invalid_input()
+        self.checksums()
         self.jars()
         self.differing_request()
         self.logs_through_a_replay()
@@ -81,6 +82,15 @@ class Programming:
         self.observe("D87", "how many runs those two made", len(runs()) - before, 0)
         answer = refuse("input that an object refuses", self.folder_with({"rows.csv": "id,amount\n1,1\n2,2\n3,x\n"}), r"rows\.csv:4")
         self.observe("D92", "the run that its JSON names", *([each.get("run"), each.get("identity")] for each in (answer["json"], runs()[-1])))
+
+    def checksums(self: Any) -> None:
+        """A file that is cut at a line's end is a sound table, so only its checksum shows the damage."""
+        whole = {"rows.csv": "id,amount\n1,1\n2,4\n"}
+        sums = {"SHA256SUMS": f"{hashed(whole)['rows.csv']}  rows.csv\n"}
+        for case, files, rc in ("a listed file", whole, 0), ("one that is cut short", {"rows.csv": "id,amount\n1,1\n"}, 2), ("one that is gone", {}, 2):
+            for op in "reference", "submit":
+                self.expect("D115", case, op, *self.probe("Reading", seed=1), f"--input={self.folder_with({**files, **sums})}", rc=rc,
+                            says=[r"SHA256SUMS", r"rows\.csv"] * (rc != 0))
 
     def jars(self: Any) -> None:
         """One has a library, some are damaged, and the wiring of one never ends."""

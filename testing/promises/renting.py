@@ -21,8 +21,13 @@ def judge(events: list[dict[str, Any]]) -> Iterator[tuple[bool, str, str]]:
 
 class Renting:
     def rent_workers(self: Any) -> list[int]:
+        """Each has a certificate with the role `worker`, and the holder of one tries what that role may not do."""
+        serials = [self.issue(f"node{node}", "worker") for node in range(SERVERS, self.size)]
         self.add(None, self.size - SERVERS)
         self.healed()
+        for op, *words in ["submit", "tangle", "--detach"], ["cluster revoke", serials[-1]], ["cluster recover"]:
+            answer = self.lab.ask(op, *words, client=f"node{SERVERS}", staged=True)
+            self.observe("D114", f"whether `{op}` was refused for the worker's role", answer["rc"] != 0 and "role" in answer["err"], True)
         return list(self.members[SERVERS:])
 
     def start_a_run(self: Any, rng: random.Random) -> None:

@@ -10,6 +10,7 @@ from dealing import Dealing
 from deleting import Deleting
 from expecting import Expecting
 from faults import Faults, both_ways
+from fencing import Fencing
 from keeping import Keeping
 from lab import ALL_HANGS, SYNCS_HANG, SYNCS_LIE
 from leftovers import Leftovers
@@ -23,8 +24,8 @@ from upgrading import Upgrading
 KINDS_OF_FILE = "index", "log_*", "identity*", "mark*", "vote*", "raft-meta*"
 
 
-class Scenarios(Faults, Access, Ailing, Archiving, Bundled, Dealing, Deleting, Expecting, Keeping, Leftovers, Operating, Programming,
-                Queueing, Recomputing, Renting, Upgrading):
+class Scenarios(Faults, Access, Ailing, Archiving, Bundled, Dealing, Deleting, Expecting, Fencing, Keeping, Leftovers, Operating,
+                Programming, Queueing, Recomputing, Renting, Upgrading):
     def voters(self):
         return self.having(lambda n: n["role"] != "worker")
 
@@ -734,4 +735,5 @@ SCENARIOS = {"storm": (5, None, {}), "back_to_back": (5, None, {}), "grow": (7, 
              "programming": (3, None, {}), "bundled": (3, None, {}), "scripting": (3, None, {}), "sick_machines": (8, None, {}),
              **{name: (7, None, {}) for name in ("dealt_outages", "dealt_at_gatherings", "dealt_to_disks", "dealt_at_moves", "lost_group")},
              "rolling_upgrade": (5, None, {}), "roles": (3, None, {}), "brief_silences": (11, None, {}), "swelling_tasks": (1, None, {}),
+             "fenced_apart": (5, None, dict(archived=True)), "remembered": (3, None, {}),
              "chunks": (6, None, {}), **{name: (9, SERVERS, dict(node_options=node_options)) for name in ("lost_zone", "preempted")}}
