@@ -45,6 +45,11 @@ final class ValueClass {
         return known[ordinal];
     }
 
+    /** Returns {@link Primitives#tagOf} the type of each of a record's components. */
+    int[] componentTags() {
+        return components().tags;
+    }
+
     void writeComponents(Object record, Values values, WordWriter out, int depth) {
         Components known = components();
         for (int i = 0; i < known.tags.length; i++) {

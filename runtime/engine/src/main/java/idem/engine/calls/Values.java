@@ -152,6 +152,11 @@ public final class Values {
         return tag == SET || tag == MAP || tag == ORDERED_SET || tag == ORDERED_MAP;
     }
 
+    /** Says whether a value holds no other, and names no class. */
+    static boolean isPlain(int tag) {
+        return (tag >= NULL && tag <= BIG_DECIMAL) || isPrimitiveArray(tag) || (tag >= LOCAL_DATE && tag <= UNIQUE_ID);
+    }
+
     static boolean isPrimitiveArray(int tag) {
         return tag >= ARRAY_OF + BOOLEAN && tag <= ARRAY_OF + DOUBLE;
     }
@@ -347,7 +352,7 @@ public final class Values {
                 .type();
     }
 
-    private ValueClass readClass(WordReader in) {
+    ValueClass readClass(WordReader in) {
         long hash = in.getLong();
         int slot = (int) hash & (RECENT_CLASSES - 1);
         ValueClass known = recentByHash[slot];

@@ -1,5 +1,7 @@
 package idem.engine.host;
 
+import idem.engine.reuse.CacheMessage;
+import idem.engine.reuse.TaskCache;
 import idem.engine.calls.SharedParts;
 import idem.engine.checkpoint.Bundler;
 import idem.engine.futures.Relay;
@@ -70,6 +72,7 @@ public final class RunHost implements AutoCloseable {
     private final Reporter reporter;
     private final Inspector inspector;
     private final SpotChecker spotChecker;
+    private final @Nullable TaskCache cache;
     private final UncommittedBytes backlog;
     private final Runners runners = new Runners();
     private final Ownership ownership = new Ownership();
@@ -95,7 +98,7 @@ public final class RunHost implements AutoCloseable {
             Threads workers,
             LongSupplier nanoClock,
             HostSettings settings) {
-        this(node, plan, network, blobs, workers, nanoClock, nanoClock, settings, LoadedProgram::new);
+        this(node, plan, network, blobs, workers, nanoClock, nanoClock, settings, LoadedProgram::new, null);
     }
 
     /**
@@ -103,6 +106,7 @@ public final class RunHost implements AutoCloseable {
      *
      * @param traceClock the same time as {@code nanoClock}, for readings that must not change what is being traced
      * @param loader loads its plan, so that hosts in one process can share the work
+     * @param cache null unless the run remembers or reuses tasks
      */
     public RunHost(
             int node,
@@ -113,7 +117,9 @@ public final class RunHost implements AutoCloseable {
             LongSupplier nanoClock,
             LongSupplier traceClock,
             HostSettings settings,
-            Function<byte[], LoadedProgram> loader) {
+            Function<byte[], LoadedProgram> loader,
+            @Nullable TaskCache cache) {
+        this.cache = cache;
         this.node = node;
         this.plan = plan;
         this.network = network;
@@ -150,7 +156,7 @@ public final class RunHost implements AutoCloseable {
                         pages,
                         trace,
                         nanoClock,
-                        settings.tuning()),
+                        settings.tuning(), cache),
                 workers);
         stateFetcher = new StateFetcher(world, blobs, nanoClock, settings.standbyBytes());
         starter = new ShardStarter(world, stateFetcher, network, backlog, settings, this::outOfMemory);
@@ -222,6 +228,11 @@ public final class RunHost implements AutoCloseable {
             case ECHO -> {}
             case DIRECTION -> obey(Direction.CODEC.decode(PacketKind.body(packet)));
             case LOAN -> receive(fromNode, TaskLoan.CODEC.decode(PacketKind.body(packet)));
+            case CACHE -> {
+                if (cache != null) {
+                    cache.receive(fromNode, CacheMessage.CODEC.decode(PacketKind.body(packet)));
+                }
+            }
             case VALUES -> relay.receive(packet);
             case REFERRAL -> relay.receiveReferral(packet);
             case SUBSCRIPTION, BATCH, PROBE, ACK -> packetRouter.receive(fromNode, packet, transit);
@@ -243,6 +254,9 @@ public final class RunHost implements AutoCloseable {
         stateFetcher.lackOfMemory().ifPresent(thrown -> outOfMemory(MachineErrors.describe(thrown, "")));
         coalescer.tick();
         spotChecker.tick();
+        if (cache != null) {
+            cache.tick();
+        }
         unreachablePeers.tick();
         contention.sample(runners.all(), borrower.running());
         lender.tick(taskBacklog());
@@ -319,6 +333,9 @@ public final class RunHost implements AutoCloseable {
         backlog.leave();
         planFetch.cancel(false);
         dismissAll();
+        if (cache != null) {
+            cache.close();
+        }
     }
 
     /** Describes this node's shards for an operator. The answer comes within a second, even if some are stuck. */

@@ -1,5 +1,6 @@
 package idem.engine.plan;
 
+import idem.engine.reuse.ProgramCode;
 import idem.api.spi.InputReader;
 import idem.engine.calls.Protocol;
 import idem.engine.calls.Values;
@@ -31,6 +32,7 @@ public final class LoadedProgram implements Naming {
     private final GraphRules rules;
     private final Consumer<LogMessage> log;
     private final InputReader input;
+    private final Map<String, List<BlobRef>> inputChunks;
     private final boolean isAudited;
 
     /** The hash of each wired object's name above its id, sorted. Few runs ever need it. */
@@ -67,6 +69,7 @@ public final class LoadedProgram implements Naming {
         lastPack = plan.lastPack();
         rules = new GraphRules(plan);
         isAudited = plan.isAudited();
+        inputChunks = plan.input();
         input = openInput.apply(plan.input());
     }
 
@@ -158,6 +161,15 @@ public final class LoadedProgram implements Naming {
 
     public InputReader input() {
         return input;
+    }
+
+    /** Returns {@link Plan#input}. */
+    public Map<String, List<BlobRef>> inputChunks() {
+        return inputChunks;
+    }
+
+    public ProgramCode code() {
+        return classes.code;
     }
 
     /** Keeps its classes from later runs. After an error, the JVM may remember for good that it failed to link one. */

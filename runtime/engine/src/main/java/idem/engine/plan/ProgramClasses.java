@@ -1,5 +1,6 @@
 package idem.engine.plan;
 
+import idem.engine.reuse.ProgramCode;
 import idem.engine.calls.Protocols;
 import idem.engine.frames.ResumePoints;
 import idem.verifier.ProgramLoader;
@@ -21,6 +22,7 @@ final class ProgramClasses {
     final StaticObjects statics;
     final Protocols protocols;
     final ResumePoints resumePoints;
+    final ProgramCode code;
     private final SortedMap<String, byte[]> checked;
     private final SortedMap<String, byte[]> runnable;
     private final Map<String, Class<?>> byName = new ConcurrentHashMap<>();
@@ -33,6 +35,7 @@ final class ProgramClasses {
         loader = new ProgramLoader(runnable, List.of("idem.engine.frames.", "idem.engine.calls."));
         statics = StaticObjects.of(checked, loader);
         protocols = new Protocols(loader, names);
+        code = new ProgramCode(checked);
         resumePoints = new ResumePoints(loader);
     }
 

@@ -323,7 +323,7 @@ public final class Shard {
         parts.blocks.releaseEmptyPages();
         send();
         store();
-        parts.tasks.press();
+        parts.tasks.endTurn();
         replays.review();
         slices.leave();
         checkpointer.reviewMoveStall();

@@ -1,5 +1,7 @@
 package idem.engine.shard;
 
+import org.jspecify.annotations.Nullable;
+import idem.engine.reuse.TaskCache;
 import idem.engine.calls.SharedParts;
 import idem.engine.checkpoint.Bundler;
 import idem.engine.futures.Relay;
@@ -14,7 +16,7 @@ import idem.engine.trace.NodeTrace;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
-/** All that a shard is handed. It touches nothing else, so a simulator can stand in for the world. */
+/** All that a shard is handed. It touches nothing else, so a simulator can stand in for the world. It has a cache if the run remembers or reuses tasks. */
 public record ShardEnvironment(
         LoadedProgram program,
         Network network,
@@ -26,7 +28,8 @@ public record ShardEnvironment(
         Pages pages,
         NodeTrace trace,
         LongSupplier nanoClock,
-        Tuning tuning) {
+        Tuning tuning,
+        @Nullable TaskCache cache) {
 
     public TaskRunner newTaskRunner(TaskSource tasks, BooleanSupplier sliceOver) {
         return new TaskRunner(

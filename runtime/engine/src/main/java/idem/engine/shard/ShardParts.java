@@ -1,5 +1,6 @@
 package idem.engine.shard;
 
+import idem.engine.tasks.Recall;
 import idem.engine.blocks.Blocks;
 import idem.engine.channels.BatchAssembler;
 import idem.engine.channels.BatchReceiver;
@@ -121,6 +122,9 @@ final class ShardParts {
                 population::taskThrew,
                 world.tuning().queueBytes(),
                 world.tuning().sliceNs());
+        if (world.cache() != null) {
+            tasks.use(new Recall(tasks, world.cache(), program, driver::post, this::failForWrongReply));
+        }
         futures.sightings().beforeHearing(tasks::nameAll);
         services = new Services(population, tasks, results);
         stalls = new StallFinder(index, population, this::passOn);
@@ -153,6 +157,11 @@ final class ShardParts {
 
     private void await(Cell future) {
         services.await(future);
+    }
+
+    private void failForWrongReply(String why) {
+        driver.fail(why, new IllegalStateException(why));
+        throw cancellation;
     }
 
     private void awaitTask(OwnTask task) {

@@ -58,13 +58,13 @@ public final class Borrowing extends TaskSource {
 
         /** Results that turn out far larger than their shard expected are left for it to compute. */
         @Override
-        void finish(int[] reply, @Nullable Trace trace) {
+        void finish(int[] reply, @Nullable Trace trace, boolean hasLogged) {
             tasks.remove();
             if (reply.length > mostResultWords - resultWords) {
                 leaveTheRest();
             } else {
                 resultWords += reply.length;
-                results.add(new TaskLoan.Result(name(), reply, trace));
+                results.add(new TaskLoan.Result(name(), reply, trace, spentNs, hasLogged));
             }
         }
     }

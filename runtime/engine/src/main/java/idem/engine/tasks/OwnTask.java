@@ -38,6 +38,9 @@ public final class OwnTask extends Task implements Cell.Producer, Cell.Lazy {
 
     int placeInRun;
 
+    /** Whether it waits to be looked up by its shard's {@link Recall}. */
+    boolean isHeld;
+
     /** The block that last sealed its words, and its place there. */
     @Nullable
     SavedTasks saved;
@@ -101,8 +104,8 @@ public final class OwnTask extends Task implements Cell.Producer, Cell.Lazy {
     }
 
     @Override
-    void finish(int[] reply, @Nullable Trace trace) {
-        queue.conclude(this, reply, trace);
+    void finish(int[] reply, @Nullable Trace trace, boolean hasLogged) {
+        queue.conclude(this, reply, trace, spentNs, hasLogged);
         queue.press();
     }
 

@@ -34,7 +34,7 @@ abstract class Task extends NamedFuture<Object> {
     }
 
     /** Takes the words of the reply that it has come to, with a trace if it threw. */
-    abstract void finish(int[] reply, @Nullable Trace trace);
+    abstract void finish(int[] reply, @Nullable Trace trace, boolean hasLogged);
 
     /** Hears that it has been suspended, and so has a copy of its argument. */
     void begun() {

@@ -101,6 +101,7 @@ public final class TaskImage {
         for (int left = in.readInt(); left > 0; left--) {
             readState(requireNonNull(unfinished.get(new FutureName(in.readLong(), in.readLong()))), program, in);
         }
+        queue.holdRestored();
     }
 
     /** Replaces a suspended task's state with a restored snapshot of it, to show that a program can't tell. */

@@ -28,5 +28,5 @@ public sealed interface TaskLoan {
 
     record Call(FutureName name, String function, int[] argument) {}
 
-    record Result(FutureName name, int[] reply, @Nullable Trace trace) {}
+    record Result(FutureName name, int[] reply, @Nullable Trace trace, long costNs, boolean hasLogged) {}
 }

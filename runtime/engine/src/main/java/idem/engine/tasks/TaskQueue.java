@@ -69,6 +69,7 @@ public final class TaskQueue extends TaskSource {
     private final SequencedMap<FutureName, OwnTask> lentAwaited = new LinkedHashMap<>();
 
     private final List<OwnTask> pressed = new ArrayList<>(0);
+    private @Nullable Recall recall;
     private boolean crowded;
     private int size;
     private int images;
@@ -113,9 +114,17 @@ public final class TaskQueue extends TaskSource {
         this.failures = failures;
     }
 
+    /** Has it remember and reuse replies. Call it before there is any task. */
+    public void use(Recall given) {
+        recall = given;
+    }
+
     /** Adds a task, given the class of a function that captures nothing. */
     public OwnTask start(long caller, long number, Class<?> function, int[] argument) {
-        OwnTask task = add(caller, number, function, argument);
+        OwnTask task = count(new OwnTask(this, caller, number, function, argument));
+        if (recall == null || !recall.holds(task)) {
+            background.add(task);
+        }
         if (futures.sightings().areAnyAwaited()) {
             var _ = task.cell();
         } else {
@@ -146,7 +155,7 @@ public final class TaskQueue extends TaskSource {
     public void press() {
         weigh();
         long patienceNs = PATIENCE_SLICES * sliceNs;
-        if (crowded && (pressed.isEmpty() || pressed.getLast().spentNs >> (pressed.size() - 1) >= patienceNs)) {
+        if (crowded && held() == 0 && (pressed.isEmpty() || pressed.getLast().spentNs >> (pressed.size() - 1) >= patienceNs)) {
             OwnTask task = nextToPress();
             withdraw(task);
             task.awaited = true;
@@ -155,6 +164,14 @@ public final class TaskQueue extends TaskSource {
             argumentWords -= task.argumentWords;
             weigh();
         }
+    }
+
+    /** Hears that the shard is about to give its thread back. No task may be running. */
+    public void endTurn() {
+        if (recall != null) {
+            recall.endTurn(!isOverBudget());
+        }
+        press();
     }
 
     /** Says whether any task is half done, other than an awaited one that runs next. It looks at them all. */
@@ -188,7 +205,7 @@ public final class TaskQueue extends TaskSource {
 
     /** Says whether the next task must wait, for room or for a commit. */
     public boolean isHeldBack() {
-        return lacksRoom && hasAwaited() && Integer.BYTES * resultWords > limitBytes / BYTES_PER_QUEUE_BYTE;
+        return hasAwaited() && isOverBudget();
     }
 
     /** Counts the tasks that have been finished since the shard started here. */
@@ -248,7 +265,7 @@ public final class TaskQueue extends TaskSource {
     public int tasksPerShare() {
         long taskNs = costs.shareableNs();
         long each = lacksRoom || taskNs == 0 ? 0 : Math.ceilDiv(sliceNs, taskNs);
-        return size - lent.size() > KEPT_SHARES * each ? (int) each : 0;
+        return size - lent.size() - held() > KEPT_SHARES * each ? (int) each : 0;
     }
 
     /**
@@ -276,18 +293,37 @@ public final class TaskQueue extends TaskSource {
         for (TaskLoan.Result result : loan.results()) {
             OwnTask task = lent.get(result.name());
             if (task != null) {
-                conclude(task, result.reply(), result.trace());
+                conclude(task, result.reply(), result.trace(), result.costNs(), result.hasLogged());
             }
         }
     }
 
     OwnTask add(long caller, long number, Class<?> function, int[] argument) {
-        var task = new OwnTask(this, caller, number, function, argument);
+        OwnTask task = count(new OwnTask(this, caller, number, function, argument));
         background.add(task);
-        size++;
-        lentNothing = false;
-        argumentWords += task.argumentWords;
         return task;
+    }
+
+    /** Has the tasks that an image has brought looked up, unless they have begun. */
+    void holdRestored() {
+        if (recall != null) {
+            for (OwnTask task : unfinished()) {
+                if (task.execution == null && recall.holds(task)) {
+                    withdraw(task);
+                }
+            }
+        }
+    }
+
+    /** Lets a task that was held run. */
+    void release(OwnTask task) {
+        task.isHeld = false;
+        lentNothing = false;
+        if (task.awaited) {
+            awaited.addLast(task);
+        } else {
+            background.add(task);
+        }
     }
 
     @Override
@@ -311,7 +347,9 @@ public final class TaskQueue extends TaskSource {
     void promote(OwnTask task) {
         background.remove(task);
         task.awaited = true;
-        awaited.addLast(task);
+        if (!task.isHeld) {
+            awaited.addLast(task);
+        }
     }
 
     void suspendFor(OwnTask task) {
@@ -319,12 +357,21 @@ public final class TaskQueue extends TaskSource {
     }
 
     /** As {@link #finish}, for a reply that is new, and so must be reported if it is a failure. */
-    void conclude(OwnTask task, int[] reply, @Nullable Trace trace) {
+    void conclude(OwnTask task, int[] reply, @Nullable Trace trace, long costNs, boolean hasLogged) {
+        if (recall != null) {
+            recall.computed(task, reply, costNs, hasLogged);
+        }
         if (reply[0] == Values.FAILURE) {
             // No checkpoint that has counted it may hold it as not begun.
             task.dropArgument();
             failures.accept(reply, requireNonNull(trace));
-        } else if (!isWorthRedoing(task, reply.length)) {
+        }
+        settle(task, reply);
+    }
+
+    /** As {@link #finish}, and decides whether checkpoints keep the reply or the argument. */
+    void settle(OwnTask task, int[] reply) {
+        if (!isWorthRedoing(task, reply.length)) {
             task.dropArgument();
         }
         finish(task, reply);
@@ -332,7 +379,9 @@ public final class TaskQueue extends TaskSource {
 
     /** Removes a task, and fills its future with the words of a reply. */
     void finish(OwnTask task, int[] reply) {
-        withdraw(task);
+        if (!task.isHeld) {
+            withdraw(task);
+        }
         if (!lent.isEmpty()) {
             lent.remove(task.name());
         }
@@ -359,7 +408,25 @@ public final class TaskQueue extends TaskSource {
         tasks.addAll(lentAwaited.values());
         background.forEach(tasks::add);
         lent.values().stream().filter(task -> !task.awaited).forEach(tasks::add);
+        if (recall != null) {
+            recall.forEachHeld(tasks::add);
+        }
         return tasks;
+    }
+
+    private OwnTask count(OwnTask task) {
+        size++;
+        lentNothing = false;
+        argumentWords += task.argumentWords;
+        return task;
+    }
+
+    private int held() {
+        return recall == null ? 0 : recall.held();
+    }
+
+    private boolean isOverBudget() {
+        return lacksRoom && Integer.BYTES * resultWords > limitBytes / BYTES_PER_QUEUE_BYTE;
     }
 
     private Stream<OwnTask> parked() {

@@ -205,7 +205,7 @@ public final class TaskRunner implements Dispatcher {
             execution.recording.finish(task, reply);
             execution.recording = null;
         }
-        task.finish(reply, execution.trace);
+        task.finish(reply, execution.trace, execution.logged > 0);
     }
 
     private void rotateIfDue(Task suspended, long ranNs) {

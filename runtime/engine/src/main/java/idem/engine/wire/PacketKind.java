@@ -18,7 +18,9 @@ public enum PacketKind {
     KNOCK,
     ECHO,
     /** Tasks or their results; an encoded record follows. */
-    LOAN;
+    LOAN,
+    /** About remembered tasks; an encoded record follows. */
+    CACHE;
 
     private static final PacketKind[] ALL = values();
 

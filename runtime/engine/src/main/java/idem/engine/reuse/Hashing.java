@@ -1,0 +1,63 @@
+package idem.engine.reuse;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+
+/** A SHA-256 of several parts. Each is preceded by its length, so no two lists of parts give the same bytes. One thread uses it. */
+final class Hashing {
+    static final int BYTES = 32;
+
+    private static final int WORDS_AT_ONCE = 512;
+
+    private final ByteBuffer scratch =
+            ByteBuffer.allocate(Integer.BYTES * WORDS_AT_ONCE).order(ByteOrder.LITTLE_ENDIAN);
+    private final MessageDigest digest;
+
+    Hashing() {
+        try {
+            digest = MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError("every JDK has SHA-256", e);
+        }
+    }
+
+    static long prefixOf(byte[] sha256) {
+        return ByteBuffer.wrap(sha256).getLong();
+    }
+
+    Hashing add(String text) {
+        // Unlike UTF-8, this keeps lone surrogates apart.
+        return add(text.chars().toArray());
+    }
+
+    Hashing add(byte[] bytes) {
+        return add(bytes, 0);
+    }
+
+    Hashing add(byte[] bytes, int from) {
+        addLength(bytes.length - from);
+        digest.update(bytes, from, bytes.length - from);
+        return this;
+    }
+
+    Hashing add(int[] words) {
+        addLength(words.length);
+        for (int from = 0; from < words.length; from += WORDS_AT_ONCE) {
+            int count = Math.min(WORDS_AT_ONCE, words.length - from);
+            scratch.asIntBuffer().put(words, from, count);
+            digest.update(scratch.array(), 0, Integer.BYTES * count);
+        }
+        return this;
+    }
+
+    /** Returns the hash, and begins anew. */
+    byte[] finish() {
+        return digest.digest();
+    }
+
+    private void addLength(int length) {
+        digest.update(scratch.putInt(0, length).array(), 0, Integer.BYTES);
+    }
+}

@@ -1,0 +1,66 @@
+package idem.engine.reuse;
+
+import idem.engine.ports.CacheDisk;
+import java.util.HexFormat;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers the replies of all a host's shards into segments. It is thread-safe. */
+final class Recorder {
+    /** A crash loses the open segment, which a few long tasks would never fill. */
+    private static final int MOST_TICKS_OPEN = 250;
+
+    private final CacheDisk disk;
+    private final String build;
+    private final Set<Long> noted = ConcurrentHashMap.newKeySet();
+    private @Nullable Segment open;
+    private int ticksOpen;
+
+    Recorder(CacheDisk disk, String build) {
+        this.disk = disk;
+        this.build = build;
+    }
+
+    void add(Query task, TaskCode code, SealedReply reply) {
+        if (!noted.contains(code.brief()) && noted.add(code.brief())) {
+            disk.add(HexFormat.of().toHexDigits(code.brief()) + ".code", code.notes(build));
+        }
+        Segment full = null;
+        synchronized (this) {
+            if (open == null) {
+                open = new Segment();
+            }
+            open.add(task, reply);
+            if (open.isFull()) {
+                full = take();
+            }
+        }
+        store(full);
+    }
+
+    void tick() {
+        Segment old;
+        synchronized (this) {
+            old = open != null && ++ticksOpen >= MOST_TICKS_OPEN ? take() : null;
+        }
+        store(old);
+    }
+
+    void flush() {
+        store(take());
+    }
+
+    private synchronized @Nullable Segment take() {
+        Segment taken = open;
+        open = null;
+        ticksOpen = 0;
+        return taken;
+    }
+
+    private void store(@Nullable Segment segment) {
+        if (segment != null) {
+            segment.addTo(disk);
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package idem.engine.reuse;
+
+import idem.engine.ports.CacheDisk;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Finds the replies of a run's bases on one disk. It is an open-addressed table of two longs for each, and never changes once it is made.
+ *
+ * <pre>
+ * key's prefix: 64 bits | file: 20 bits, position: 22, words: 22
+ * </pre>
+ */
+final class ReplyIndex {
+    private static final int FIELD_BITS = 22;
+    private static final int FIELD = (1 << FIELD_BITS) - 1;
+    private static final int MOST_FILES = 1 << 20;
+    private static final int MOST_SLOTS = 1 << 28;
+    private static final int SLOT_BYTES = 2 * Long.BYTES;
+    private static final int FULL_ANSWER_BYTES = 1 << 19;
+    private static final byte[] NOTHING = {};
+
+    private final List<String> files = new ArrayList<>();
+    private final CacheMessage.Catalogue catalogue;
+    private final int mostSlots;
+    private long[] table = new long[2 * 16];
+    private int size;
+
+    /** Reads the heads of all the segments, and leaves out the replies for which {@code mostBytes} of the heap are too little. */
+    ReplyIndex(CacheDisk.Bases disk, long mostBytes) {
+        mostSlots = Math.clamp(mostBytes / SLOT_BYTES, 16, MOST_SLOTS);
+        Map<Long, Long> costNsByFunction = new TreeMap<>();
+        Set<Integer> callers = new HashSet<>();
+        for (String file : disk.files()) {
+            Segment.readHead(disk, file)
+                    .filter(head -> files.size() < MOST_FILES && makeRoom(head.rows().size()))
+                    .ifPresent(head -> {
+                        head.costNsByFunction().forEach((code, ns) -> costNsByFunction.merge(code, ns, Long::sum));
+                        for (Segment.Row row : head.rows()) {
+                            callers.add(row.caller());
+                            put(row.prefix(), placeOf(files.size(), row));
+                        }
+                        files.add(file);
+                    });
+        }
+        catalogue = new CacheMessage.Catalogue(
+                costNsByFunction,
+                callers.stream().mapToInt(Integer::intValue).sorted().toArray());
+    }
+
+    CacheMessage.Catalogue catalogue() {
+        return catalogue;
+    }
+
+    CacheMessage.Answer answer(CacheMessage.Question question, CacheDisk.Bases disk) {
+        List<byte[]> replies = new ArrayList<>();
+        for (int bytes = 0; replies.size() < question.prefixes().length && bytes < FULL_ANSWER_BYTES; ) {
+            long place = table[slotOf(question.prefixes()[replies.size()]) + 1];
+            replies.add(place == 0 ? NOTHING : read(place, disk));
+            bytes += replies.getLast().length;
+        }
+        return new CacheMessage.Answer(question.number(), replies);
+    }
+
+    private static long placeOf(int file, Segment.Row row) {
+        return ((long) file << FIELD_BITS | row.position()) << FIELD_BITS | row.bytes() / Integer.BYTES;
+    }
+
+    private byte[] read(long place, CacheDisk.Bases disk) {
+        return disk.read(
+                files.get((int) (place >>> 2 * FIELD_BITS)),
+                place >>> FIELD_BITS & FIELD,
+                Integer.BYTES * (int) (place & FIELD));
+    }
+
+    private boolean makeRoom(int more) {
+        long needed = 4L * (size + more) / 3 + 1;
+        if (needed > table.length / 2 && needed <= mostSlots) {
+            long[] old = table;
+            table = new long[2 * (int) Math.min(2 * needed, mostSlots)];
+            size = 0;
+            for (int at = 0; at < old.length; at += 2) {
+                if (old[at + 1] != 0) {
+                    put(old[at], old[at + 1]);
+                }
+            }
+        }
+        return needed <= table.length / 2;
+    }
+
+    private void put(long prefix, long place) {
+        int at = slotOf(prefix);
+        size += table[at + 1] == 0 ? 1 : 0;
+        table[at] = prefix;
+        table[at + 1] = place;
+    }
+
+    /** Slots are in the order of their prefixes, so a larger table is filled from one end to the other. */
+    private int slotOf(long prefix) {
+        int at = 2 * (int) Math.unsignedMultiplyHigh(prefix, table.length / 2);
+        while (table[at + 1] != 0 && table[at] != prefix) {
+            at = at + 2 == table.length ? 0 : at + 2;
+        }
+        return at;
+    }
+}

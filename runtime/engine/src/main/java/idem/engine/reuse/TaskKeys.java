@@ -1,0 +1,80 @@
+package idem.engine.reuse;
+
+import idem.engine.calls.ValueContents;
+import idem.engine.plan.LoadedProgram;
+import idem.engine.ports.BlobRef;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the keys of one run's tasks, for one thread at a time. A key is a SHA-256 of all that a reply can depend on:
+ *
+ * <ol>
+ *   <li>the build, which covers the API, the rewrites, the JDK and its data;
+ *   <li>the {@link TaskCode} of the function and the argument's classes;
+ *   <li>the argument's words, which include decimal marks and the orders of sorted collections;
+ *   <li>the hashes of each file of the input that the argument names. A task has no other way to a file.
+ * </ol>
+ *
+ * <p>Whatever a task is given the means to read must be added here.
+ */
+public final class TaskKeys {
+    /** A task's key, and the code that is in it. */
+    public static final class Key {
+        final byte[] sha256;
+        final TaskCode code;
+
+        private Key(byte[] sha256, TaskCode code) {
+            this.sha256 = sha256;
+            this.code = code;
+        }
+    }
+
+    private final LoadedProgram program;
+    private final byte[] build;
+    private final Map<String, byte[]> files = new HashMap<>();
+    private final Hashing hashing = new Hashing();
+
+    public TaskKeys(String build, LoadedProgram program) {
+        this.program = program;
+        this.build = hashing.add(build).finish();
+    }
+
+    /** Returns null if it can't be told what the task depends on. */
+    public @Nullable Key of(Class<?> function, int[] argument) {
+        Optional<ValueContents> contents = ValueContents.of(argument, program.values());
+        Optional<TaskCode> code = contents.flatMap(found -> program.code().of(function, found.classes()));
+        if (code.isEmpty()
+                || !program.inputChunks().keySet().containsAll(contents.get().files())) {
+            return null;
+        }
+        hashing.add(build);
+        hashing.add(code.get().sha256());
+        hashing.add(argument);
+        for (String file : contents.get().files()) {
+            hashing.add(files.computeIfAbsent(file, this::hashOfFile));
+        }
+        return new Key(hashing.finish(), code.get());
+    }
+
+    /** Binds a reply to its key. */
+    public SealedReply seal(Key key, int[] reply, long costNs) {
+        return SealedReply.of(key.sha256, reply, costNs, hashing);
+    }
+
+    /** Says whether a reply was sealed with this very key, and is unchanged. */
+    public boolean opens(Key key, SealedReply reply) {
+        return reply.isSealedWith(key.sha256, hashing);
+    }
+
+    private byte[] hashOfFile(String name) {
+        var chunks = new Hashing();
+        for (BlobRef chunk : program.inputChunks().getOrDefault(name, List.of())) {
+            chunks.add(chunk.sha256());
+        }
+        return chunks.finish();
+    }
+}
