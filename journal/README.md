@@ -18,6 +18,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [oasis-follows-a-runs-folder](oasis-follows-a-runs-folder.md): where a run of Oasis leaves its options, and which defaults differ.
 - [where-an-exception-came-from](where-an-exception-came-from.md): whole stacks from suspended frames, and following a failure across futures.
 - [program-logs](program-logs.md): why nodes keep logs beside the protocol, and how printing is kept from changing a result.
+- [parallel-collections](parallel-collections.md): how functions travel, why no cut of the input shows, and passes for what does not fit.
 - [groups-are-program-code](groups-are-program-code.md): how a class of the API can wait.
 
 ## The check
