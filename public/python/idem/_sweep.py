@@ -61,11 +61,14 @@ def sweep(
     key: str | None = None,
     priority: int = 0,
     confirm: bool | None = None,
+    reuse: Run | bool = False,
 ) -> list[Variant]:
     """Submits a run for each variant's settings, waits for all, and returns them in the order given.
 
     Each has a label, such as `seed=1,rate=0.5`. Its results go to `out/LABEL`, its name is `name LABEL`, and its key
     `key/LABEL`. So with a key, a sweep that is repeated or extended starts only the runs that the cluster lacks.
+
+    Each variant takes what tasks it can from the run `reuse`. If that is True, the first variant runs alone, and the others reuse it.
     """
     listed = [dict(settings) for settings in variants]
     if repeated := [label for label, count in Counter(map(_sorted_label, listed)).items() if count > 1]:
@@ -77,6 +80,7 @@ def sweep(
     by_label = dict(zip(labels, listed))
     runs: dict[str, Run] = {}
     errors: dict[str, IdemError] = {}
+    base = reuse if isinstance(reuse, Run) else None
     for label, settings in by_label.items():
         try:
             runs[label] = client.submit(
@@ -89,7 +93,12 @@ def sweep(
                 key=key and f"{key}/{label}",
                 priority=priority,
                 confirm=confirm,
+                remember=reuse is True,
+                reuse=base,
             )
+            if reuse is True and base is None:
+                runs[label].wait()
+                base = runs[label]
         except _OF_ONE_VARIANT as error:
             errors[label] = error
             if not runs and len(errors) == _MOST_REFUSED_AT_FIRST:

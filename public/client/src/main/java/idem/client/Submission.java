@@ -44,6 +44,16 @@ public final class Submission {
         return with("--input-from", earlier.identity());
     }
 
+    /** Has the run keep what its tasks return, for a later run's {@link #reuse}. */
+    public Submission remember() {
+        return with("--remember", "true");
+    }
+
+    /** Takes from a finished run the tasks that no edit has touched. The results are those of a run from scratch. */
+    public Submission reuse(Run base) {
+        return with("--reuse", base.identity());
+    }
+
     /**
      * Replaces or adds a row of the input's {@code settings.csv}, for this run only.
      *

@@ -238,7 +238,8 @@ final class RealThreads {
                     System::nanoTime,
                     System::nanoTime,
                     settings,
-                    _ -> layout.loadedOn(number));
+                    _ -> layout.loadedOn(number),
+                    null);
             var _ = timer.scheduleWithFixedDelay(watched(runHost::tick), 5, 5, TimeUnit.MILLISECONDS);
         }
 

@@ -52,7 +52,7 @@ class KeysTest extends OnOneNode {
         var hashes = new InputHashes(Map.of("settings.csv", Sha256.of(table)));
         CheckedProgram tally =
                 Verifier.check(ProgramSource.ofClass(Tally.class), new MemoryInput(Map.of("settings.csv", table)));
-        var booking = new RunOptions("", "k", 0, new CheckOptions().checks(true));
+        var booking = new RunOptions("", "k", 0).with(new CheckOptions().checks(true));
         List<UploadProgress> uploads = new CopyOnWriteArrayList<>();
 
         try (ClusterClient client = ClusterClient.connect(ClusterConfig.load(node.cluster()))) {
@@ -92,7 +92,7 @@ class KeysTest extends OnOneNode {
         try (ClusterClient client = ClusterClient.connect(ClusterConfig.load(node.cluster()))) {
             client.submit(
                     UUID.randomUUID(),
-                    new RunOptions("", "k", 0, Checks.SPOT),
+                    new RunOptions("", "k", 0).with(Checks.SPOT),
                     "tally",
                     tally,
                     new byte[0],

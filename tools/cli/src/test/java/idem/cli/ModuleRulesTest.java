@@ -119,6 +119,7 @@ class ModuleRulesTest {
                         "RatisReplica",
                         "BlobFolder",
                         "Node",
+                        "NodeCache",
                         "NodeInput",
                         "ChunkCache",
                         "EagerCompilation",

@@ -181,7 +181,8 @@ final class SimulatedNode implements Machine {
                 worker::peekNs,
                 world.conditions.settings(),
                 code -> Objects.requireNonNullElseGet(
-                        links.server.faultyProgram, () -> layoutOf(code).loadedOn(node)));
+                        links.server.faultyProgram, () -> layoutOf(code).loadedOn(node)),
+                null);
         host.join(uncommittedBudget);
         host.useReplayer((_, sample, _) -> core.offload(() -> replay(sample, node)));
         var released = new CompletableFuture<Void>();

@@ -24,6 +24,9 @@ final class Cluster {
     @Nullable
     StretchReplays replays;
 
+    /** Null unless the run remembers and reuses tasks. */
+    final @Nullable Caches caches;
+
     final Wires wires;
 
     /** The packets for hosts that a test wants lost. */
@@ -60,7 +63,8 @@ final class Cluster {
 
     private int disks;
 
-    Cluster(Subject subject, Conditions conditions, Dice dice) {
+    Cluster(Subject subject, Conditions conditions, Dice dice, @Nullable Caches caches) {
+        this.caches = caches;
         this.dice = dice;
         this.conditions = conditions;
         layout = subject.inShards(conditions.shards());

@@ -67,6 +67,11 @@ final class Node implements Network, Threads {
         post(dice.upTo(TICK_NS), this::tick);
     }
 
+    /** Lists the nodes that a membership would show as live. */
+    List<Integer> liveNodes() {
+        return cluster.running().stream().map(node -> node.number).toList();
+    }
+
     private RunHost newHost() {
         HostSettings settings = cluster.conditions.settings();
         var fresh = new RunHost(
@@ -82,7 +87,8 @@ final class Node implements Network, Threads {
                         settings.heapBytes(),
                         settings.backlogBytes(),
                         settings.tuning().withAuditOfIdleObjects()),
-                _ -> cluster.layout.loadedOn(number));
+                _ -> cluster.layout.loadedOn(number),
+                cluster.caches == null ? null : cluster.caches.open(this));
         if (settings.heapBytes() != HostSettings.ENDLESS_HEAP) {
             fresh.useRoom(() -> Footprint.bytesOn(this) > settings.heapBytes() / 4 * 3);
         }

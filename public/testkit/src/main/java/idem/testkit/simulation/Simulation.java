@@ -40,8 +40,12 @@ public final class Simulation {
     private RunState seen;
 
     Simulation(Subject subject, Conditions conditions, long seed) {
+        this(subject, conditions, seed, null);
+    }
+
+    private Simulation(Subject subject, Conditions conditions, long seed, @Nullable Caches caches) {
         this.seed = seed;
-        cluster = new Cluster(subject, conditions, new Dice(~seed));
+        cluster = new Cluster(subject, conditions, new Dice(~seed), caches);
         faults = new Faults(cluster);
         watchdog = new Watchdog(cluster, faults, subject.outcome().requests());
         checkers.put(Promise.P1, new SameAnswer(subject));
@@ -87,6 +91,11 @@ public final class Simulation {
 
     static Verdict run(Subject subject, Conditions conditions, long seed) {
         return onOwnThread(() -> new Simulation(subject, conditions, seed).finish());
+    }
+
+    /** As {@link #run}, with the tasks that earlier runs have left in {@code caches}, to which it adds its own. */
+    static Verdict run(Subject subject, Conditions conditions, long seed, Caches caches) {
+        return onOwnThread(() -> new Simulation(subject, conditions, seed, caches).finish());
     }
 
     private static Verdict onOwnThread(Supplier<Verdict> schedule) {

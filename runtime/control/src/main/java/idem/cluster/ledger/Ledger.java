@@ -338,7 +338,7 @@ public record Ledger(
                         generation,
                         Math.max(lastRun, run.id()),
                         roster,
-                        next,
+                        run.isRunning() ? next : Bases.spreadingDisputes(next),
                         moved,
                         pieces,
                         deletions,
@@ -387,7 +387,11 @@ public record Ledger(
     private Ledger submit(Entry.Submit submit) {
         return runFor(submit.identity(), submit.origin()).isPresent() || deletions.mayInclude(submit)
                 ? with(roster)
-                : with(RunRecord.submitted(lastRun + 1, submit, running().isEmpty()));
+                : with(RunRecord.submitted(
+                        lastRun + 1,
+                        submit,
+                        submit.origin().with(Bases.grant(submit.origin(), this)),
+                        running().isEmpty()));
     }
 
     private Ledger restore(Entry.Restore entry) {

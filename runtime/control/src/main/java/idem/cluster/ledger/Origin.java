@@ -147,6 +147,21 @@ public record Origin(
                 name, jar, codeSha256, inputs, jdk, build, submittedAtMillis, booking, earlierBuilds, who, digest);
     }
 
+    Origin with(Reuse granted) {
+        return new Origin(
+                name,
+                jar,
+                codeSha256,
+                inputs,
+                jdk,
+                build,
+                submittedAtMillis,
+                booking.with(granted),
+                earlierBuilds,
+                submitter,
+                digest);
+    }
+
     public Origin with(ProgramDigest known) {
         return new Origin(
                 name, jar, codeSha256, inputs, jdk, build, submittedAtMillis, booking, earlierBuilds, submitter, known);

@@ -14,19 +14,25 @@ public record RunOptions(
         @Tag(1) String name,
         @Tag(2) String key,
         @Tag(3) int priority,
-        @Tag(60) Checks checks) {
+        @Tag(60) Checks checks,
+        @Tag(61) Reuse reuse) {
     public static final RunOptions NONE = new RunOptions("", "", 0);
 
     public RunOptions {
         checks = Objects.requireNonNullElse(checks, Checks.NONE);
+        reuse = Objects.requireNonNullElse(reuse, Reuse.NONE);
     }
 
     public RunOptions(String name, String key, int priority) {
-        this(name, key, priority, Checks.NONE);
+        this(name, key, priority, Checks.NONE, Reuse.NONE);
     }
 
     public RunOptions with(Checks other) {
-        return new RunOptions(name, key, priority, other);
+        return new RunOptions(name, key, priority, other, reuse);
+    }
+
+    public RunOptions with(Reuse other) {
+        return new RunOptions(name, key, priority, checks, other);
     }
 
     /** Says whether a submission with these options repeats one with the {@code earlier}, and so must start no run. */

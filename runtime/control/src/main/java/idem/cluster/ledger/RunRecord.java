@@ -27,6 +27,7 @@ import java.util.stream.Stream;
  * @param unconfirmed the names of the results that a recovery found with no proof that they had been saved
  * @param recomputing whether a recovery found that it had finished, and had it run since some of its bytes were gone
  * @param claims what a running twin has published. They are no results: no client is told of them, and their bytes are not kept.
+ * @param disputer the number of a run that shares remembered tasks with this one and has disagreed with itself, or 0
  */
 public record RunRecord(
         @Tag(1) long id,
@@ -38,7 +39,8 @@ public record RunRecord(
         @Tag(12) boolean recomputing,
         @Tag(20) QueueTicket ticket,
         @Tag(60) List<SavedResult> claims,
-        @Tag(30) Lifecycle lifecycle) {
+        @Tag(30) Lifecycle lifecycle,
+        @Tag(61) long disputer) {
     private static final String CUT_SHORT = "the control group was lost, and no disk holds a whole record of this run;"
             + " the results that were found stand, but submit it again for the rest";
 
@@ -51,27 +53,28 @@ public record RunRecord(
         lifecycle = Objects.requireNonNullElse(lifecycle, Lifecycle.NONE);
     }
 
-    static RunRecord submitted(long id, Entry.Submit submit, boolean alone) {
+    static RunRecord submitted(long id, Entry.Submit submit, Origin origin, boolean alone) {
         QueueTicket ticket = alone ? QueueTicket.ALONE : QueueTicket.QUEUED;
         RunSerial serial = submit.leadersDraw() == 0 ? RunSerial.NONE : new RunSerial(submit.leadersDraw(), id);
         return new RunRecord(
                 id,
                 submit.identity(),
-                submit.origin(),
+                origin,
                 submit.state(),
                 false,
                 Set.of(),
                 false,
                 ticket,
                 List.of(),
-                Lifecycle.of(serial).withSerialInDoubt(submit.mayFollowAnotherTry()));
+                Lifecycle.of(serial).withSerialInDoubt(submit.mayFollowAnotherTry()),
+                0);
     }
 
     /** Makes a run that waits in the queue again, as {@code start} shows that it did. It has no results yet. */
     static RunRecord queuedAgain(long id, RunListing listing, RunStart start) {
         var submit = new Entry.Submit(
                 listing.identity(), Objects.requireNonNull(listing.origin()), Objects.requireNonNull(start.state()));
-        return submitted(id, submit, false)
+        return submitted(id, submit, submit.origin(), false)
                 .with(listing.lifecycle())
                 .with(new QueueTicket(true, start.attempt(), false, 0));
     }
@@ -93,7 +96,8 @@ public record RunRecord(
                 false,
                 QueueTicket.ALONE,
                 List.of(),
-                listing.lifecycle());
+                listing.lifecycle(),
+                0);
     }
 
     /** Says whether it has yet to stop. It may be queued. */
@@ -127,6 +131,19 @@ public record RunRecord(
 
     RunRecord arriving() {
         return with(RunState.stopped(Phase.FAILED, state.results(), null, ARRIVING));
+    }
+
+    /** Says why a run that has stopped has failed, or is not to be trusted. It is empty if neither. */
+    public String error() {
+        return disputer == 0
+                ? state.error()
+                : "it shares remembered tasks with run " + disputer + ", which has met two answers to the same work"
+                        + RunState.EITHER_IS_WRONG;
+    }
+
+    RunRecord disputedBy(long run) {
+        return new RunRecord(
+                id, identity, origin, state, cutShort, unconfirmed, recomputing, ticket, claims, lifecycle, run);
     }
 
     public RunSerial serial() {
@@ -185,7 +202,8 @@ public record RunRecord(
                 recomputing,
                 ticket,
                 claims,
-                lifecycle);
+                lifecycle,
+                disputer);
     }
 
     RunRecord after(RunCommand command) {
@@ -207,7 +225,8 @@ public record RunRecord(
                 recomputing,
                 ticket,
                 goesOn ? next.results() : List.of(),
-                lifecycle);
+                lifecycle,
+                disputer);
     }
 
     RunRecord after(Rewiring next) {
@@ -221,7 +240,8 @@ public record RunRecord(
                 recomputing,
                 ticket,
                 claims,
-                lifecycle);
+                lifecycle,
+                disputer);
     }
 
     RunRecord after(Entry.Hold hold) {
@@ -244,21 +264,25 @@ public record RunRecord(
                 recomputing,
                 ticket,
                 claims,
-                lifecycle.merge(other));
+                lifecycle.merge(other),
+                disputer);
     }
 
     RunRecord with(RunState next) {
-        return new RunRecord(id, identity, origin, next, cutShort, unconfirmed, recomputing, ticket, claims, lifecycle);
+        return new RunRecord(
+                id, identity, origin, next, cutShort, unconfirmed, recomputing, ticket, claims, lifecycle, disputer);
     }
 
     RunRecord recomputingIn(RunState next) {
-        return new RunRecord(id, identity, origin, next, cutShort, unconfirmed, true, ticket, claims, lifecycle);
+        return new RunRecord(
+                id, identity, origin, next, cutShort, unconfirmed, true, ticket, claims, lifecycle, disputer);
     }
 
     /** An attempt that ends leaves its checkpoints to the next. */
     RunRecord with(QueueTicket next) {
         RunState kept = next.attempt() == ticket.attempt() ? state : state.withoutOwners();
-        return new RunRecord(id, identity, origin, kept, cutShort, unconfirmed, recomputing, next, claims, lifecycle);
+        return new RunRecord(
+                id, identity, origin, kept, cutShort, unconfirmed, recomputing, next, claims, lifecycle, disputer);
     }
 
     /**
@@ -288,7 +312,7 @@ public record RunRecord(
 
     RunRecord stoppedAs(RunListing found) {
         RunRecord merged = restored(id, RunListing.merge(List.of(listing(), found)));
-        return merged.with(state.stoppedAs(merged.state));
+        return merged.with(state.stoppedAs(merged.state)).disputedBy(disputer);
     }
 
     private RunState namingBuildsIfFailed(RunState next) {

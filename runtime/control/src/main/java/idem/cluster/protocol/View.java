@@ -21,6 +21,7 @@ import java.util.Map;
  * @param serials of the same runs
  * @param tags of the runs that are to have hosts; see {@link idem.cluster.transport.RunTag}
  * @param builds the {@link idem.cluster.ledger.Origin#buildId} of each of those
+ * @param caches of those of them that remember or reuse tasks
  * @param lastRun the highest number that a run has had
  * @param applied a position in the log that has been committed
  * @param lineage the latest of the leaders that wrote the ledger
@@ -37,6 +38,7 @@ public record View(
         Map<Long, RunSerial> serials,
         Map<Long, Long> tags,
         Map<Long, String> builds,
+        Map<Long, CacheUse> caches,
         long lastRun,
         LogPosition applied,
         LeaderHistory lineage) {
@@ -87,6 +89,7 @@ public record View(
                 serials,
                 tags,
                 builds,
+                caches,
                 lastRun,
                 applied,
                 lineage);

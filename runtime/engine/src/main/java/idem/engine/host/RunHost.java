@@ -1,7 +1,5 @@
 package idem.engine.host;
 
-import idem.engine.reuse.CacheMessage;
-import idem.engine.reuse.TaskCache;
 import idem.engine.calls.SharedParts;
 import idem.engine.checkpoint.Bundler;
 import idem.engine.futures.Relay;
@@ -21,6 +19,8 @@ import idem.engine.protocol.Report;
 import idem.engine.protocol.StandbyState;
 import idem.engine.replay.Replayer;
 import idem.engine.replay.Sample;
+import idem.engine.reuse.CacheMessage;
+import idem.engine.reuse.TaskCache;
 import idem.engine.scheduling.ShardScheduler;
 import idem.engine.shard.Shard;
 import idem.engine.shard.ShardEnvironment;
@@ -156,7 +156,8 @@ public final class RunHost implements AutoCloseable {
                         pages,
                         trace,
                         nanoClock,
-                        settings.tuning(), cache),
+                        settings.tuning(),
+                        cache),
                 workers);
         stateFetcher = new StateFetcher(world, blobs, nanoClock, settings.standbyBytes());
         starter = new ShardStarter(world, stateFetcher, network, backlog, settings, this::outOfMemory);

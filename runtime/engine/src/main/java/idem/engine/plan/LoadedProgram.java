@@ -1,12 +1,12 @@
 package idem.engine.plan;
 
-import idem.engine.reuse.ProgramCode;
 import idem.api.spi.InputReader;
 import idem.engine.calls.Protocol;
 import idem.engine.calls.Values;
 import idem.engine.frames.ContinuationContext;
 import idem.engine.frames.ResumePoints;
 import idem.engine.ports.BlobRef;
+import idem.engine.reuse.ProgramCode;
 import idem.engine.trace.Naming;
 import idem.verifier.heap.StaticObjects;
 import idem.verifier.logs.LogMessage;

@@ -1,8 +1,8 @@
 package idem.engine.plan;
 
-import idem.engine.reuse.ProgramCode;
 import idem.engine.calls.Protocols;
 import idem.engine.frames.ResumePoints;
+import idem.engine.reuse.ProgramCode;
 import idem.verifier.ProgramLoader;
 import idem.verifier.heap.StaticObjects;
 import java.util.Arrays;

@@ -82,7 +82,10 @@ public record Submission(byte[] plan, List<byte[]> packs, byte[] originals, int 
                 program, wanted, () -> Partition.of(senders, filled, nodes).paddedTo(wanted), together, onPack, input);
     }
 
-    /** Prepares a program with about {@code wantedShards}; busy objects may get a few more of their own. Its plan names no input. */
+    /**
+     * Prepares a program with about {@code wantedShards}; busy objects may get a few more of their own. Its plan gives each file of the input as
+     * one chunk that no disk holds.
+     */
     public static Submission inShards(CheckedProgram program, int wantedShards) {
         return inShards(
                 program,
@@ -90,7 +93,7 @@ public record Submission(byte[] plan, List<byte[]> packs, byte[] originals, int 
                 () -> Partition.of(sendersIn(program), wantedShards, wantedShards),
                 Together.NONE,
                 _ -> {},
-                TreeMap::new);
+                () -> unstoredInput(program));
     }
 
     /** Has the run keep a tape of each wired object, among its results. */
@@ -137,6 +140,14 @@ public record Submission(byte[] plan, List<byte[]> packs, byte[] originals, int 
         }
         return new Submission(
                 plan.encode(), packing.packs(), SecondCheck.encode(program.originals()), partition.shards(), line);
+    }
+
+    private static SortedMap<String, List<BlobRef>> unstoredInput(CheckedProgram program) {
+        SortedMap<String, List<BlobRef>> input = new TreeMap<>();
+        program.input()
+                .files()
+                .forEach((name, file) -> input.put(name, List.of(new BlobRef(file.sha256(), 0, List.of()))));
+        return input;
     }
 
     private static List<int[]> sendersIn(CheckedProgram program) {

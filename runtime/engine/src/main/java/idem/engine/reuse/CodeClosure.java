@@ -39,11 +39,13 @@ import org.objectweb.asm.tree.TypeInsnNode;
  * hits, and too little gives a stale answer.
  *
  * <p>The check has turned lambdas into classes, and refuses reflection. So an instance comes only from {@code new}, the argument or a
- * copy, and a method is called only by name, or by the platform through a type of its own.
+ * copy, and a method is called only by name, or by the platform through a type of its own. The platform's own reflection is listed in
+ * {@link #allowForReflection}, and any more of it must be added there.
  */
 final class CodeClosure {
     private static final Pattern CLASS_IN_SIGNATURE = Pattern.compile("L([^;<]+)[;<]");
     private static final String INITIALIZER = "<clinit>";
+    private static final String CONSTRUCTOR = "<init>";
     private static final String RECORD = "java/lang/Record";
     private static final String ENUM = "java/lang/Enum";
 
@@ -154,7 +156,7 @@ final class CodeClosure {
                 .anyMatch(parent -> classes.find(parent) == null && !CLOSED_TYPES.contains(parent));
         for (ClassNode owner : ancestry) {
             for (MethodNode method : owner.methods) {
-                if (!isStatic(method.access) && !method.name.equals("<init>")) {
+                if (!isStatic(method.access) && !method.name.equals(CONSTRUCTOR)) {
                     offer(new Member(owner, method), isOpenToPlatform || CALLED_ON_ANY.contains(method.name));
                 }
             }
@@ -176,10 +178,21 @@ final class CodeClosure {
             return;
         }
         for (ClassNode type : classes.ancestryOf(internalName)) {
-            if (named.add(type) && type.superName.equals(ENUM)) {
-                // The JDK lists the constants through this.
-                call(Opcodes.INVOKESTATIC, type.name, "values", "()[L" + type.name + ";");
+            if (named.add(type)) {
+                allowForReflection(type);
             }
+        }
+    }
+
+    /** Given only its class, the JDK lists an enum's constants, and the collections construct a record from a table's row. */
+    private void allowForReflection(ClassNode type) {
+        if (type.superName.equals(ENUM)) {
+            call(Opcodes.INVOKESTATIC, type.name, "values", "()[L" + type.name + ";");
+        } else if (type.superName.equals(RECORD)) {
+            foresee(type);
+            type.methods.stream()
+                    .filter(method -> method.name.equals(CONSTRUCTOR))
+                    .forEach(method -> reach(new Member(type, method)));
         }
     }
 

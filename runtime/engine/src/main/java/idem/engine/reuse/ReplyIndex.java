@@ -37,7 +37,8 @@ final class ReplyIndex {
         Set<Integer> callers = new HashSet<>();
         for (String file : disk.files()) {
             Segment.readHead(disk, file)
-                    .filter(head -> files.size() < MOST_FILES && makeRoom(head.rows().size()))
+                    .filter(head ->
+                            files.size() < MOST_FILES && makeRoom(head.rows().size()))
                     .ifPresent(head -> {
                         head.costNsByFunction().forEach((code, ns) -> costNsByFunction.merge(code, ns, Long::sum));
                         for (Segment.Row row : head.rows()) {

@@ -73,7 +73,7 @@ public final class TaskKeys {
     private byte[] hashOfFile(String name) {
         var chunks = new Hashing();
         for (BlobRef chunk : program.inputChunks().getOrDefault(name, List.of())) {
-            chunks.add(chunk.sha256());
+            chunks.add(chunk.sha256() + " " + chunk.size());
         }
         return chunks.finish();
     }

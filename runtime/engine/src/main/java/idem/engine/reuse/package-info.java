@@ -10,4 +10,3 @@
  * an index, a catalogue or a file costs only time.
  */
 package idem.engine.reuse;
-

@@ -1,7 +1,5 @@
 package idem.engine.shard;
 
-import org.jspecify.annotations.Nullable;
-import idem.engine.reuse.TaskCache;
 import idem.engine.calls.SharedParts;
 import idem.engine.checkpoint.Bundler;
 import idem.engine.futures.Relay;
@@ -10,11 +8,13 @@ import idem.engine.links.WriteCoalescer;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
+import idem.engine.reuse.TaskCache;
 import idem.engine.tasks.TaskRunner;
 import idem.engine.tasks.TaskSource;
 import idem.engine.trace.NodeTrace;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** All that a shard is handed. It touches nothing else, so a simulator can stand in for the world. It has a cache if the run remembers or reuses tasks. */
 public record ShardEnvironment(

@@ -1,6 +1,5 @@
 package idem.engine.shard;
 
-import idem.engine.tasks.Recall;
 import idem.engine.blocks.Blocks;
 import idem.engine.channels.BatchAssembler;
 import idem.engine.channels.BatchReceiver;
@@ -23,6 +22,7 @@ import idem.engine.serving.Services;
 import idem.engine.serving.StallFinder;
 import idem.engine.snapshot.Paging;
 import idem.engine.tasks.OwnTask;
+import idem.engine.tasks.Recall;
 import idem.engine.tasks.TaskQueue;
 import idem.engine.trace.Traced;
 import idem.engine.trace.Tracer;

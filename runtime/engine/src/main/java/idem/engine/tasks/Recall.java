@@ -141,7 +141,8 @@ public final class Recall {
         }
         asked = batch;
         if (!batch.isEmpty()) {
-            var _ = cache.find(batch.stream().map(Held::query).toList()).thenAccept(lookup -> shard.execute(() -> take(lookup)));
+            var _ = cache.find(batch.stream().map(Held::query).toList())
+                    .thenAccept(lookup -> shard.execute(() -> take(lookup)));
         }
     }
 

@@ -155,7 +155,9 @@ public final class TaskQueue extends TaskSource {
     public void press() {
         weigh();
         long patienceNs = PATIENCE_SLICES * sliceNs;
-        if (crowded && held() == 0 && (pressed.isEmpty() || pressed.getLast().spentNs >> (pressed.size() - 1) >= patienceNs)) {
+        if (crowded
+                && held() == 0
+                && (pressed.isEmpty() || pressed.getLast().spentNs >> (pressed.size() - 1) >= patienceNs)) {
             OwnTask task = nextToPress();
             withdraw(task);
             task.awaited = true;

@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import idem.cluster.cache.NodeCache;
 import idem.cluster.consensus.VoterDisk;
 import idem.cluster.consensus.ratis.PartnerFile;
 import idem.cluster.consensus.ratis.ReconfigurationMarkerFile;
@@ -84,6 +85,7 @@ public final class Node implements AutoCloseable {
     private final CheckQueue checks;
     private final NodeLogs logs;
     private final NodeInput input;
+    private final NodeCache remembered;
 
     private final CompletableFuture<ClusterGeneration> laterGeneration = new CompletableFuture<>();
     private final CompletableFuture<Void> copied = new CompletableFuture<>();
@@ -195,6 +197,12 @@ public final class Node implements AutoCloseable {
                 transport,
                 member.membership().directory()::live,
                 workers::block);
+        remembered = new NodeCache(
+                settings.data().resolve("remembered"),
+                () -> member.membership().directory().records(),
+                machine.index.identities(),
+                transport.loop(),
+                limits.heapBytes());
         watchdog = new Watchdog(
                 settings,
                 data,
@@ -211,6 +219,7 @@ public final class Node implements AutoCloseable {
         member.membership().alsoSeekAt(ClusterNotes.knownNodes(settings));
         member.start();
         logs.start();
+        remembered.start();
         workers.whenHeapIsHopeless(watchdog::restartForFullHeap);
         watchdog.start();
     }
@@ -272,6 +281,7 @@ public final class Node implements AutoCloseable {
 
         workers.close();
         input.close();
+        remembered.close();
         data.close();
     }
 
@@ -288,7 +298,8 @@ public final class Node implements AutoCloseable {
                 System::nanoTime,
                 System::nanoTime,
                 limits,
-                code -> cache.load(code, log, files::readerOf));
+                code -> cache.load(code, log, files::readerOf),
+                remembered.open(run, node, network));
         if (settings.ownsProcess()) {
             host.whenRestartIsNeeded(why -> reasonToRestart = why);
         }
@@ -342,6 +353,7 @@ public final class Node implements AutoCloseable {
     private Map<String, Long> counters(long run) {
         Map<String, Long> counters = new TreeMap<>(transport.counters());
         counters.putAll(input.counters());
+        counters.putAll(remembered.counters(run));
         member.hosts().ifPresent(hosts -> counters.putAll(hosts.counters(run)));
         return counters;
     }
@@ -412,11 +424,13 @@ public final class Node implements AutoCloseable {
             notes.votersAre(view.voters());
             workers.suspects().follow(view.tags());
             logs.viewed(view, member.disk());
+            remembered.viewed(view);
         }
 
         @Override
         public void deleted(String runIdentity) {
             logs.delete(runIdentity);
+            remembered.deleted(runIdentity);
             data.deleteFencedReplicas();
         }
 

@@ -4,6 +4,7 @@ import idem.cli.report.Json;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -64,6 +65,8 @@ public final class JsonOption {
     /** Prints the summary in the form that was asked for. */
     public void print(String text, Json json) {
         added.forEach(json::put);
-        command.commandLine().getOut().println(wanted ? json.toString() : text.replaceFirst("(?m)$", remarks));
+        command.commandLine()
+                .getOut()
+                .println(wanted ? json.toString() : text.replaceFirst("(?m)$", Matcher.quoteReplacement(remarks)));
     }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * manifest is the reference's, byte for byte.
  *
  * @param identity of a run on a cluster, which no other has; null for the reference
- * @param checks how a cluster guarded the run against wrong bits, a word for each way
+ * @param checks how a cluster guarded the run against wrong bits, a word for each way, and one that names any run that it reused
  * @param results the SHA-256 of each, by its name
  * @param account null if the run had not finished: it was cancelled, was stopped by an error, or was still going
  */
@@ -32,6 +32,7 @@ public record Manifest(
     private static final String SPOT_CHECKS = "spot-checks";
     private static final String AUDIT = "audit";
     private static final String DISPUTED = "disputed";
+    private static final String BASE = "base=";
 
     public Manifest {
         results = new TreeMap<>(results);
@@ -85,6 +86,9 @@ public record Manifest(
         if (origin.checks().audit()) {
             words.add(AUDIT);
         }
+        if (origin.booking().reuse().isGranted()) {
+            words.add(BASE + origin.booking().reuse().base());
+        }
         if (RunState.disputesResults(error)) {
             words.add(DISPUTED);
         }
@@ -110,7 +114,9 @@ public record Manifest(
 
     /** Says whether {@link #checksOf} could have given these {@link #checks}. */
     public boolean hasPossibleChecks() {
-        return Set.of(isConfirmed() ? CONFIRMED : SPOT_CHECKS, AUDIT, DISPUTED).containsAll(checks);
+        Set<String> possible = Set.of(isConfirmed() ? CONFIRMED : SPOT_CHECKS, AUDIT, DISPUTED);
+        boolean mayReuse = !isConfirmed() && !hasTapes();
+        return checks.stream().allMatch(word -> possible.contains(word) || (mayReuse && word.startsWith(BASE)));
     }
 
     public boolean isConfirmed() {

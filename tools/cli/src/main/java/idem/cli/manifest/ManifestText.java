@@ -20,7 +20,8 @@ import java.util.TreeMap;
 // and control characters are written as Unicode escapes are in Java.
 //
 //   idem-manifest 2
-//   run IDENTITY CHECK...                    only for a run on a cluster; a word for each way in which it was checked
+//   run IDENTITY CHECK...                    only for a run on a cluster; a word for each way in which it was checked,
+//                                            and base=IDENTITY if it reused a run
 //   program JAR-SHA256 CODE-SHA256 NAME
 //   jdk VERSION
 //   idem BUILD                               the rest of the line of `idem --version`; format 1 lacks it

@@ -4,6 +4,7 @@ import idem.cluster.client.Inspection;
 import idem.cluster.client.RunInspection;
 import idem.cluster.ledger.Builds;
 import idem.cluster.ledger.Deletions;
+import idem.cluster.ledger.Reuse;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.CopyStatus;
 import idem.cluster.protocol.RunStatus;
@@ -133,7 +134,7 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
                         : "";
         return String.format(
                 Locale.ROOT,
-                "run %d, %s: %s (%sresults: %,d%s, recoveries: %d%s%s)%s",
+                "run %d, %s: %s (%sresults: %,d%s, recoveries: %d%s%s%s)%s",
                 run.id(),
                 Table.printable(run.origin().title()),
                 word(run.verdict()),
@@ -143,6 +144,9 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
                         ? ""
                         : ", of which unconfirmed: " + run.unconfirmed().size(),
                 run.recoveries(),
+                run.origin().booking().reuse().isGranted()
+                        ? ", base: run " + run.origin().booking().reuse().baseNumber()
+                        : "",
                 run.requeues() == 0 ? "" : ", stopped for lack of memory: " + run.requeues(),
                 run.origin().earlierBuilds().isEmpty()
                         ? ""
@@ -152,6 +156,7 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
 
     /** Only a running run has live counts. Those of a finished one are in its {@link Ending}. */
     public static Json json(RunStatus run) {
+        Reuse reuse = run.origin().booking().reuse();
         Json json = new Json()
                 .put("run", run.id())
                 .put("identity", run.identity())
@@ -164,6 +169,7 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
                 .put("place_in_queue", run.isQueued() ? run.placeInQueue() : null)
                 .put("requeues", run.requeues())
                 .put("hold", run.hold())
+                .put("base", reuse.isGranted() ? reuse.base() : null)
                 .put("build", run.origin().buildId())
                 .put(
                         "earlier_builds",

@@ -70,6 +70,9 @@ public final class SubmitCommand extends Subcommand {
     private CheckOptions checks = new CheckOptions();
 
     @Mixin
+    private ReuseOptions reuse = new ReuseOptions();
+
+    @Mixin
     private TimingsOption timings = new TimingsOption();
 
     @Option(
@@ -213,7 +216,8 @@ public final class SubmitCommand extends Subcommand {
     private int submit(Candidate candidate, RunOptions asked, ClusterClient client, HashCache hashes)
             throws IOException, InterruptedException {
         cluster.require(Role.SUBMITTER);
-        RunOptions booking = (twinOf == null ? asked : RunOptions.NONE).with(checksOn(asked, client));
+        RunOptions booking =
+                (twinOf == null ? asked.with(reuse.asked(client)) : RunOptions.NONE).with(checksOn(asked, client));
         timings.reached("the objects are wired");
         client.expectCores(cores);
         program.requireOutsideInput("--cluster", cluster.folder());
@@ -245,6 +249,9 @@ public final class SubmitCommand extends Subcommand {
                         "interrupted; run " + run.id() + " may lack its twin, so " + TwinSubmitter.remedy(run.id()));
                 TwinSubmitter.submitIfLacking(client, run.id(), argumentsOfTwin(), stderr());
                 lastWords.replace(goesOn);
+            }
+            if (reuse.isAsked() && twinOf == null) {
+                run.warnUnlessReusing(stderr());
             }
             if (detach) {
                 json.print(Long.toString(run.id()), new Json());

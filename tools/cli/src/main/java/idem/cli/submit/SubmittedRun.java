@@ -9,14 +9,17 @@ import idem.cli.connection.RunOption;
 import idem.cli.manifest.Manifest;
 import idem.cli.manifest.ManifestOption;
 import idem.cli.report.ProgressLine;
+import idem.cli.report.ReuseReport;
 import idem.cli.report.StatusReport;
 import idem.cli.results.Downloads;
 import idem.cli.results.OutOption;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.InputHashes;
+import idem.cluster.ledger.Reuse;
 import idem.cluster.ledger.StoredBlobs;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.run.Phase;
+import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import idem.verifier.outcome.Outcome;
 import java.io.IOException;
@@ -104,7 +107,17 @@ public final class SubmittedRun {
         if (out != null) {
             json.nameFiles(saved.stream().map(SavedResult::name).toList());
         }
+        reportReuse(end.status().origin().booking().reuse(), json);
         return summary(end).print(err, json, out == null ? "the cluster" : out.describe());
+    }
+
+    /** Says at once if the cluster has declined the base, since the run may be long. */
+    void warnUnlessReusing(PrintWriter err) {
+        client.status().runs().stream()
+                .filter(run -> run.identity().equals(identity))
+                .map(run -> run.origin().booking().reuse())
+                .filter(reuse -> !reuse.whyNot().isEmpty())
+                .forEach(reuse -> Errors.warn(err, new ReuseReport(reuse, List.of()).text()));
     }
 
     long id() {
@@ -174,7 +187,7 @@ public final class SubmittedRun {
         RunStatus status = end.status();
         Outcome outcome = end.outcome();
         String kept = status.results() == 0 ? "" : " (saved results: " + status.results() + ")";
-        if (status.phase() == Phase.FAILED) {
+        if (status.phase() == Phase.FAILED || RunState.disputesResults(status.error())) {
             throw CommandException.runFailed("run " + id + " failed: " + status.error() + kept);
         }
         if (outcome == null) {
@@ -190,6 +203,14 @@ public final class SubmittedRun {
                 : client.trace(id).results().stream()
                         .mapToDouble(result -> result.offeredUs() / 1e6)
                         .max();
+    }
+
+    private void reportReuse(Reuse reuse, JsonOption json) {
+        if (ReuseReport.isWanted(reuse)) {
+            var report = new ReuseReport(
+                    reuse, reuse.isGranted() ? client.counters(id).values() : List.of());
+            json.add("reuse", report.json(), report.text());
+        }
     }
 
     private InputHashes inputsOrWarn(PrintWriter err) {

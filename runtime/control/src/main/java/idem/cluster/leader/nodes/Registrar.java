@@ -11,6 +11,7 @@ import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.NodeState;
 import idem.cluster.ledger.Roster;
 import idem.cluster.ledger.RunRecord;
+import idem.cluster.protocol.CacheUse;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.Reply;
@@ -279,6 +280,7 @@ public final class Registrar {
                 serials,
                 tags,
                 buildsOf(ledger),
+                cachesOf(ledger),
                 ledger.lastRun(),
                 term.voter().applied(),
                 ledger.roster().lineage().latest(LEADERS_NAMED));
@@ -305,6 +307,12 @@ public final class Registrar {
         Map<Long, String> builds = new TreeMap<>();
         hosted(ledger).forEach(run -> builds.put(run.id(), run.origin().buildId()));
         return builds;
+    }
+
+    private static Map<Long, CacheUse> cachesOf(Ledger ledger) {
+        Map<Long, CacheUse> caches = new TreeMap<>();
+        hosted(ledger).forEach(run -> CacheUse.of(run.origin()).ifPresent(use -> caches.put(run.id(), use)));
+        return caches;
     }
 
     private static Stream<RunRecord> hosted(Ledger ledger) {

@@ -256,7 +256,7 @@ public final class RunHandler {
                         ? rewirer.blockedReason(run).orElseGet(() -> coordinators.blockedReason(run.id()))
                         : "",
                 outcome == null ? null : tracker.locate(ledger, outcome),
-                run.isRunning() ? "" : state.error(),
+                run.isRunning() ? "" : run.error(),
                 IntStream.range(0, state.execution().shards().size())
                         .mapToObj(state::ownerOf)
                         .toList(),

@@ -1,0 +1,144 @@
+package idem.cluster.cache;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import idem.cluster.store.Folders;
+import idem.cluster.transport.DistinctLog;
+import idem.cluster.transport.Sha256;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A folder with a subfolder of files for each run. It takes at most a quarter of the room that the disk would have without it, so it
+ * shrinks as the store grows. The runs that were used longest ago go first, each as a whole.
+ *
+ * <p>One thread at a time may use it. No trouble with a file goes further than the node's log.
+ */
+final class CacheFolder {
+    static final long MOST_BYTES = 64L << 30;
+
+    /** With no more room than this, the disk keeps nothing. */
+    static final long RESERVED_BYTES = 1L << 30;
+
+    private static final int PARTS_OF_ROOM = 4;
+
+    private final Path root;
+    private final LongSupplier freeBytes;
+    private final DistinctLog log = new DistinctLog();
+
+    /** The size of each run's folder, by its name, from the least recently used on. It is null until it is first needed. */
+    private @Nullable SequencedMap<String, Long> sizes;
+
+    CacheFolder(Path root, LongSupplier freeBytes) {
+        this.root = root;
+        this.freeBytes = freeBytes;
+    }
+
+    /** Stores a file, unless there would be no room for it even without the runs that are not {@code inUse}. */
+    void add(String run, String name, byte[] content, Collection<String> inUse) {
+        if (!makeRoom(content.length, namesOf(Stream.concat(Stream.of(run), inUse.stream())))) {
+            log.report("the disk has no room to remember more tasks");
+            return;
+        }
+        sizes().merge(nameOf(run), (long) content.length, Long::sum);
+        try {
+            Files.write(Files.createDirectories(root.resolve(nameOf(run))).resolve(name), content);
+        } catch (IOException e) {
+            log.report("can't remember tasks in " + root + ": " + e.getClass().getSimpleName());
+        }
+    }
+
+    /** Lists the paths of a run's files, and counts that as a use. */
+    List<String> filesOf(String run) {
+        Long size = sizes().remove(nameOf(run));
+        if (size != null) {
+            sizes().put(nameOf(run), size);
+        }
+        return filesIn(root.resolve(nameOf(run)).toFile()).map(File::getPath).toList();
+    }
+
+    void delete(String run) {
+        deleteNamed(nameOf(run));
+    }
+
+    /** Deletes all but the given runs. */
+    void retain(Stream<String> runs) {
+        if (!sizes().isEmpty()) {
+            Set<String> kept = namesOf(runs);
+            List.copyOf(sizes().keySet()).stream()
+                    .filter(name -> !kept.contains(name))
+                    .forEach(this::deleteNamed);
+        }
+    }
+
+    /** Gives back what has become too much, of the runs that are {@code inUse} last. */
+    void shrink(Collection<String> inUse) {
+        if (!sizes().isEmpty() && !makeRoom(0, namesOf(inUse.stream()))) {
+            var _ = makeRoom(0, Set.of());
+        }
+    }
+
+    private boolean makeRoom(long bytes, Set<String> spared) {
+        long used = sizes().values().stream().mapToLong(Long::longValue).sum();
+        long most = Math.min(MOST_BYTES, (freeBytes.getAsLong() + used - RESERVED_BYTES) / PARTS_OF_ROOM);
+        // A file that is stored leaves some slack, or the next change on the disk would cost a whole run's files.
+        long allowed = bytes == 0 ? most : most - most / 8 - bytes;
+        if (used > allowed) {
+            for (String name : List.copyOf(sizes().keySet())) {
+                if (used > allowed && !spared.contains(name)) {
+                    used -= sizes().getOrDefault(name, 0L);
+                    deleteNamed(name);
+                }
+            }
+        }
+        return used <= allowed;
+    }
+
+    private void deleteNamed(String name) {
+        try {
+            Folders.delete(root.resolve(name));
+            sizes().remove(name);
+        } catch (IOException | UncheckedIOException e) {
+            log.report("can't delete remembered tasks in " + root + ": "
+                    + e.getClass().getSimpleName());
+        }
+    }
+
+    private SequencedMap<String, Long> sizes() {
+        if (sizes == null) {
+            SequencedMap<String, Long> found = new LinkedHashMap<>();
+            filesIn(root.toFile())
+                    .sorted(Comparator.comparingLong(File::lastModified))
+                    .forEach(run -> found.put(
+                            run.getName(), filesIn(run).mapToLong(File::length).sum()));
+            sizes = found;
+        }
+        return sizes;
+    }
+
+    private static Stream<File> filesIn(File folder) {
+        return Stream.ofNullable(folder.listFiles()).flatMap(Stream::of);
+    }
+
+    private static Set<String> namesOf(Stream<String> runs) {
+        return runs.map(CacheFolder::nameOf).collect(Collectors.toSet());
+    }
+
+    /** A client draws a run's identity, so that is no safe name for a file. */
+    private static String nameOf(String run) {
+        return Sha256.of(run.getBytes(UTF_8));
+    }
+}
