@@ -144,6 +144,13 @@ class ClientTest(unittest.TestCase):
         done = idem.sweep(self.client, JAR, idem.grid(shares=[2, 3]), entry="Pricing", input_from=budget, out=self.folder)
         self.assertEqual([variant.outcome.files["price.txt"].read_text() for variant in done], ["450", "300"])
 
+    def test_a_sweeps_variants_reuse_the_first_that_succeeds_or_a_given_run(self) -> None:
+        with self.assertRaises(idem.SweepError) as failed:
+            idem.sweep(self.client, JAR, idem.grid(shares=[0, 2, 3]), entry="Pricing", reuse=True, out=self.folder)
+        first, second = failed.exception.finished
+        (later,) = idem.sweep(self.client, JAR, idem.grid(shares=[4]), entry="Pricing", reuse=first.run, out=self.folder)
+        self.assertEqual([variant.run.status().details["base"] for variant in (first, second, later)], [None, first.run.identity, first.run.identity])
+
     def test_a_sweep_of_a_missing_jar_does_not_try_every_variant(self) -> None:
         with self.assertRaisesRegex(idem.BadInputError, "neither a jar file"):
             idem.sweep(self.client, "missing.jar", idem.grid(seed=range(6)), out=self.folder)

@@ -14,7 +14,9 @@ import idem.client.Run;
 import idem.client.RunStatus;
 import idem.client.RunStatus.Phase;
 import idem.client.Submission;
+import idem.cluster.transport.Sha256;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,6 +25,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.TimeZone;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -84,6 +87,47 @@ class JavaClientTest {
         assertThat(Invocation.of("verify", echo, "--input", folder.resolve("prices"), "--out", folder.resolve("out"))
                         .exitCode())
                 .isZero();
+    }
+
+    @Test
+    void aRunReusesTheTasksOfAnEarlierOneUntilThatIsDeleted() throws Exception {
+        Path jar = folder.resolve("what-if.jar");
+        Jars.pack(Path.of("target/test-classes"), "idem/samples/WhatIf", jar);
+        Submission model = Submission.ofJar(jar);
+        Run base = idem.submit(model.set("last", "1").remember());
+        var _ = base.await();
+
+        Run edit = idem.submit(model.set("last", "2").reuse(base));
+        Path out = folder.resolve("out");
+        var _ = edit.await(out);
+
+        String cluster = "--cluster=" + fixture.cluster().folder();
+        assertThat(Invocation.of("wait", cluster, edit.identity()).out())
+                .containsPattern("tasks reused from run " + base.number() + ": [1-8],");
+        assertThat(Files.readAllLines(folder.resolve("out.manifest")).get(1)).endsWith(" base=" + base.identity());
+        assertThat(Invocation.of("verify", jar, "--set", "last=2", "--out", out).exitCode())
+                .isZero();
+        assertThat(Invocation.of("submit", cluster, jar, "--set", "last=2", "--audit", "--reuse", base.identity())
+                        .out())
+                .contains("nothing is reused, since a run with --audit");
+
+        assertThat(rememberedFiles(base)).isNotEmpty();
+        base.delete();
+        while (!rememberedFiles(base).isEmpty()) {
+            Thread.sleep(50);
+        }
+        Invocation orphan = Invocation.of("submit", cluster, jar, "--set", "last=2", "--reuse", base.identity());
+        assertThat(orphan.exitCode()).isZero();
+        assertThat(orphan.err()).contains("warning: nothing is reused");
+    }
+
+    private static List<Path> rememberedFiles(Run run) throws IOException {
+        String name = Sha256.of(run.identity().getBytes(StandardCharsets.UTF_8));
+        try (Stream<Path> nodes = Files.list(fixture.cluster().folder())) {
+            return nodes.map(node -> node.resolve("data/remembered").resolve(name))
+                    .filter(Files::exists)
+                    .toList();
+        }
     }
 
     @Test

@@ -43,7 +43,7 @@ public final class Simulation {
         this(subject, conditions, seed, null);
     }
 
-    private Simulation(Subject subject, Conditions conditions, long seed, @Nullable Caches caches) {
+    Simulation(Subject subject, Conditions conditions, long seed, @Nullable Caches caches) {
         this.seed = seed;
         cluster = new Cluster(subject, conditions, new Dice(~seed), caches);
         faults = new Faults(cluster);
@@ -132,6 +132,9 @@ public final class Simulation {
         for (Node node : cluster.nodes) {
             Map<String, Long> counters = node.host.counters();
             HOST_COVERAGE.forEach((counter, what) -> coverage.add(what, counters.getOrDefault(counter, 0L)));
+        }
+        if (cluster.caches != null) {
+            cluster.running().forEach(node -> node.host.close());
         }
         return new Verdict(seed, List.copyOf(violations), coverage, cluster.timeline.trace());
     }

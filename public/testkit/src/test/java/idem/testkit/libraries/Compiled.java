@@ -3,6 +3,7 @@ package idem.testkit.libraries;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.api.Input;
 import idem.corpus.Scenario;
 import idem.testkit.simulation.Simulation;
 import idem.testkit.simulation.Subject;
@@ -39,7 +40,7 @@ import org.objectweb.asm.tree.ClassNode;
  * A program that a test gives as source, for cases that need several packages, jars or a patched class. Its entry is
  * {@code model.Main}, which is a {@link Scenario}.
  */
-final class Compiled {
+public final class Compiled {
     private static final Pattern NAME =
             Pattern.compile("package ([\\w.]+);.*?(?:class|interface|enum|record) (\\w+)", Pattern.DOTALL);
 
@@ -47,7 +48,7 @@ final class Compiled {
     /** The contents of the program's jar, by path. */
     final Map<String, byte[]> entries;
 
-    Compiled(Path folder, String... sources) throws IOException {
+    public Compiled(Path folder, String... sources) throws IOException {
         this.folder = Files.createTempDirectory(folder, "program");
         entries = compile(this.folder, sources);
         for (Class<?> part : Scenario.class.getNestMembers()) {
@@ -103,9 +104,13 @@ final class Compiled {
     }
 
     CheckedProgram check() {
+        return check(MemoryInput.EMPTY);
+    }
+
+    public CheckedProgram check(Input input) {
         try {
             Path jar = Files.write(folder.resolve("program.jar"), zip(entries));
-            return Verifier.check(ProgramSource.ofJar(jar, "model.Main"), MemoryInput.EMPTY);
+            return Verifier.check(ProgramSource.ofJar(jar, "model.Main"), input);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -9,6 +9,8 @@ import idem.cluster.transport.Service;
 import idem.engine.plan.Plan;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
+import idem.engine.reuse.CacheMessage;
+import idem.engine.tasks.TaskLoan;
 import idem.engine.wire.PacketKind;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -57,6 +59,8 @@ class ProtocolShapesTest {
                         PacketKind.class,
                         Direction.class,
                         Report.class,
+                        CacheMessage.class,
+                        TaskLoan.class,
                         Plan.class)
                 .forEach(shapes::describe);
         for (String module : List.of("transport", "storage", "control", "node")) {

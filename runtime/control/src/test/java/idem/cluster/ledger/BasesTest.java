@@ -1,0 +1,130 @@
+package idem.cluster.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.engine.ports.BlobRef;
+import idem.engine.run.RunCommand;
+import idem.engine.run.RunState;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class BasesTest {
+    private static final BlobRef BLOB = new BlobRef("1".repeat(64), 1, List.of(0));
+    private static final RunCommand FINISH = new RunCommand.Finish(BLOB);
+    private static final RunCommand DISAGREE = new RunCommand.Fail("a replay differs" + RunState.EITHER_IS_WRONG);
+
+    private Ledger ledger = Ledger.EMPTY;
+
+    @Test
+    void aRunTakesFromItsBaseAndFromThoseThatTheBaseTookFrom() {
+        finished("0", "");
+        for (int run = 1; run < 20; run++) {
+            finished(Integer.toString(run), Integer.toString(run - 1));
+        }
+        assertThat(reuseOf("2").sources()).containsExactly("1", "0");
+        assertThat(reuseOf("19").sources()).hasSize(16).startsWith("18").endsWith("0");
+    }
+
+    @Test
+    void aBaseThatCannotBeUsedRefusesNoRun() {
+        finished("base", "");
+        submit("running", origin("ann", "build", reusing("")));
+        submit("forgetful", origin("ann", "build", RunOptions.NONE));
+        end("forgetful", FINISH);
+        submit("cancelled", origin("ann", "build", reusing("")));
+        end("cancelled", new RunCommand.Cancel());
+
+        assertThat(whyNot("bob", "build", reusing("base"))).isEqualTo("run 1 is another submitter's");
+        assertThat(whyNot("ann", "later build", reusing("base"))).isEqualTo("run 1 ran on another build");
+        assertThat(whyNot("ann", "build", reusing("running"))).isEqualTo("run 2 has not finished");
+        assertThat(whyNot("ann", "build", reusing("forgetful"))).isEqualTo("run 3 did not remember its tasks");
+        assertThat(whyNot("ann", "build", reusing("cancelled"))).isEqualTo("run 4 failed or was cancelled");
+        assertThat(whyNot("ann", "build", reusing("unknown"))).isEqualTo("the cluster has no run unknown");
+        assertThat(whyNot("ann", "build", reusing("base").with(Checks.CONFIRM))).contains("confirmed");
+        assertThat(whyNot("ann", "build", reusing("base").with(Checks.CONFIRM.ofTwin("running"))))
+                .contains("confirmed");
+        assertThat(whyNot("ann", "build", reusing("base").with(Checks.SPOT.withAudit(true))))
+                .contains("--audit");
+    }
+
+    @Test
+    void aClientCannotNameSourcesItself() {
+        finished("ann's", "");
+        submit("first", origin("bob", "build", RunOptions.NONE.with(new Reuse(true, "", 1, List.of("ann's"), ""))));
+        submit("bob's", origin("bob", "build", reusing("")));
+        end("bob's", FINISH);
+        submit(
+                "second",
+                origin("bob", "build", RunOptions.NONE.with(new Reuse(true, "bob's", 1, List.of("ann's"), ""))));
+
+        assertThat(reuseOf("first").sources()).isEmpty();
+        assertThat(reuseOf("second").sources()).containsExactly("bob's");
+    }
+
+    @Test
+    void aDisputeReachesTheBaseAndAllItsDescendantsAndOutlivesItsCause() {
+        finished("base", "");
+        finished("child", "base");
+        finished("grandchild", "child");
+        finished("stranger", "");
+        submit("running", origin("ann", "build", reusing("base")));
+        submit("disagreeing", origin("ann", "build", reusing("base")));
+
+        end("disagreeing", DISAGREE);
+        ledger = ledger.apply(new Entry.Delete("disagreeing"));
+        end("running", FINISH);
+
+        assertThat(ledger.runWithIdentity("disagreeing")).isEmpty();
+        assertThat(disputed()).containsExactly("base", "child", "grandchild", "running");
+        assertThat(whyNot("ann", "build", reusing("grandchild"))).isEqualTo("the results of run 3 are disputed");
+    }
+
+    @Test
+    void anotherFailureDisputesNothing() {
+        finished("base", "");
+        submit("failing", origin("ann", "build", reusing("base")));
+        end("failing", new RunCommand.Fail("out of memory"));
+
+        assertThat(disputed()).isEmpty();
+    }
+
+    private Stream<String> disputed() {
+        return ledger.runs().stream()
+                .filter(run -> RunState.disputesResults(run.error()))
+                .map(RunRecord::identity);
+    }
+
+    private String whyNot(String submitter, String build, RunOptions booking) {
+        String identity = "run " + ledger.version();
+        submit(identity, origin(submitter, build, booking));
+        assertThat(reuseOf(identity).sources()).isEmpty();
+        return reuseOf(identity).whyNot();
+    }
+
+    private Reuse reuseOf(String identity) {
+        return ledger.runWithIdentity(identity).orElseThrow().origin().booking().reuse();
+    }
+
+    private void finished(String identity, String base) {
+        submit(identity, origin("ann", "build", reusing(base)));
+        end(identity, FINISH);
+    }
+
+    private void submit(String identity, Origin origin) {
+        ledger = ledger.apply(new Entry.Submit(identity, origin, RunState.submitted(BLOB, List.of(), 1)));
+    }
+
+    private void end(String identity, RunCommand how) {
+        ledger = ledger.apply(
+                new Entry.Advance(ledger.runWithIdentity(identity).orElseThrow().id(), how));
+    }
+
+    private static RunOptions reusing(String base) {
+        return RunOptions.NONE.with(Reuse.asking(true, base));
+    }
+
+    private static Origin origin(String submitter, String build, RunOptions booking) {
+        return new Origin("program", BLOB, "code", BLOB, "jdk", build, 0, booking).submittedBy(submitter);
+    }
+}
