@@ -108,6 +108,8 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [clients-remember](clients-remember.md): how a client notices that a whole cluster has gone back, and how a recovery tells it to go on.
 - [founding-permit](founding-permit.md): why `--found` counts for an hour.
 - [an-archive](an-archive.md): why clients archive, which library speaks S3, and how the archive witnesses a cluster's history.
+- [confirmed-writes-to-s3](confirmed-writes-to-s3.md): when an object counts as written, and what Amazon's SDK costs.
+- [checksums-of-input](checksums-of-input.md): where a `SHA256SUMS` is checked, and why `verify` does not refuse by it.
 - [run-queue](run-queue.md): admitting runs whose needs nobody knows, and telling a greedy run from one that was crowded out.
 - [memory-guard](memory-guard.md): failing the greedy run, and not its neighbour.
 - [local-cluster](local-cluster.md): node processes that start quickly, and die with their owner.
@@ -159,6 +161,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [packing-columns-in-pairs](packing-columns-in-pairs.md): half the time to pack a request, and why batches within a machine are packed too.
 - [inboxes-in-blocks](inboxes-in-blocks.md): why the receiving ends stayed objects, and what unpacking on arrival cost in memory.
 - [staggered-checkpoints](staggered-checkpoints.md): senders first, so that queues need not be stored; and why tasks' arguments must be.
+- [sick-machines-in-the-harnesses](sick-machines-in-the-harnesses.md): one definition of very slow machines, how a process is slowed, and what they cost before any remedy.
 - [spilling-the-logs](spilling-the-logs.md): logs that outgrew the heap and why they were removed, what else their limit had bounded, and how often checkpoints come.
 - [copies-of-a-shard](copies-of-a-shard.md): splitting a hot sender, a live standby, and replaying a stretch to check it.
 - [seams-of-the-data-path](seams-of-the-data-path.md): the interfaces between the parts of those designs.
