@@ -1,0 +1,60 @@
+# Remembered tasks
+
+## The problem
+
+A what-if of the main job cost a whole run, though an edit of one policy changes 400 of `night`'s 15.6 million tasks. A task is a pure function, and the check proves it, so its
+reply can be reused if its key covers all that it depends on. [docs/reuse.md](../docs/reuse.md) says what holds now.
+
+A prototype on one node, with a local folder, took a quarter of `evening` from 100 core-seconds to 11. It had no build in its key, skipped tasks that read files, and ignored logs.
+
+## Where replies live
+
+All three options were only reasoned about, and the last was built.
+
+| option | for | against |
+| --- | --- | --- |
+| Segments as blobs with one copy, which each new shard streams | Lookups are local and synchronous | The ledger must list the segments. A shard must wait for them or miss. Copies of 13 GB need their own deletion. |
+| A hash table over the nodes, by key | A renamed caller still hits | Every night would send all its replies over the network, and a change of members would lose a share |
+| **Replies stay where they were computed, and shards ask for them** | Recording is a local append. Nothing is copied, listed or committed. The simulator runs all of it. | A round trip for each batch, and each host first asks every node for its catalogue |
+
+The catalogue lists callers by a hash of their names, and not shards, so another cut or another cluster size still hits. A holder looks up by content, so an inserted policy that shifts the others' names
+misses only where that crosses a node's edge.
+
+A new task is held until its answer comes. Racing the lookup against the computation, as loans do, would need no timer, but idle cores would then compute what is about to arrive.
+
+One SHA-256 over the key and the reply, the *seal*, replaces a stored key and a checksum. The asking shard verifies it. So an index holds only 8 bytes of a key, and neither it nor a segment's head has to be trusted.
+
+## What the key had to gain over the prototype's
+
+Each of these has an edit in `ReuseKeysTest`, or is a reason for one.
+
+- **The argument's classes come from its words.** The prototype guessed them from a cast. A `List<Object>`, a sorted map's comparator and the collections' functions all bring classes that no cast names. `ValueContents` walks the
+  words without running the program's code, and finds the files too. An unknown tag makes a task unrememberable, so a new kind of value is safe by default.
+- **A class without an initializer can reorder the initializers.** They run by name, supertypes first. So `Alpha extends Zulu` runs `Zulu`'s before `Meddler`'s, though no task names `Alpha`.
+- **The collections call a record's constructor by reflection.** That arrived while this was being written, and would have given a stale answer. Any record that is named now brings its constructors.
+- **Methods and fields count one by one.** Hashing whole classes would have made an edit of a record's `describe`, or of a constant beside a task's lambda, spoil everything.
+
+## Spot checks
+
+A hit can't be replayed as it is, since nobody kept what it read. So one hit in 256 is computed as usual and compared, and the usual samples then reach it. That costs 0.4% of a run from scratch.
+
+A dispute needs no chain. Hits are not recorded again, and a task whose argument came from a wrong reply is still right for that argument. So only a run's own sources matter.
+
+## Brief tasks
+
+A pause can make one task of 50 ns look slow, and so put its function in a catalogue. Millions of its kind would then be held and asked for. So a host stops asking for a function once its misses,
+at 30 µs each, have cost as much as all the known replies did.
+
+## Measurements
+
+On `small` with 10,000 samples, an edit of one policy reused 18,906 of 19,000 tasks, and gave the receipt of a run from scratch. `night` has yet to be measured, so `--remember` is a switch.
+
+## What is left
+
+- `status` does not say why a task missed. Each node keeps a `.code` file for each function, with the build and the hash of each method and class, and the ledger has each run's files and settings. Nothing compares them yet.
+- Only the engine's simulator runs the cache. That of whole nodes gives its hosts none, and the random programs of `scripts/fuzz-programs` are not edited and reused.
+- A file counts as a whole, so an edit of one row spoils all its splits. The collections' tasks take splits.
+- The survey is quadratic: 360,000 small packets on 600 nodes, once for each run that reuses. It has run on no more than eight nodes.
+- Each run that reuses builds its own index of the base, though a sweep's variants could share one.
+- A drain does not move replies, and workers that come and go take theirs with them.
+- Unchanged objects are not skipped.
