@@ -23,7 +23,7 @@ import org.objectweb.asm.tree.MethodNode;
  */
 final class ParsedClasses {
     private final Map<String, ClassNode> byName = new HashMap<>();
-    private final Map<MethodNode, byte[]> hashes = new IdentityHashMap<>();
+    private final IdentityHashMap<MethodNode, byte[]> hashes = new IdentityHashMap<>();
     private final Hashing hashing = new Hashing();
 
     ParsedClasses(Collection<byte[]> classFiles) {

@@ -68,13 +68,15 @@ final class ReplyIndex {
     }
 
     private static long placeOf(int file, Segment.Row row) {
-        return ((long) file << FIELD_BITS | row.position()) << FIELD_BITS | row.bytes() / Integer.BYTES;
+        return ((long) file << (2 * FIELD_BITS))
+                | ((long) row.position() << FIELD_BITS)
+                | (row.bytes() / Integer.BYTES);
     }
 
     private byte[] read(long place, CacheDisk.Bases disk) {
         return disk.read(
-                files.get((int) (place >>> 2 * FIELD_BITS)),
-                place >>> FIELD_BITS & FIELD,
+                files.get((int) (place >>> (2 * FIELD_BITS))),
+                (place >>> FIELD_BITS) & FIELD,
                 Integer.BYTES * (int) (place & FIELD));
     }
 
