@@ -8,10 +8,13 @@ import idem.api.Wiring;
 import idem.corpus.BrokenKeys.Cover;
 import idem.corpus.BrokenKeys.Graded;
 import idem.corpus.BrokenKeys.Spy;
+import java.util.AbstractSet;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -200,6 +203,29 @@ final class TravellingKeys {
                             .map(Object::getClass)
                             .toList()
                     + " " + routes.contains(List.of(port, Cover.HAIL)) + " " + routes.hashCode();
+        }
+    }
+
+    /** Unlike a tree, it arrives as a hash table. */
+    @Ends("merged 3")
+    public static final class OutOfAViewThatHoldsRepeats extends Voyage {
+        @Override
+        Object make(Port port) {
+            List<List<Cover>> repeats = IntStream.range(0, 30)
+                    .mapToObj(i -> List.of(Cover.values()[i % 3]))
+                    .toList();
+            Set<List<Cover>> view = Collections.unmodifiableSet(new AbstractSet<>() {
+                @Override
+                public int size() {
+                    return repeats.size();
+                }
+
+                @Override
+                public Iterator<List<Cover>> iterator() {
+                    return repeats.iterator();
+                }
+            });
+            return port.inspect(new Cargo(Set.of(), Map.of(), Set.of(), view)).get();
         }
     }
 

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -135,6 +136,7 @@ final class TravellingOrders {
             Trials<Peril> perils,
             Trials<DayOfWeek> days,
             Trials<Period> periods,
+            Set<String> recent,
             List<Optional<Double>> numbers) {
         static Cargo loaded() {
             Trials<Peril> perils = Trials.of(
@@ -147,6 +149,8 @@ final class TravellingOrders {
                     List.of(),
                     List.of(DayOfWeek.FRIDAY, DayOfWeek.MONDAY));
             days.add(EnumSet.noneOf(DayOfWeek.class), List.of(DayOfWeek.FRIDAY, DayOfWeek.MONDAY), true);
+            Set<String> recent = Collections.newSequencedSetFromMap(new LinkedHashMap<>(4, 0.75f, true));
+            recent.addAll(WORDS);
             return new Cargo(
                     wordTrials(),
                     Trials.of(
@@ -156,6 +160,7 @@ final class TravellingOrders {
                     perils,
                     days,
                     Trials.of(List.of(TreeMap::new), List.of(new Period(100), new Period(10)), List.of(new Period(50))),
+                    recent,
                     new LinkedList<>(Arrays.asList(
                             Optional.of(-0.0),
                             Optional.of(Double.longBitsToDouble(0xfff8_0000_0000_0123L)),
@@ -186,6 +191,9 @@ final class TravellingOrders {
             words.add(rates.headMap("V"), OTHER_WORDS, false);
             words.add(rates.sequencedKeySet(), OTHER_WORDS, false);
             words.add(Collections.unmodifiableNavigableMap(rates).descendingKeySet(), OTHER_WORDS, false);
+            words.add(Collections.unmodifiableSequencedSet(rates.navigableKeySet()), OTHER_WORDS, false);
+            words.add(Collections.unmodifiableSequencedMap(rates).sequencedKeySet(), OTHER_WORDS, false);
+            words.add(Collections.unmodifiableSortedMap(rates).reversed().keySet(), OTHER_WORDS, false);
             words.add(filled(new Bounded(), WORDS).keySet(), OTHER_WORDS, false);
             return words;
         }
@@ -193,6 +201,7 @@ final class TravellingOrders {
         List<String> outcomes() {
             List<String> outcomes = new ArrayList<>();
             List.of(words, amounts, perils, days, periods).forEach(trials -> outcomes.addAll(trials.outcomes()));
+            outcomes.add(((SequencedSet<String>) recent).getFirst());
             numbers.forEach(number -> outcomes.add(
                     number.map(Double::doubleToRawLongBits) + " " + number.map(sign -> Math.copySign(1, sign))));
             return outcomes;

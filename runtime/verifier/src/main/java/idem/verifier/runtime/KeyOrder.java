@@ -48,11 +48,18 @@ public final class KeyOrder {
 
     /** The JDK's views that leave their lookups to another set or map. */
     private static final List<View> VIEWS = List.of(
-            View.like(Collections.unmodifiableSet(Set.of()), "c", false),
+            // What unmodifiableSequencedSet makes is of no subclass of what unmodifiableSet makes.
+            View.like(Collections.unmodifiableCollection(Set.of()), "c", false),
             View.like(Collections.unmodifiableMap(Map.of()), "m", false),
             View.like(Collections.newSetFromMap(new TreeMap<>()), "m", true),
             View.like(new TreeMap<>().sequencedKeySet(), OUTER, false),
             View.like(new EnumMap<>(Thread.State.class).keySet(), OUTER, false),
+            View.like(
+                    Collections.unmodifiableSortedMap(new TreeMap<>())
+                            .reversed()
+                            .keySet(),
+                    OUTER,
+                    false),
             View.like(keysOfAnAbstractMap(), OUTER, false));
 
     private static final ClassValue<Optional<View>> VIEW_OF_CLASS = new ClassValue<>() {
@@ -157,7 +164,7 @@ public final class KeyOrder {
         Set<Object> set;
         if (order.contains(ACCESS)) {
             var map = new StableMap<Object, Boolean>(Buckets.lengthFor(elements.size()), 1, true);
-            set = Collections.newSetFromMap(order.getFirst().equals(REVERSED) ? map.reversed() : map);
+            set = Collections.newSequencedSetFromMap(order.getFirst().equals(REVERSED) ? map.reversed() : map);
         } else {
             set = order.getFirst().equals(REVERSED) ? new StableSet<>().reversed() : newEnumSet(order);
         }
