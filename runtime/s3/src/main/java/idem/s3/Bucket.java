@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.HttpStatusCode;
@@ -17,6 +19,7 @@ import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -81,6 +84,35 @@ public final class Bucket {
 
     /** Reads exactly these bytes. */
     public byte[] read(String key, long position, int length) throws IOException {
+        return read(key, position, length, _ -> {});
+    }
+
+    /** Reads these bytes of an object, and fails if the server has another size or version of it than was listed. */
+    public byte[] read(Entry listed, long position, int length) throws IOException {
+        AtomicBoolean isAsListed = new AtomicBoolean();
+        if (length == 0) {
+            isAsListed.set(
+                    find(listed.key).filter(found -> found.size == listed.size).isPresent());
+        }
+        byte[] bytes = read(listed.key, position, length, answer -> isAsListed.set(isOf(listed, answer)));
+        if (!isAsListed.get()) {
+            throw new BucketException(
+                    nameOf(listed.key) + " is not the version that the server listed; try again once it is written");
+        }
+        return bytes;
+    }
+
+    /** A server need not give either sign. */
+    private static boolean isOf(Entry listed, GetObjectResponse answer) {
+        // A proxy that may compress marks a tag as weak.
+        String version = versionOf(answer.eTag()).replaceFirst("^W/", "");
+        String range = answer.contentRange();
+        return (version.isEmpty() || listed.version.isEmpty() || version.equals(listed.version))
+                && (range == null || range.endsWith("/*") || range.endsWith("/" + listed.size));
+    }
+
+    private byte[] read(String key, long position, int length, Consumer<GetObjectResponse> onAnswer)
+            throws IOException {
         byte[] bytes = new byte[length];
         String range = position + "-" + (position + length - 1);
         var request = GetObjectRequest.builder().bucket(name).key(key).range("bytes=" + range);
@@ -88,6 +120,7 @@ public final class Bucket {
                 || server.send(
                         "read " + nameOf(key),
                         s3 -> s3.getObject(request.build(), (answer, body) -> {
+                            onAnswer.accept(answer);
                             boolean isOther = (answer.contentLength() != null && answer.contentLength() != length)
                                     || (answer.contentRange() != null
                                             && !answer.contentRange().contains(" " + range + "/"));

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
@@ -43,11 +44,12 @@ final class Endpoint {
     private static final Set<String> PASSING_CODES = Set.of("RequestTimeout", "ConditionalRequestConflict");
 
     private final URI address;
+    private final AwsCredentials keys;
     private final S3Client client;
 
     Endpoint(Map<String, String> environment) throws BucketException {
         address = addressIn(environment);
-        AwsCredentials keys = keysIn(environment);
+        keys = keysIn(environment);
         String region = environment.getOrDefault("AWS_REGION", "").strip();
         // The SDK parses the user's profiles even when it is given others, and fails on a line that it dislikes.
         System.setProperty(ProfileFileSystemSetting.AWS_CONFIG_FILE.property(), NO_FILE);
@@ -79,7 +81,7 @@ final class Endpoint {
                 throw new InterruptedIOException("interrupted");
             }
             throw new BucketException(
-                    "could not " + purpose + " at " + address.getAuthority() + " (" + troubleIn(e) + "); "
+                    "could not " + purpose + " at " + address.getAuthority() + " (" + withoutKeys(troubleIn(e)) + "); "
                             + (mayPass(e) && Objects.equals(e.numAttempts(), MOST_ATTEMPTS)
                                     ? "it was tried " + MOST_ATTEMPTS + " times, so try again later"
                                     : "check the bucket's name, and the AWS_ variables"),
@@ -113,6 +115,15 @@ final class Endpoint {
             };
         }
         return rootOf(failure) instanceof SocketTimeoutException ? Kind.OTHER : Kind.IN_DOUBT;
+    }
+
+    /** Some servers quote the request's keys in their message. */
+    private String withoutKeys(String trouble) {
+        String text = keys instanceof AwsSessionCredentials session
+                ? trouble.replace(session.sessionToken(), "$AWS_SESSION_TOKEN")
+                : trouble;
+        // A short key may also be a part of a word.
+        return text.replaceAll("(?<!\\w)" + Pattern.quote(keys.accessKeyId()) + "(?!\\w)", "\\$AWS_ACCESS_KEY_ID");
     }
 
     /** The rest of a server's error may quote the access key. */

@@ -170,6 +170,29 @@ class BucketTest {
     }
 
     @Test
+    void noOtherVersionPassesForTheOneThatWasListed() throws IOException {
+        var listed = new Bucket.Entry("a", 3, "t");
+        answer(206, "abc", "Content-Range", "bytes 0-2/4", "ETag", "t");
+        answer(206, "abc", "Content-Range", "bytes 0-2/3", "ETag", "u");
+        answer(206, "abc", "Content-Range", "bytes 0-2/3", "ETag", "W/\"t\"");
+        answer(206, "abc", "Content-Range", "bytes 0-2/*");
+
+        assertThatThrownBy(() -> bucket().read(listed, 0, 3)).hasMessageContaining("not the version");
+        assertThatThrownBy(() -> bucket().read(listed, 0, 3)).hasMessageContaining("not the version");
+        assertThat(bucket().read(listed, 0, 3)).isEqualTo(ABC);
+        assertThat(bucket().read(listed, 0, 3)).isEqualTo(ABC);
+    }
+
+    @Test
+    void aMessageThatQuotesTheKeysIsShownWithoutThem() {
+        environment.putAll(Map.of("AWS_ACCESS_KEY_ID", "GK31c2", "AWS_SESSION_TOKEN", "IQoJ+b3="));
+        answer(403, "<Error><Code>AccessDenied</Code><Message>No such key: GK31c2/IQoJ+b3=</Message></Error>");
+
+        assertThatThrownBy(() -> bucket().delete("a"))
+                .hasMessageContaining("AccessDenied: No such key: $AWS_ACCESS_KEY_ID/$AWS_SESSION_TOKEN)");
+    }
+
+    @Test
     void theVariablesSayWhereRequestsGoAndHowTheyAreSigned() throws IOException {
         answer(204, "");
         answer(204, "");

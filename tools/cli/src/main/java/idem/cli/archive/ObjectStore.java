@@ -37,6 +37,11 @@ public interface ObjectStore {
     /** Reads exactly these bytes. */
     byte[] read(String key, long position, int length) throws IOException;
 
+    /** Reads exactly these bytes of what was listed. A bucket's listing may lag behind its objects, and then this fails. */
+    default byte[] read(Item listed, long position, int length) throws IOException {
+        return read(listed.key(), position, length);
+    }
+
     /** Writes an object durably, and whole or not at all. Returns the version that is known to have these very bytes. */
     Item put(String key, FileContent content) throws IOException;
 

@@ -63,6 +63,11 @@ final class S3Store implements ObjectStore {
     }
 
     @Override
+    public byte[] read(Item listed, long position, int length) throws IOException {
+        return bucket.read(new Bucket.Entry(prefix + listed.key(), listed.size(), listed.version()), position, length);
+    }
+
+    @Override
     public Item put(String key, FileContent content) throws IOException {
         if (content.size() <= Transfers.PIECE_BYTES) {
             byte[] bytes = content.read(0, (int) content.size());

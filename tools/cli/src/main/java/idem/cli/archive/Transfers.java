@@ -43,14 +43,15 @@ public final class Transfers {
         List<Piece> pieces = new ArrayList<>();
         long start = 0;
         for (ObjectStore.Item item : items) {
-            for (long position = 0; position < item.size(); position += PIECE_BYTES) {
+            // An empty object has a piece too, so that the store is asked whether it is still empty.
+            for (long position = 0; position < Math.max(1, item.size()); position += PIECE_BYTES) {
                 pieces.add(new Piece(item, position, start + position));
             }
             start += item.size();
         }
         var _ = map(pieces.stream(), piece -> {
             int length = (int) Math.min(PIECE_BYTES, piece.item.size() - piece.position);
-            ByteBuffer bytes = ByteBuffer.wrap(store.read(piece.item.key(), piece.position, length));
+            ByteBuffer bytes = ByteBuffer.wrap(store.read(piece.item, piece.position, length));
             while (bytes.hasRemaining()) {
                 file.write(bytes, piece.target + bytes.position());
             }

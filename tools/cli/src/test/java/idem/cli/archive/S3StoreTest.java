@@ -7,8 +7,11 @@ import idem.cluster.transport.Sha256;
 import idem.s3.Bucket;
 import idem.verifier.input.FileContent;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -122,6 +125,20 @@ class S3StoreTest {
                     .asString(StandardCharsets.UTF_8)
                     .isEqualTo("ours");
             assertThatThrownBy(() -> store.put("taken", "ours")).hasMessageContaining("something else has written");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "loss\n12", "loss\n4321\n"})
+    void aDownloadTakesNothingFromAListingThatIsOutOfDate(String earlier, @TempDir Path scratch) throws IOException {
+        var store = new S3Store("s3://runs/stale", minio.environment());
+        store.put("claims.csv", earlier);
+        List<ObjectStore.Item> listed = store.list("");
+        store.put("claims.csv", "loss\n1234\n");
+
+        try (FileChannel file = FileChannel.open(Files.createFile(scratch.resolve("copy")), StandardOpenOption.WRITE)) {
+            assertThatThrownBy(() -> Transfers.download(listed, store, file))
+                    .hasMessageContaining("s3://runs/stale/claims.csv is not the version that the server listed");
         }
     }
 
