@@ -246,11 +246,16 @@ public final class Csv extends Table {
 
     private InvalidInputException ambiguous(int field, String column) {
         return invalid(column + " is " + shownAt(field) + ", and nothing shows whether that has decimals or thousands; "
-                + declaring("point") + " or =comma");
+                + declaring("point", "comma"));
     }
 
-    private String declaring(String mark) {
-        return "declare the decimal mark with --set " + DecimalMarks.KEY + ":" + file.name() + "=" + mark;
+    private String declaring(String... marks) {
+        String key = DecimalMarks.KEY + ":" + file.name();
+        // A key of --set ends at its first equals sign, and the name of a partition's folder has one.
+        return key.contains("=")
+                ? "declare the decimal mark in " + DecimalMarks.FILE + ", with the key " + key + " and the value "
+                        + String.join(" or ", marks)
+                : "declare the decimal mark with --set " + key + "=" + String.join(" or =", marks);
     }
 
     private InvalidInputException wrongWidth() {

@@ -101,6 +101,25 @@ class AmbiguousCsvTest {
                         .contains(cause));
     }
 
+    @Test
+    void theAdviceWorksForAFileWhoseNameHasAnEqualsSign() throws IOException {
+        Path input = folder.resolve("input");
+        Files.writeString(
+                Files.createDirectories(input.resolve("claims/year=2027")).resolve("0.csv"), CLAIMS);
+        Path out = folder.resolve("out");
+        String key = "csv.decimal_mark:claims/year=2027/0.csv";
+
+        assertThat(Invocation.of("reference", "rollup", "--input", input, "--out", folder.resolve("none"))
+                        .err())
+                .contains("in csv-settings.csv, with the key " + key + " and the value point or comma");
+
+        Files.writeString(input.resolve("csv-settings.csv"), "key,value\n" + key + ",comma\n");
+        assertThat(Invocation.of("reference", "rollup", "--input", input, "--out", out)
+                        .exitCode())
+                .isZero();
+        assertThat(total(out)).isEqualTo(370_000);
+    }
+
     private static double total(Path out) throws IOException {
         InputFile totals = InputFile.of("totals.parquet", Files.readAllBytes(out.resolve("totals.parquet")));
         return Table.open(totals).numbers("loss")[0];
