@@ -40,8 +40,12 @@ public final class Simulation {
     private RunState seen;
 
     Simulation(Subject subject, Conditions conditions, long seed) {
+        this(subject, conditions, seed, null);
+    }
+
+    Simulation(Subject subject, Conditions conditions, long seed, @Nullable Caches caches) {
         this.seed = seed;
-        cluster = new Cluster(subject, conditions, new Dice(~seed));
+        cluster = new Cluster(subject, conditions, new Dice(~seed), caches);
         faults = new Faults(cluster);
         watchdog = new Watchdog(cluster, faults, subject.outcome().requests());
         checkers.put(Promise.P1, new SameAnswer(subject));
@@ -100,6 +104,11 @@ public final class Simulation {
         return onOwnThread(() -> new Simulation(subject, conditions, seed).finish());
     }
 
+    /** As {@link #run}, with the tasks that earlier runs have left in {@code caches}, to which it adds its own. */
+    static Verdict run(Subject subject, Conditions conditions, long seed, Caches caches) {
+        return onOwnThread(() -> new Simulation(subject, conditions, seed, caches).finish());
+    }
+
     private static Verdict onOwnThread(Supplier<Verdict> schedule) {
         return CompletableFuture.supplyAsync(schedule, task -> new ProgramThread(task, "schedule").start())
                 .join();
@@ -141,6 +150,9 @@ public final class Simulation {
         for (Node node : cluster.nodes) {
             Map<String, Long> counters = node.host.counters();
             HOST_COVERAGE.forEach((counter, what) -> coverage.add(what, counters.getOrDefault(counter, 0L)));
+        }
+        if (cluster.caches != null) {
+            cluster.running().forEach(node -> node.host.close());
         }
         return new Verdict(seed, List.copyOf(violations), coverage, cluster.timeline.trace());
     }
