@@ -147,7 +147,8 @@ def judge(events: list[Event]) -> Iterator[tuple[bool, str, str]]:
         commands = [e for e in events if "client" in e and e["op"] != "reference"]
         after = [e for e in commands if fence["t0"] <= e["t0"] and e["t1"] <= fence["t1"]]
         for e in after:
-            yield e["rc"] != 0 or not is_of_old_group(e, fence), "D108", f"the old group has answered {e['client']} after the fence: {said(e)}"
+            refused = e["rc"] != 0 or (e["op"] == "status" and e["json"].get("behind") is True and BEHIND in e["err"])
+            yield refused or not is_of_old_group(e, fence), "D108", f"the old group has answered {e['client']} after the fence: {said(e)}"
         yield sum(e["at"] in fence["old"] and "the archive" in e["err"] for e in after) >= LEAST_REFUSALS, UNTOLD, "the archive refused too few commands"
     for e in (e for e in events if BEHIND in e.get("err", "") and "expects" not in e):
         restored = any(g["op"] == "new_group" and g["t0"] < e["t1"] and e["t0"] < g["t1"] for g in events)
