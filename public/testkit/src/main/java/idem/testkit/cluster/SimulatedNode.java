@@ -12,6 +12,7 @@ import idem.cluster.node.Machine.Hosted;
 import idem.cluster.protocol.Load;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.speed.FixedWork;
 import idem.cluster.store.BlobClient;
 import idem.cluster.store.Volume;
 import idem.cluster.time.Loop;
@@ -92,6 +93,11 @@ final class SimulatedNode implements Machine {
     @Override
     public long comingPauseMs() {
         return links.server.comingPauseMs;
+    }
+
+    @Override
+    public FixedWork fixedWork() {
+        return new ModelWork(core);
     }
 
     @Override

@@ -312,11 +312,6 @@ public final class Leadership implements BlobCatalogue {
         return registrar.ofOtherHistories();
     }
 
-    /** Hears how fast a node was in its warm-up. May be called from any thread. */
-    public void hearSpeed(int node, int speed) {
-        coordinators.hearSpeed(node, speed);
-    }
-
     /** Hands a packet to a run's coordinator. May be called from any thread. */
     public void receive(long runTag, int fromNode, byte[] packet) {
         coordinators.receive(runTag, fromNode, packet);

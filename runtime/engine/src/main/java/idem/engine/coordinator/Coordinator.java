@@ -181,12 +181,7 @@ public final class Coordinator {
                 termination = TerminationDetector.UNKNOWN;
             }
             results.seeEpoch(execution);
-            var views = new Views(
-                    state,
-                    pool.hosts(),
-                    !pool.away().isEmpty(),
-                    !results.awaitsReplays(),
-                    () -> rebalancer.spared(execution.nodes(), pool.live()));
+            var views = new Views(state, pool.hosts(), pool.isShortHanded(), !results.awaitsReplays(), pool::slow);
             known = new EpochContext(state, new OpenEpoch(execution), views, execution.nodes(), rebalancer);
             checkpointWanted = known.epoch().isPartial();
             scheduler.setHubs(!views.dedicated().isEmpty());
@@ -213,7 +208,7 @@ public final class Coordinator {
             case Report.Status status -> hear(known, node, status);
             case Report.ChunksStored stored -> results.hear(node, stored);
             case Report.Published published -> {
-                mover.hear(known, published);
+                mover.hear(published);
                 results.hear(node, published, known.execution());
             }
             case Report.Standbys report -> mover.hear(known, node, report);
@@ -314,12 +309,12 @@ public final class Coordinator {
             proposer.decide(new RunCommand.Fail(alarm.get()));
         } else if (!now.isPlaced()) {
             mover.start(now);
-        } else if (lost) {
-            scheduler.lost(nanoClock.getAsLong());
+        } else if (now.hasOwnersOutside(pool.admitted())) {
+            if (lost) {
+                scheduler.lost(nanoClock.getAsLong());
+            }
             // Survivors that were at rest have nothing to keep, and a partial commit could not find the end.
             mover.recover(now, !wasAtRest || movedSinceCommit(now.execution()));
-        } else if (now.hasOwnersOutside(pool.admitted())) {
-            mover.evacuate(now);
         } else if (now.execution().ended()) {
             finish(now.execution());
         } else if (now.epoch().isComplete() && now.epoch().isPartial()) {

@@ -43,6 +43,7 @@ final class MemoryPolicy {
     }
 
     void hear(EpochContext now, int node, Report.NodeRestarted restarted) {
+        pool.needEveryHeap();
         for (Member member : pool.live()) {
             if (member.node() == node && !overflows.allowsRestarts(now.execution(), member.disk(), restarted.times())) {
                 giveUp(restarted.why());
@@ -57,6 +58,7 @@ final class MemoryPolicy {
      * @param awaitNodes is run if only the nodes that are away could make room
      */
     void hear(EpochContext now, int node, Report.OutOfMemory full, Runnable awaitNodes) {
+        pool.needEveryHeap();
         ExecutionState execution = now.execution();
         boolean current = execution.shards().stream()
                 .map(ShardRecord::owner)

@@ -1,5 +1,7 @@
 package idem.engine.coordinator;
 
+import static java.util.function.Predicate.not;
+
 import idem.engine.ports.Member;
 import idem.engine.protocol.Report;
 import idem.engine.run.Progress;
@@ -20,6 +22,11 @@ final class NodePool {
     private List<Member> live = List.of();
     private List<Member> suspected = List.of();
     private List<Member> bystanders = List.of();
+
+    /** The live nodes without the slow ones, unless the run can't do without those. */
+    private List<Member> wanted = List.of();
+
+    private boolean needsEveryHeap;
     private int liveCores;
 
     NodePool(LongSupplier nanoClock) {
@@ -33,11 +40,19 @@ final class NodePool {
             return false;
         }
         live = List.copyOf(members);
+        List<Member> well = live.stream().filter(not(Member::slow)).toList();
+        wanted = needsEveryHeap || well.stream().allMatch(Member::draining) ? live : well;
         coresByNode.clear();
         live.forEach(member -> coresByNode.put(member.node(), member.cores()));
         liveCores = live.stream().mapToInt(Member::cores).sum();
         statuses.keySet().retainAll(coresByNode.keySet());
         return true;
+    }
+
+    /** Hears that the run has filled a node. Leaving slow nodes out only saves time, and must never be why a run fails. */
+    void needEveryHeap() {
+        needsEveryHeap = true;
+        wanted = live;
     }
 
     void setBystanders(List<Member> others) {
@@ -86,13 +101,22 @@ final class NodePool {
 
     /** Lists the nodes that can be given shards now. */
     List<Member> admitted() {
-        return quarantine.admitted(live, nanoClock.getAsLong());
+        return quarantine.admitted(wanted, nanoClock.getAsLong());
     }
 
-    /** Lists the nodes that can't be given shards now, but may be later. */
+    List<Integer> slow() {
+        return live.stream().filter(Member::slow).map(Member::node).toList();
+    }
+
+    /** Says whether some nodes are away or left out, so that the rest may be given more than they have room for. */
+    boolean isShortHanded() {
+        return !suspected.isEmpty() || admitted().size() < live.size();
+    }
+
+    /** Lists the nodes that the run can't have now, but may have later. */
     List<Member> away() {
         Set<Member> admitted = Set.copyOf(admitted());
-        return Stream.concat(suspected.stream(), live.stream().filter(member -> !admitted.contains(member)))
+        return Stream.concat(suspected.stream(), wanted.stream().filter(member -> !admitted.contains(member)))
                 .toList();
     }
 

@@ -72,9 +72,8 @@ final class ShardMover {
         standbys.hear(node, report, now.execution());
     }
 
-    void hear(EpochContext now, Report.Published published) {
+    void hear(Report.Published published) {
         published.traces().forEach(trace -> runClock.arrival(trace.offeredUs()));
-        published.traces().forEach(trace -> now.rebalancer().hear(trace, nanoClock.getAsLong()));
     }
 
     void hear(int node, Report.Prefetched prefetched) {
@@ -130,7 +129,7 @@ final class ShardMover {
     }
 
     /**
-     * Gives up the moves that are being prepared, and replaces the owners that are lost.
+     * Gives up the moves that are being prepared, and replaces the owners that are lost, slow or set aside.
      *
      * @param mayCarry whether the survivors should keep the checkpoints that are under way
      */
@@ -173,11 +172,6 @@ final class ShardMover {
     void rollBack(EpochContext now, boolean afresh) {
         List<RunCommand.Move> moves = movesOf(now.rebalancer().deal(pool.admitted()), RunCommand.Cause.LOST_CHECKPOINT);
         propose(new RunCommand.Reassign(now.execution().epoch(), moves, false, afresh));
-    }
-
-    /** Finds new owners for the shards of the nodes that are lost or set aside. */
-    void evacuate(EpochContext now) {
-        move(now.execution(), evacuation(now));
     }
 
     private List<RunCommand.Move> evacuation(EpochContext now) {

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Tailors the state of one epoch to each host, so that telling 1,000 hosts about a few moves stays cheap. */
 final class Views {
@@ -32,7 +33,7 @@ final class Views {
 
     private final long reportGapNs;
     private final List<Integer> dedicated;
-    private final Supplier<List<Integer>> latestSpared;
+    private final Supplier<List<Integer>> slow;
     private List<Integer> spared;
 
     private final Map<Integer, Changes> changesBySince = new HashMap<>();
@@ -44,14 +45,14 @@ final class Views {
             List<Member> hosts,
             boolean shortHanded,
             boolean replaysAgreed,
-            Supplier<List<Integer>> latestSpared) {
+            Supplier<List<Integer>> slow) {
         this.state = state;
         this.shortHanded = shortHanded;
         this.replaysAgreed = replaysAgreed;
         this.hosts = hosts;
         dedicated = Dedication.nodesOf(state.line(), state.execution().nodes(), hosts);
-        this.latestSpared = latestSpared;
-        spared = latestSpared.get();
+        this.slow = slow;
+        spared = latestSpared();
         reportGapNs = Math.max(LEAST_REPORT_GAP_NS, hosts.size() * 1_000_000_000L / REPORTS_PER_SECOND);
     }
 
@@ -59,9 +60,13 @@ final class Views {
         return dedicated;
     }
 
-    /** Which nodes are spared may change within an epoch, as when a new leader hears their speeds. */
+    /** Which nodes are spared may change within an epoch, as when one that has no shards turns out to be slow. */
     void reviewSpared() {
-        spared = latestSpared.get();
+        spared = latestSpared();
+    }
+
+    private List<Integer> latestSpared() {
+        return Stream.concat(dedicated.stream(), slow.get().stream()).distinct().toList();
     }
 
     Direction.View forHost(int node, int since, boolean checkpointWanted) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -61,9 +62,16 @@ public final class Dedication {
         return covered.get(shard);
     }
 
-    /** Lists the nodes that are given no shards, since every round of the run would wait for them. They still borrow tasks. */
-    Set<Integer> tooSlow(List<Member> members) {
-        return isInForce() ? Speeds.slowestOf(members) : Set.of();
+    /** Lists the fastest quarter of the nodes that have a speed and do not vote. */
+    static Set<Integer> fastestOf(List<Member> members) {
+        List<Member> rated = members.stream()
+                .filter(member -> member.speed() > 0 && !member.voter())
+                .sorted(Comparator.comparingInt(Member::speed))
+                .toList();
+        return rated.reversed().stream()
+                .limit(rated.size() / 4)
+                .map(Member::node)
+                .collect(Collectors.toSet());
     }
 
     /** Gives each hub the fast node nearest to where the {@code deal} puts it, which is among its senders, and deals the rest again. */
@@ -72,10 +80,8 @@ public final class Dedication {
         if (shards.length == 0) {
             return even;
         }
-        Set<Integer> fastest = Speeds.fastestOf(members);
+        Set<Integer> fastest = fastestOf(members);
         List<Member> others = new ArrayList<>(members);
-        Set<Integer> slow = tooSlow(members);
-        others.removeIf(member -> slow.contains(member.node()));
         Map<Integer, Integer> hubs = new HashMap<>();
         for (int shard : shards) {
             int near = requireNonNull(even.get(shard));

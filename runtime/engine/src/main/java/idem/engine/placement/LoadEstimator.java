@@ -16,7 +16,7 @@ import java.util.Map;
  * Work comes in bursts, so weights have a long memory. But what one of a shard's steps costs is steady, so a node whose
  * steps cost more than they did has slowed down, and that shows at once. Only the product of weight and slowness can be
  * seen, so the two could drift apart without limit. To anchor them, a slowness that lasts passes into the weights.
- * That hides a node that was always slow, which {@link Stragglers} finds.
+ * This only weighs the load. A node that is too slow to be of use is {@linkplain idem.engine.ports.Member#slow rated so} by the leader.
  */
 final class LoadEstimator {
     private static final double WEIGHT_MEMORY_NS = 20e9;
@@ -33,9 +33,6 @@ final class LoadEstimator {
 
     private static final double MOST_LASTING_SLOWNESS = 16;
 
-    /** Leaves a straggler only the shards that no other node has room for. */
-    private static final double STRAGGLER_SLOWNESS = 1000;
-
     /** A node that has just come has compiled nothing, so it gets little work until it shows what it can do. */
     private static final double COLD_SLOWNESS = 2;
 
@@ -44,7 +41,6 @@ final class LoadEstimator {
 
     private final History[] histories;
     private final Map<Integer, Double> slownessByNode = new HashMap<>();
-    private final Stragglers stragglers = new Stragglers();
     private double pace;
     private double lendableCores;
     /** The part of the pace that does not go on taking in packets. */
@@ -109,14 +105,6 @@ final class LoadEstimator {
     }
 
     double slownessOf(int node) {
-        return isStraggler(node) ? STRAGGLER_SLOWNESS : recentSlownessOf(node);
-    }
-
-    boolean isStraggler(int node) {
-        return stragglers.contains(node);
-    }
-
-    private double recentSlownessOf(int node) {
         return slownessByNode.getOrDefault(node, COLD_SLOWNESS);
     }
 
@@ -127,7 +115,6 @@ final class LoadEstimator {
 
     /** Takes the samples of {@code elapsedNs}, from enough nodes to compare them. */
     void measure(List<Sample> samples, long elapsedNs) {
-        stragglers.measure(samples, elapsedNs);
         Map<Integer, Double> seen = slownessIn(samples);
         for (Sample sample : samples) {
             // A node without work shows nothing, and would never get any again if it stayed slow.
@@ -135,13 +122,12 @@ final class LoadEstimator {
             double memoryNs = SLOWNESS_MEMORY_NS
                     * (seen.containsKey(sample.node)
                             ? 1
-                            : MOST_SLOWNESS * Math.pow(excess(recentSlownessOf(sample.node)), 4));
-            double target = Math.min(
-                    seen.getOrDefault(sample.node, 1.0), MOST_SLOWNESS * Math.max(1, recentSlownessOf(sample.node)));
+                            : MOST_SLOWNESS * Math.pow(excess(slownessOf(sample.node)), 4));
+            double target =
+                    Math.min(seen.getOrDefault(sample.node, 1.0), MOST_SLOWNESS * Math.max(1, slownessOf(sample.node)));
             double spanNs =
                     sample.loads.isEmpty() ? elapsedNs : sample.loads.getFirst().elapsedNs();
-            slownessByNode.put(
-                    sample.node, target + (recentSlownessOf(sample.node) - target) * Math.exp(-spanNs / memoryNs));
+            slownessByNode.put(sample.node, target + (slownessOf(sample.node) - target) * Math.exp(-spanNs / memoryNs));
         }
         double busyNs = 0;
         double receivingNs = 0;
@@ -179,7 +165,7 @@ final class LoadEstimator {
     }
 
     /** Returns 1 if there are no values. */
-    static double median(Collection<Double> values) {
+    private static double median(Collection<Double> values) {
         return values.stream().sorted().skip(values.size() / 2).findFirst().orElse(1.0);
     }
 

@@ -32,9 +32,8 @@ final class Placer {
     private static final int OVERLOADED = 8;
     private static final int OVER_QUOTA = 16;
     static final int UNPREPARED = 32;
-    static final int STRAGGLER = 64;
-    private static final int NO_ROOM = 128;
-    static final int OWN_NODE = 256;
+    private static final int NO_ROOM = 64;
+    static final int OWN_NODE = 128;
 
     /** A cold node's replay is slow, so it is spared light shards too until the warm ones have this many times their share. */
     private static final double MOST_SHARES = 1.5;

@@ -4,11 +4,9 @@ import static idem.engine.placement.PlacementProblem.NOWHERE;
 
 import idem.engine.partition.PlacementOrder;
 import idem.engine.ports.Member;
-import idem.engine.trace.ResultTrace;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,10 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Turns what one run's hosts report into forecasts for the {@link Placer}. It takes {@code owners} as a node's number for
@@ -55,9 +51,6 @@ public final class Rebalancer {
 
     private static final int LEAST_GUARDED = 8;
 
-    /** One node in so many may be relieved of its shards for holding the run up. */
-    private static final int NODES_PER_RELIEVED = 16;
-
     /** Roughly, for comparing what shards would cost to replay and to fetch. */
     private static final double SECONDS_PER_EPOCH = 4;
 
@@ -65,7 +58,6 @@ public final class Rebalancer {
 
     private final PlacementOrder line;
     private final LoadEstimator loads;
-    private final Bottlenecks bottlenecks;
     private final Traffic[] traffic;
     private final long[] stateBytes;
     private final long[] waitingBytes;
@@ -75,9 +67,6 @@ public final class Rebalancer {
 
     /** The nodes that have run some of the shards, and so have compiled the program. */
     private final BitSet warm = new BitSet();
-
-    /** The nodes that have been found to be {@link Bottlenecks}, and are given no more shards. */
-    private final Set<Integer> relieved = new TreeSet<>();
 
     private int[] lastOwners = {};
     private long measuredNs;
@@ -90,7 +79,6 @@ public final class Rebalancer {
 
     public Rebalancer(PlacementOrder line, int shards, List<Member> members, long nowNs) {
         this.line = line;
-        bottlenecks = new Bottlenecks(haveSeveralCores(members), nowNs);
         loads = new LoadEstimator(shards);
         members.forEach(member -> loads.assumeWarm(member.node()));
         traffic = new Traffic[shards];
@@ -112,26 +100,6 @@ public final class Rebalancer {
         if (nowNs - measuredNs >= ROUND_NS) {
             measure(nowNs);
         }
-    }
-
-    /** Hears what a result waited for. That matters only to a run with hubs, whose every round waits for all its nodes. */
-    public void hear(ResultTrace trace, long nowNs) {
-        if (line.dedicated().length > 0) {
-            bottlenecks.hear(trace, nowNs);
-        }
-    }
-
-    /** Lists the nodes that are spared more shards, and others' frames and checkpoints: those of hubs, and those that are too slow. */
-    public List<Integer> spared(int[] owners, List<Member> members) {
-        List<Member> willing = willing(members);
-        var dedication = new Dedication(line, willing.size());
-        return Stream.of(
-                        dedication.nodes(owners),
-                        dedication.tooSlow(willing),
-                        dedication.isInForce() ? relieved : Set.<Integer>of())
-                .flatMap(Collection::stream)
-                .distinct()
-                .toList();
     }
 
     /** Hears that a node has run some of the shards, though it may have lost them to a pause or a cut before this leader's time. */
@@ -263,11 +231,8 @@ public final class Rebalancer {
 
     /** A run with hubs stops for each round of moves, and on nodes of many cores a round has a second's worth to send again. */
     private boolean areMovesDear(List<Member> willing) {
-        return new Dedication(line, willing.size()).isInForce() && haveSeveralCores(willing);
-    }
-
-    private static boolean haveSeveralCores(List<Member> members) {
-        return members.stream().allMatch(member -> member.cores() > 1);
+        return new Dedication(line, willing.size()).isInForce()
+                && willing.stream().allMatch(member -> member.cores() > 1);
     }
 
     /**
@@ -292,52 +257,21 @@ public final class Rebalancer {
         moves.replaceAll((shard, node) -> nodesByFormer.getOrDefault(owners[shard], node));
     }
 
-    /** Takes shards from the bottlenecks, and from nodes whose links are overloaded. */
+    /** Takes shards from the nodes whose links are overloaded. */
     private Map<Integer, Integer> relieve(int[] owners, List<Member> willing, PlacementProblem problem) {
-        var dedication = new Dedication(line, willing.size());
-        if (!dedication.isInForce() || outgrewNode) {
+        if (!new Dedication(line, willing.size()).isInForce() || outgrewNode) {
             return Map.of();
         }
         int[] staying = owners.clone();
-        List<Integer> found = bottlenecks.nodes();
-        for (Member member : willing) {
-            if (found.contains(member.node()) && relieved.size() < willing.size() / NODES_PER_RELIEVED) {
-                List<Integer> leaving = toShed(member, owners, dedication);
-                if (!leaving.isEmpty()) {
-                    relieved.add(member.node());
-                    leaving.forEach(shard -> staying[shard] = NOWHERE);
-                }
-            }
-        }
         Placer.crowdingLinks(problem).forEach(shard -> staying[shard] = NOWHERE);
         return Arrays.equals(owners, staying)
                 ? Map.of()
                 : moves(owners, choose(owners, staying, willing, Map.of()), willing);
     }
 
-    /**
-     * Leaves a bottleneck a shard for each core. With one core that is its heaviest, which helps whether the machine is to blame or the shard
-     * is. A larger machine is mostly short of link, so it keeps its hubs and its lightest.
-     */
-    private List<Integer> toShed(Member member, int[] owners, Dedication dedication) {
-        Comparator<Integer> byWeight = Comparator.comparingDouble(loads::coresOf);
-        Comparator<Integer> keptLast = member.cores() == 1
-                ? byWeight
-                : Comparator.<Integer, Boolean>comparing(shard -> shard >= line.firstHub())
-                        .thenComparing(byWeight.reversed());
-        return IntStream.range(0, owners.length)
-                .filter(shard -> owners[shard] == member.node() && !isTied(shard, member))
-                .boxed()
-                .sorted(Comparator.comparing(dedication::covers)
-                        .thenComparing(keptLast)
-                        .reversed())
-                .skip(member.cores())
-                .toList();
-    }
-
     /** Says whether a move would put most of a shard's bytes on its node's link. A node of one core has more need of the core. */
     private boolean isTied(int shard, Member owner) {
-        return owner.cores() > 1 && !loads.isStraggler(owner.node()) && loads.isTiedToItsNode(shard);
+        return owner.cores() > 1 && loads.isTiedToItsNode(shard);
     }
 
     private double lossSeconds(int shard) {
@@ -355,7 +289,7 @@ public final class Rebalancer {
                 .map(shard -> successors.getOrDefault(shard, NOWHERE))
                 .toArray();
         var dedication = new Dedication(line, willing.size());
-        Set<Integer> fastest = Speeds.fastestOf(willing);
+        Set<Integer> fastest = Dedication.fastestOf(willing);
         return Placer.house(problem(owners, staying, willing), (shard, position) -> {
             int node = nodes[position];
             return node == prepared[shard]
@@ -364,7 +298,6 @@ public final class Rebalancer {
                             + (node == owners[shard] ? Placer.OWN_NODE : 0)
                             + (taken.get(node) ? Placer.TAKEN : 0)
                             + (dedication.covers(shard) && !fastest.contains(node) ? Placer.NOT_FAST : 0)
-                            + (loads.isStraggler(node) ? Placer.STRAGGLER : 0)
                             + (warm.get(node) ? 0 : Placer.COLD);
         });
     }
@@ -403,7 +336,7 @@ public final class Rebalancer {
     /** Takes the {@code present} owners, and the same without the shards that are to be housed. */
     private PlacementProblem problem(int[] present, int[] owners, List<Member> members) {
         var dedication = new Dedication(line, members.size());
-        Set<Integer> spared = outgrewNode ? Set.of() : Set.copyOf(spared(present, members));
+        Set<Integer> dedicated = outgrewNode ? Set.of() : Set.copyOf(dedication.nodes(present));
         Map<Integer, Integer> positions = new HashMap<>();
         members.forEach(member -> positions.put(member.node(), positions.size()));
         List<PlacementProblem.Shard> shards = new ArrayList<>();
@@ -431,7 +364,7 @@ public final class Rebalancer {
         }
         List<PlacementProblem.Node> nodes = new ArrayList<>();
         for (Member member : members) {
-            boolean closed = spared.contains(member.node()) || (outgrewNode && heldBytes.containsKey(member.node()));
+            boolean closed = dedicated.contains(member.node()) || (outgrewNode && heldBytes.containsKey(member.node()));
             long roomBytes = closed ? -1 : (long) (fullest * roomOf(member));
             nodes.add(new PlacementProblem.Node(member.cores(), loads.slownessOf(member.node()), roomBytes));
         }

@@ -10,9 +10,11 @@ package idem.engine.ports;
  * @param voter whether it is in the control group, and so is better spared in a large cluster
  * @param draining whether its shards should move elsewhere
  * @param speed how it did in a recent test that every node takes, or 0 if that is not known
+ * @param slow whether that was far behind the other nodes, so that a run is better off without it
  */
-public record Member(int node, int former, int disk, int cores, boolean voter, boolean draining, int speed) {
+public record Member(
+        int node, int former, int disk, int cores, boolean voter, boolean draining, int speed, boolean slow) {
     public Member(int node, int former, int disk, int cores, boolean voter, boolean draining) {
-        this(node, former, disk, cores, voter, draining, 0);
+        this(node, former, disk, cores, voter, draining, 0, false);
     }
 }

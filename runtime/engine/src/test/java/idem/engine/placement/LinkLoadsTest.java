@@ -4,9 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.partition.PlacementOrder;
 import idem.engine.ports.Member;
-import idem.engine.trace.ResultTrace;
-import idem.engine.trace.Span;
-import idem.engine.trace.WaitKind;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -70,31 +67,6 @@ class LinkLoadsTest {
         trafficOf = shard -> receiving(shard % NODES == crowded ? 7 : 5, 0);
 
         assertThat(run(30).values()).isNotEmpty().doesNotContain(crowded);
-    }
-
-    @Test
-    void aNodeThatLongRoundsKeepWaitingForKeepsItsLightestShardsButOneThatReplaysKeepsAll() {
-        int heavy = BUSY_NODE;
-        coresOf = shard -> shard == heavy ? 0.3 : 0.1;
-
-        assertThat(runWaitingFor(WaitKind.REPLAY, 8)).isEmpty();
-        assertThat(runWaitingFor(WaitKind.NETWORK, 8))
-                .hasSize(WORKERS / NODES - 8)
-                .containsKey(heavy);
-    }
-
-    /** Results come four a second, and each has waited for the busy node for most of its half second. */
-    private Map<Integer, Integer> runWaitingFor(WaitKind kind, int seconds) {
-        Map<Integer, Integer> moves = new TreeMap<>();
-        for (int result = 0; result < 4 * seconds; result++) {
-            long startUs = nowNs / 1_000 + 250_000L * (result % 4);
-            long endUs = startUs + 500_000;
-            var wait = new Span(kind, BUSY_NODE, Span.NO_NODE, "", "", startUs, endUs, 300_000);
-            rebalancer.hear(
-                    new ResultTrace("", kind, Span.NO_NODE, startUs, List.of(wait), Map.of(), 0, endUs, endUs), nowNs);
-            moves.putAll(run(result % 4 == 3 ? 1 : 0));
-        }
-        return moves;
     }
 
     private void overloadOneNode() {

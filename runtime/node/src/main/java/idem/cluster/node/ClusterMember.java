@@ -20,6 +20,8 @@ import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
+import idem.cluster.speed.Ratings;
+import idem.cluster.speed.SpeedRating;
 import idem.cluster.store.BlobClient;
 import idem.cluster.store.BlobStore;
 import idem.cluster.store.Disk;
@@ -36,7 +38,6 @@ import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Transit;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -69,6 +70,7 @@ public final class ClusterMember implements AutoCloseable {
     private final ChangeLog changes;
     private final ChangeReplicator changeReplicator;
     private final BuildJobs jobs;
+    private final SpeedRating rating;
     private final CompletableFuture<String> refusal = new CompletableFuture<>();
     private volatile int disk = -1;
 
@@ -102,6 +104,7 @@ public final class ClusterMember implements AutoCloseable {
         changes = new ChangeLog(machine.changes());
         changeReplicator = new ChangeReplicator(changes, who.address(), calls, loop);
         jobs = new BuildJobs(who.build(), loop, request -> begin(request, events));
+        rating = new SpeedRating(transport, membership.directory(), machine.fixedWork(), machine.newLoop("speed"));
     }
 
     /** Returns at once. The node joins in the background, whenever it finds a leader. */
@@ -112,11 +115,6 @@ public final class ClusterMember implements AutoCloseable {
         transport.onTimedMessage(Service.HOST, (_, label, packet, transit) -> toHost(label, packet, transit));
 
         transport.onMessage(Service.COORDINATOR, (_, label, packet) -> toCoordinator(label, packet));
-        transport.onMessage(
-                Service.SPEED,
-                (_, label, body) -> Optional.ofNullable(control.leadership())
-                        .ifPresent(leadership -> leadership.hearSpeed(
-                                label.fromNode(), ByteBuffer.wrap(body).getInt())));
         transport.onOversized(Service.HOST, (label, why) -> hosts().ifPresent(now -> now.outOfMemory(label, why)));
         transport.onOversized(
                 Service.COORDINATOR,
@@ -126,6 +124,7 @@ public final class ClusterMember implements AutoCloseable {
         control.start();
         membership.start();
         indexFollower.start();
+        rating.start();
     }
 
     /** Completes, with the reason, if the cluster turns this node away for good. */
@@ -179,6 +178,7 @@ public final class ClusterMember implements AutoCloseable {
     @Override
     public void close() {
         loop.close();
+        rating.close();
         indexFollower.close();
         changes.close();
         control.close();
@@ -341,6 +341,7 @@ public final class ClusterMember implements AutoCloseable {
             Hosts joined = Objects.requireNonNull(hosts);
             machine.viewed(view);
             joined.follow(view);
+            rating.follow(view, joined.node());
             Directory directory = membership.directory();
             indexFollower.viewed(
                     view,
@@ -420,6 +421,11 @@ public final class ClusterMember implements AutoCloseable {
             return folder == null
                     ? CompletableFuture.completedFuture(false)
                     : loop.offload(() -> ClusterConfig.archiveOf(folder).isPresent());
+        }
+
+        @Override
+        public Ratings ratings() {
+            return rating.ratings();
         }
 
         @Override

@@ -10,13 +10,10 @@ import idem.cluster.store.BlobStore;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Label;
 import idem.cluster.transport.RunTag;
-import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
 import idem.engine.insight.HostView;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Transit;
-import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -37,8 +34,6 @@ public final class Hosts implements AutoCloseable {
     /** The last packets of so many runs that have stopped are known for what they are, and take none of that room. */
     private static final int MOST_STOPPED_TAGS = 64;
 
-    private static final Duration SPEED_REPEATED_FOR = Duration.ofHours(1);
-
     private record Early(Label label, byte[] packet) {}
 
     private record Tagged(long tag, Hosted hosted) {}
@@ -56,8 +51,6 @@ public final class Hosts implements AutoCloseable {
     private long earlyBytes;
     private Map<Long, String> identities = Map.of();
     private @Nullable Leader leader;
-    private int speed;
-    private long speedMeasuredNs;
 
     Hosts(int node, String build, Transport transport, Membership membership, BlobStore store, Machine machine) {
         this.node = node;
@@ -70,23 +63,6 @@ public final class Hosts implements AutoCloseable {
 
     int node() {
         return node;
-    }
-
-    /** Tells the leader how fast this node is, as {@link idem.engine.ports.Member#speed} has it. */
-    public synchronized void reportSpeed(int measured) {
-        speed = measured;
-        speedMeasuredNs = transport.loop().nanoTime();
-        sendSpeed(membership.lastLeader());
-    }
-
-    private void sendSpeed(@Nullable Leader to) {
-        if (to != null && speed > 0 && transport.loop().nanoTime() - speedMeasuredNs < SPEED_REPEATED_FOR.toNanos()) {
-            transport.send(
-                    to.address(),
-                    Service.SPEED,
-                    new Label(0, node, 0),
-                    ByteBuffer.allocate(Integer.BYTES).putInt(speed).array());
-        }
     }
 
     /** Starts and stops hosts to match the leader's view. */
@@ -107,7 +83,6 @@ public final class Hosts implements AutoCloseable {
         view.changed().stream().filter(NodeRecord::isLive).forEach(changed -> connectionReset(changed.node()));
         if (!view.leader().equals(leader)) {
             leader = view.leader();
-            sendSpeed(leader);
             connectionReset(view.leader().address());
         }
         view.identities()

@@ -6,6 +6,7 @@ import idem.cluster.index.ResultIndex;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
+import idem.cluster.speed.FixedWork;
 import idem.cluster.store.BlobClient;
 import idem.cluster.store.Volume;
 import idem.cluster.time.Loop;
@@ -34,6 +35,8 @@ public interface Machine {
 
     /** Returns how long the process may soon stand still, or 0 if no pause is near that its judges would mind. */
     long comingPauseMs();
+
+    FixedWork fixedWork();
 
     VoterDisk replicas();
 

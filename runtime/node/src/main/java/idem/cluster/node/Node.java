@@ -23,6 +23,7 @@ import idem.cluster.node.subprocess.CheckQueue;
 import idem.cluster.node.subprocess.ReplayProcess;
 import idem.cluster.node.subprocess.RewireProcess;
 import idem.cluster.node.threads.RunWorkers;
+import idem.cluster.node.threads.TimedDeflation;
 import idem.cluster.node.threads.Workers;
 import idem.cluster.node.watchdog.Watchdog;
 import idem.cluster.protocol.Calls;
@@ -32,6 +33,7 @@ import idem.cluster.protocol.ProcessMetrics;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
+import idem.cluster.speed.FixedWork;
 import idem.cluster.store.BlobClient;
 import idem.cluster.store.Volume;
 import idem.cluster.time.Loop;
@@ -84,6 +86,7 @@ public final class Node implements AutoCloseable {
     private final ProgramCache programs = new ProgramCache();
     private final ReplayProcess replays = new ReplayProcess();
     private final RewireProcess rewiring = new RewireProcess();
+    private final TimedDeflation fixedWork = new TimedDeflation();
     private final NodeSettings settings;
     private final DataFolder data;
     private final Transport transport;
@@ -291,6 +294,7 @@ public final class Node implements AutoCloseable {
         watchdog.close();
         transport.close();
         member.close();
+        fixedWork.close();
 
         workers.close();
         spillWriter.shutdown();
@@ -412,6 +416,11 @@ public final class Node implements AutoCloseable {
         @Override
         public long comingPauseMs() {
             return workers.comingPauseMs();
+        }
+
+        @Override
+        public FixedWork fixedWork() {
+            return fixedWork;
         }
 
         @Override

@@ -13,7 +13,7 @@ public enum Service {
     GOSSIP(Lane.BULK),
     /** What any node may ask the leader. */
     LOOKUPS(Lane.BULK),
-    /** A node tells the leader how fast it is, in one int. */
+    /** Between a node and the leader, about how fast the node is. */
     SPEED(Lane.BULK),
     COORDINATOR(Lane.BULK),
     HOST(Lane.BULK),

@@ -12,6 +12,7 @@ import idem.cluster.ledger.OversizedEntryException;
 import idem.cluster.ledger.Roster;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.ledger.Twins;
+import idem.cluster.speed.Ratings;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.RunTag;
@@ -90,7 +91,6 @@ public final class Coordinators {
     private final Map<Long, String> holdups = new ConcurrentHashMap<>();
     private final Set<Long> lackingRoom = ConcurrentHashMap.newKeySet();
     private final RejectedBlobs rejectedBlobs = new RejectedBlobs();
-    private final NodeSpeeds speeds = new NodeSpeeds();
     private final Map<Long, Tagged> byRun = new HashMap<>();
     private final Set<Long> stopping = new HashSet<>();
     private final Map<Long, Integer> starvations = new HashMap<>();
@@ -151,11 +151,6 @@ public final class Coordinators {
         List.copyOf(byRun.entrySet())
                 .forEach(run ->
                         guarded(run.getKey(), () -> run.getValue().coordinator().accused(accused)));
-    }
-
-    /** May be called from any thread. */
-    public void hearSpeed(int node, int speed) {
-        speeds.hear(node, speed, loop.nanoTime());
     }
 
     Progress progress(long run) {
@@ -301,6 +296,7 @@ public final class Coordinators {
     }
 
     private List<Member> members(Facts facts, Predicate<NodeRecord> which) {
+        Ratings ratings = ports.ratings();
         return facts.ledger().roster().disks().stream()
                 .filter(which)
                 .map(node -> new Member(
@@ -310,7 +306,8 @@ public final class Coordinators {
                         node.who().cores(),
                         facts.voters().contains(node.address()),
                         node.draining(),
-                        speeds.of(node.node(), loop.nanoTime())))
+                        ratings.speedOf(node.node()),
+                        ratings.slow().contains(node.node())))
                 .toList();
     }
 

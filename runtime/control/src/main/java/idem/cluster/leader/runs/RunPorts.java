@@ -1,5 +1,6 @@
 package idem.cluster.leader.runs;
 
+import idem.cluster.speed.Ratings;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
@@ -12,6 +13,9 @@ public interface RunPorts {
 
     /** Returns nothing until this node has joined, which it may do only after it has begun to lead. */
     Optional<Ports> forRun(long tag);
+
+    /** Says how fast the nodes are. Any thread may call it. */
+    Ratings ratings();
 
     /** Gives the time for the log of changes. */
     long wallClockMs();

@@ -39,7 +39,6 @@ public final class WarmUp implements AutoCloseable {
     /** On a busy machine the last may be over before its hosts have started, and so have exercised nothing. */
     private static final Duration LAST_CHANCE = Duration.ofSeconds(40);
 
-    private static final int RATING_PER_ROUND = 16;
     private static final int SHARDS = 72;
     private static final Duration POLL = Duration.ofMillis(250);
 
@@ -55,7 +54,6 @@ public final class WarmUp implements AutoCloseable {
     private final CheckQueue checks;
     private final WarmUpRun.HostFactory hosts;
     private final CompletableFuture<Integer> done = new CompletableFuture<>();
-    private int speed;
 
     public WarmUp(NodeSettings settings, ClusterMember member, CheckQueue checks, WarmUpRun.HostFactory hosts) {
         this.settings = settings;
@@ -110,9 +108,7 @@ public final class WarmUp implements AutoCloseable {
                 results += run.run(FIRST_REHEARSAL, REHEARSAL);
                 programs.setAsideLatest();
             } else {
-                int rounds = run.run(REHEARSAL, Duration.ZERO);
-                results += rounds;
-                rate(rounds);
+                results += run.run(REHEARSAL, Duration.ZERO);
                 // Its garbage has grown old, and now is the time at which a pause holds nobody up.
                 System.gc();
                 compilation.awaitIdle(deadlineNs);
@@ -123,12 +119,6 @@ public final class WarmUp implements AutoCloseable {
         return results > 0
                 ? results
                 : new WarmUpRun(stage, hosts, programs, submission, number).run(Duration.ZERO, LAST_CHANCE);
-    }
-
-    /** Later rehearsals count for more, since less of them goes on compiling. */
-    private void rate(int rounds) {
-        speed = speed / 2 + RATING_PER_ROUND * rounds;
-        member.hosts().ifPresent(hosted -> hosted.reportSpeed(speed));
     }
 
     private void awaitCalm() throws InterruptedException {

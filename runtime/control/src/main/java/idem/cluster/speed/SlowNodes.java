@@ -1,0 +1,302 @@
+package idem.cluster.speed;
+
+import idem.cluster.speed.SpeedMessage.Report;
+import idem.cluster.speed.SpeedMessage.Retest;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which nodes are slow, for one term of a leader. It counts time in ticks, so a leader that is paused holds that against nobody.
+ *
+ * <pre>
+ * well --its time is far over the median, or it alone has none--&gt; doubted --fails two trials in a row--&gt; slow
+ * well &lt;-------------------passes a trial------------------------ doubted
+ * well &lt;-------------------passes several tests in a row----------------------------------------------- slow
+ * </pre>
+ *
+ * The times that the nodes have reported are of different ages, so they only raise doubts. In a <em>trial</em>, the doubted nodes and
+ * a <em>panel</em> of others take the test at the same moment. So a cluster that slows down as a whole has no slow nodes.
+ */
+final class SlowNodes {
+    static final long TICK_MS = 100;
+
+    /** A node whose net time is this many times the median is doubted, or stays slow. */
+    private static final double DOUBTFUL = 3;
+
+    /** One whose net time is this many times the panel's fails a trial. */
+    private static final double FAR_BEHIND = 4;
+
+    /** Where nodes share cores with other processes, a busy one gets more of them than an idle one, and so has a shorter net time. */
+    private static final double FAR_BEHIND_BY_THE_CLOCK = 2.5;
+
+    private static final int PANEL = 3;
+    private static final int FAILURES_TO_EJECT = 2;
+    private static final long LONGEST_TRIAL_MS = 1_000;
+
+    /** A new leader, or a node that has just joined, gets so long before a missing time is held against the node. */
+    private static final long TIME_TO_REPORT_MS = 1_000;
+
+    /** A node that has passed a trial is not doubted again for so long, unless it reports another time. */
+    private static final long ACQUITTED_MS = 10_000;
+
+    /** A slow node is tested again after a tenth of the time for which it has been slow, within these limits. */
+    private static final long LEAST_RETEST_MS = 500;
+
+    private static final long MOST_RETEST_MS = 8_000;
+
+    /** It needs twice as many passes each time that it is slow again within this time. */
+    private static final long RELAPSE_MS = 60_000;
+
+    private static final int LEAST_PASSES = 2;
+    private static final int MOST_PASSES = 64;
+
+    /** Slow nodes may be one in so many, or a few, but never over a third of a cluster of three or more. */
+    private static final int NODES_PER_SLOW = 16;
+
+    private static final int FEW = 6;
+
+    private static final Logger LOG = LoggerFactory.getLogger(SlowNodes.class);
+
+    private final class Node {
+        final int number;
+        final long knownMs = nowMs;
+
+        @Nullable
+        Timing timing;
+
+        boolean slow;
+
+        /** When it last became slow or well. */
+        long changedMs = nowMs - RELAPSE_MS;
+
+        /** When a slow one is next tested, or another may next be doubted. */
+        long dueMs;
+
+        /** The trials that it has failed in a row, or the tests that it has passed in a row if it is slow. */
+        int streak;
+
+        int passesNeeded = LEAST_PASSES;
+
+        Node(int number) {
+            this.number = number;
+        }
+
+        long netNs() {
+            return timing == null ? Long.MAX_VALUE : timing.netNs();
+        }
+    }
+
+    private record Trial(int request, long endMs, List<Node> doubted, List<Node> panel, Map<Integer, Timing> answers) {}
+
+    private final BiConsumer<Integer, Retest> toNode;
+    private final Map<Integer, Node> byNumber = new TreeMap<>();
+    private List<Node> live = List.of();
+    private @Nullable Trial trial;
+    private int requests;
+    private int nextOnPanel;
+    private long nowMs;
+    private long medianNs = Long.MAX_VALUE;
+    private boolean hasNews;
+    private volatile Ratings ratings = Ratings.NONE;
+
+    SlowNodes(BiConsumer<Integer, Retest> toNode) {
+        this.toNode = toNode;
+    }
+
+    /** Any thread may call it. */
+    Ratings ratings() {
+        return ratings;
+    }
+
+    /** Takes the nodes that are live, and those that are suspected. A slow node is often suspected, and is no faster afterwards. */
+    void follow(List<Integer> liveNodes, Set<Integer> suspected) {
+        live = liveNodes.stream().map(this::node).toList();
+        Set<Integer> numbers = Set.copyOf(liveNodes);
+        byNumber.keySet().removeIf(number -> !numbers.contains(number) && !suspected.contains(number));
+        hasNews = true;
+    }
+
+    void hear(int number, Report report) {
+        Node node = node(number);
+        if (node.timing == null && report.slow() && !node.slow) {
+            set(node, true);
+        }
+        node.timing = report.timing();
+        hasNews = true;
+        Trial open = trial;
+        if (node.slow) {
+            review(node, report);
+        } else if (report.slow()) {
+            ask(node, ++requests);
+        } else if (open != null && report.request() == open.request) {
+            open.answers.put(number, report.timing());
+            if (open.answers.size() == open.doubted.size() + open.panel.size()) {
+                judge(open);
+                tryTheDoubted();
+            }
+        } else if (report.request() == SpeedMessage.UNASKED) {
+            node.dueMs = nowMs;
+        }
+    }
+
+    void tick() {
+        nowMs += TICK_MS;
+        if (trial != null && nowMs >= trial.endMs) {
+            judge(trial);
+        }
+        if (hasNews) {
+            publish();
+        }
+        for (Node node : live) {
+            if (node.slow && nowMs >= node.dueMs) {
+                node.dueMs = nowMs + Math.clamp((nowMs - node.changedMs) / 10, LEAST_RETEST_MS, MOST_RETEST_MS);
+                ask(node, ++requests);
+            }
+        }
+        if (trial == null) {
+            tryTheDoubted();
+        }
+    }
+
+    private void tryTheDoubted() {
+        long unrated = live.stream().filter(node -> node.timing == null).count();
+        boolean nearlyAllAreRated = unrated <= Math.max(1, live.size() / 8);
+        Map<Boolean, List<Node>> byDoubt =
+                live.stream().filter(node -> !node.slow).collect(Collectors.partitioningBy(this::isBehindTheMedian));
+        List<Node> doubted = Objects.requireNonNull(byDoubt.get(true)).stream()
+                .filter(node -> nowMs >= node.dueMs)
+                .filter(node -> node.timing != null || (nearlyAllAreRated && nowMs - node.knownMs >= TIME_TO_REPORT_MS))
+                .sorted(Comparator.comparingLong(Node::netNs).reversed())
+                .limit(Math.max(0, room()))
+                .toList();
+        List<Node> others = Objects.requireNonNull(byDoubt.get(false));
+        if (doubted.isEmpty() || others.isEmpty()) {
+            return;
+        }
+        List<Node> panel = new ArrayList<>();
+        while (panel.size() < Math.min(PANEL, others.size())) {
+            nextOnPanel = (nextOnPanel + 1) % others.size();
+            panel.add(others.get(nextOnPanel));
+        }
+        trial = new Trial(++requests, nowMs + LONGEST_TRIAL_MS, doubted, panel, new HashMap<>());
+        Stream.concat(doubted.stream(), panel.stream()).forEach(node -> ask(node, requests));
+    }
+
+    /** Silence counts only against a node that has no time at all. That of any other is for the failure detector to judge. */
+    private void judge(Trial ended) {
+        trial = null;
+        List<Timing> panel = ended.panel.stream()
+                .map(node -> ended.answers.get(node.number))
+                .filter(Objects::nonNull)
+                .toList();
+        if (2 * panel.size() <= ended.panel.size()) {
+            return;
+        }
+        long[] net = panel.stream().mapToLong(Timing::netNs).sorted().toArray();
+        long[] elapsed = panel.stream().mapToLong(Timing::elapsedNs).sorted().toArray();
+        var usual = new Timing(elapsed[panel.size() / 2], net[panel.size() / 2]);
+        for (Node node : ended.doubted) {
+            Timing own = ended.answers.get(node.number);
+            if (own != null && !isFarBehind(own, usual)) {
+                node.streak = 0;
+                node.dueMs = nowMs + ACQUITTED_MS;
+            } else if ((own != null || node.timing == null) && ++node.streak >= FAILURES_TO_EJECT) {
+                LOG.warn(
+                        "node {} is slow, and is relieved of its work: a test that takes others {} ms {}",
+                        node.number,
+                        usual.netNs() / 1_000_000,
+                        own == null ? "got no answer" : "took it " + own.netNs() / 1_000_000 + " ms");
+                set(node, true);
+                ask(node, ++requests);
+            }
+        }
+        publish();
+    }
+
+    private static boolean isFarBehind(Timing own, Timing usual) {
+        return (double) own.netNs() > FAR_BEHIND * (double) usual.netNs()
+                && (double) own.elapsedNs() > FAR_BEHIND_BY_THE_CLOCK * (double) usual.elapsedNs();
+    }
+
+    private boolean isBehindTheMedian(Node node) {
+        return node.timing == null || (double) node.netNs() > DOUBTFUL * (double) medianNs;
+    }
+
+    private void review(Node slow, Report report) {
+        if (isBehindTheMedian(slow)) {
+            slow.streak = 0;
+        } else if (report.request() != SpeedMessage.UNASKED && ++slow.streak >= slow.passesNeeded) {
+            readmit(slow, "is no longer slow");
+        } else {
+            slow.dueMs = Math.min(slow.dueMs, nowMs + LEAST_RETEST_MS);
+        }
+    }
+
+    private void readmit(Node node, String why) {
+        LOG.info("node {} {}, and may be given work again", node.number, why);
+        set(node, false);
+        ask(node, ++requests);
+    }
+
+    private void set(Node node, boolean slow) {
+        if (slow) {
+            boolean relapsed = nowMs - node.changedMs < RELAPSE_MS;
+            node.passesNeeded = relapsed ? Math.min(2 * node.passesNeeded, MOST_PASSES) : LEAST_PASSES;
+        }
+        node.slow = slow;
+        node.streak = 0;
+        node.changedMs = nowMs;
+        node.dueMs = nowMs + LEAST_RETEST_MS;
+    }
+
+    /** Returns how many more nodes may be slow. It is negative if the cluster has shrunk since some were found to be. */
+    private long room() {
+        int most = Math.min(
+                Math.max(live.size() / 3, live.size() > 1 ? 1 : 0), Math.max(FEW, live.size() / NODES_PER_SLOW));
+        return most - live.stream().filter(node -> node.slow).count();
+    }
+
+    private void publish() {
+        hasNews = false;
+        live.stream()
+                .filter(node -> node.slow)
+                .sorted(Comparator.comparingLong(Node::netNs))
+                .limit(Math.max(0, -room()))
+                .toList()
+                .forEach(node -> readmit(node, "is needed though it is slow"));
+        List<Node> rated = live.stream().filter(node -> node.timing != null).toList();
+        long[] times = rated.stream().mapToLong(Node::netNs).sorted().toArray();
+        medianNs = times.length == 0 ? Long.MAX_VALUE : times[(times.length - 1) / 2];
+        ratings = new Ratings(
+                rated.stream().collect(Collectors.toMap(node -> node.number, SlowNodes::speedOf)),
+                byNumber.values().stream()
+                        .filter(node -> node.slow)
+                        .map(node -> node.number)
+                        .collect(Collectors.toSet()));
+    }
+
+    /** Counts the tests that a node could take in a minute. */
+    private static int speedOf(Node node) {
+        return Math.clamp(60_000_000_000L / Math.max(1, node.netNs()), 1, Integer.MAX_VALUE);
+    }
+
+    private void ask(Node node, int request) {
+        toNode.accept(node.number, new Retest(request, node.slow));
+    }
+
+    private Node node(int number) {
+        return byNumber.computeIfAbsent(number, Node::new);
+    }
+}

@@ -1,0 +1,17 @@
+package idem.cluster.speed;
+
+import idem.engine.wire.RecordCodec;
+
+/** What the leader and a node say to each other about its speed. */
+sealed interface SpeedMessage {
+    RecordCodec<SpeedMessage> CODEC = RecordCodec.of(SpeedMessage.class);
+
+    /** Stands for the number of a request in a report that nobody asked for. */
+    int UNASKED = 0;
+
+    /** Has a node take the test now, and tells it whether it counts as slow. */
+    record Retest(int request, boolean slow) implements SpeedMessage {}
+
+    /** A node's latest test. It repeats whether it was last told that it is {@code slow}, for the sake of a new leader. */
+    record Report(int request, Timing timing, boolean slow) implements SpeedMessage {}
+}

@@ -1,0 +1,125 @@
+package idem.cluster.speed;
+
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.NodeState;
+import idem.cluster.membership.Directory;
+import idem.cluster.protocol.Leader;
+import idem.cluster.protocol.View;
+import idem.cluster.time.Loop;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.Label;
+import idem.cluster.transport.LinkListener;
+import idem.cluster.transport.Service;
+import idem.cluster.transport.Transport;
+import java.time.Duration;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** One node's part in rating the nodes: its own test, and the verdicts while it leads. Any thread may call it. */
+public final class SpeedRating implements LinkListener, AutoCloseable {
+    private final Transport transport;
+    private final Directory directory;
+    private final Loop loop;
+    private final SpeedTest test;
+    private volatile @Nullable Leader leader;
+    private volatile @Nullable SlowNodes verdicts;
+    private int self = -1;
+
+    /** Takes a loop of its own, which the {@code work} may block. */
+    public SpeedRating(Transport transport, Directory directory, FixedWork work, Loop loop) {
+        this.transport = transport;
+        this.directory = directory;
+        this.loop = loop;
+        test = new SpeedTest(work, loop, report -> send(leaderAddress(), report));
+    }
+
+    public void start() {
+        transport.addListener(this);
+        transport.onMessage(Service.SPEED, (from, label, body) -> {
+            SpeedMessage message = SpeedMessage.CODEC.decode(body);
+            loop.execute(() -> hear(from.address(), label.fromNode(), message));
+        });
+        loop.execute(test::start);
+    }
+
+    /** Takes each view, once the directory has, and this node's number in it. */
+    public void follow(View view, int node) {
+        loop.execute(() -> {
+            boolean isNews = !view.leader().equals(leader) || node != self;
+            if (!view.leader().equals(leader)) {
+                leader = view.leader();
+                verdicts = view.leader().address().equals(transport.self().address()) ? preside() : null;
+            }
+            self = node;
+            SlowNodes own = verdicts;
+            if (own != null) {
+                own.follow(
+                        directory.records().stream()
+                                .filter(NodeRecord::isLive)
+                                .map(NodeRecord::node)
+                                .toList(),
+                        directory.records().stream()
+                                .filter(record -> record.standing() == NodeState.SUSPECTED)
+                                .map(NodeRecord::node)
+                                .collect(Collectors.toSet()));
+            }
+            test.setHasRuns(!view.tags().isEmpty());
+            if (isNews) {
+                test.repeat();
+            }
+        });
+    }
+
+    /** Only the leader has any. */
+    public Ratings ratings() {
+        SlowNodes own = verdicts;
+        return own == null ? Ratings.NONE : own.ratings();
+    }
+
+    @Override
+    public void reset(Address peer) {
+        if (peer.equals(leaderAddress())) {
+            loop.execute(test::repeat);
+        }
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+    }
+
+    private SlowNodes preside() {
+        var begun = new SlowNodes((node, retest) -> send(directory.addressOf(node), retest));
+        tickLater(begun);
+        return begun;
+    }
+
+    private void tickLater(SlowNodes term) {
+        loop.after(Duration.ofMillis(SlowNodes.TICK_MS), () -> {
+            if (term.equals(verdicts)) {
+                tickLater(term);
+                term.tick();
+            }
+        });
+    }
+
+    private void hear(@Nullable Address from, int node, SpeedMessage message) {
+        SlowNodes own = verdicts;
+        if (message instanceof SpeedMessage.Report report && own != null) {
+            own.hear(node, report);
+        } else if (message instanceof SpeedMessage.Retest retest && from != null && from.equals(leaderAddress())) {
+            test.hear(retest);
+        }
+    }
+
+    private @Nullable Address leaderAddress() {
+        Leader known = leader;
+        return known == null ? null : known.address();
+    }
+
+    private void send(@Nullable Address to, SpeedMessage message) {
+        if (to != null) {
+            transport.send(to, Service.SPEED, new Label(0, self, 0), SpeedMessage.CODEC.encode(message));
+        }
+    }
+}

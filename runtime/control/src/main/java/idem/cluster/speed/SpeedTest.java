@@ -1,0 +1,158 @@
+package idem.cluster.speed;
+
+import idem.cluster.speed.SpeedMessage.Report;
+import idem.cluster.speed.SpeedMessage.Retest;
+import idem.cluster.time.Loop;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a node times the {@link FixedWork}, and reports the times. Only its loop may call it.
+ *
+ * <p>A run whose every round waits for all its nodes would wait for each of their tests. So while there are runs, a node does only
+ * one piece of the work now and then, as a <em>sample</em>. It takes the whole test when its samples keep ending late, or when the
+ * leader asks.
+ */
+final class SpeedTest {
+    /** The gaps are random, since equal ones could all end in the part of a throttle's period in which the node may run. */
+    private static final Duration LEAST_SAMPLE_GAP = Duration.ofMillis(25);
+
+    private static final Duration MOST_SAMPLE_GAP = Duration.ofMillis(75);
+
+    /** One collection makes one sample late, and a throttle most of them. */
+    private static final int LATE_SAMPLES = 3;
+
+    private static final int LAST_FOUR = 0b1111;
+
+    /** A sample is late if it ends this many pieces' time after it was due. Each false alarm doubles that, up to half of a test. */
+    private static final int LEAST_LATE_PIECES = 4;
+
+    private static final int MOST_LATE_PIECES = FixedWork.PIECES / 2;
+
+    /** After a false alarm, no sample is taken for this many times the length of the test. */
+    private static final int RESTS_PER_TEST = 25;
+
+    /** A node without runs repeats the test, ever more seldom. Its first was taken while the process was starting. */
+    private static final Duration FIRST_IDLE_GAP = Duration.ofSeconds(2);
+
+    private static final Duration LAST_IDLE_GAP = Duration.ofSeconds(64);
+
+    /** The leader hears of a time that differs by this factor from the last that it heard of. */
+    private static final double NEWS = 1.5;
+
+    private final FixedWork work;
+    private final Loop loop;
+    private final Consumer<Report> toLeader;
+    private @Nullable Timing latest;
+    private long reportedNetNs;
+    private int request = SpeedMessage.UNASKED;
+    private boolean slow;
+    private boolean testing;
+    private boolean hasRuns;
+    private boolean sampling;
+
+    /** A bit for each of the latest samples, which is set if it was late. */
+    private int lateSamples;
+
+    private int latePieces = LEAST_LATE_PIECES;
+    private long restedNs;
+    private Duration idleGap = FIRST_IDLE_GAP;
+
+    SpeedTest(FixedWork work, Loop loop, Consumer<Report> toLeader) {
+        this.work = work;
+        this.loop = loop;
+        this.toLeader = toLeader;
+        restedNs = loop.nanoTime();
+    }
+
+    void start() {
+        test();
+        loop.every(() -> idleGap, this::testIfIdle);
+    }
+
+    /** Hears whether the cluster has any runs. */
+    void setHasRuns(boolean any) {
+        hasRuns = any;
+        latePieces = any ? latePieces : LEAST_LATE_PIECES;
+        if (!sampling) {
+            sampleLater();
+        }
+    }
+
+    void hear(Retest asked) {
+        slow = asked.slow();
+        request = asked.request();
+        test();
+    }
+
+    /** Tells the latest time to a leader that may lack it. */
+    void repeat() {
+        if (latest != null) {
+            report(SpeedMessage.UNASKED, latest);
+        }
+    }
+
+    private void testIfIdle() {
+        idleGap = idleGap.equals(LAST_IDLE_GAP) ? idleGap : idleGap.multipliedBy(2);
+        if (!hasRuns) {
+            test();
+        }
+    }
+
+    private void test() {
+        if (!testing) {
+            testing = true;
+            var _ = work.time(FixedWork.PIECES).thenAcceptAsync(this::tested, loop);
+        }
+    }
+
+    private void tested(Timing timing) {
+        testing = false;
+        latest = timing;
+        boolean worse = (double) timing.netNs() > NEWS * (double) reportedNetNs;
+        boolean better = NEWS * (double) timing.netNs() < (double) reportedNetNs;
+        if (Integer.bitCount(lateSamples) >= LATE_SAMPLES && !worse) {
+            latePieces = Math.min(2 * latePieces, MOST_LATE_PIECES);
+            restedNs = loop.nanoTime() + RESTS_PER_TEST * timing.elapsedNs();
+        }
+        lateSamples = 0;
+        if (worse || better || request != SpeedMessage.UNASKED) {
+            report(request, timing);
+        }
+        request = SpeedMessage.UNASKED;
+    }
+
+    private void report(int answered, Timing timing) {
+        reportedNetNs = timing.netNs();
+        toLeader.accept(new Report(answered, timing, slow));
+    }
+
+    private void sampleLater() {
+        sampling = hasRuns;
+        if (sampling) {
+            long gapNs = loop.random().nextLong(LEAST_SAMPLE_GAP.toNanos(), MOST_SAMPLE_GAP.toNanos());
+            long dueNs = loop.nanoTime() + gapNs;
+            loop.after(Duration.ofNanos(gapNs), () -> sample(dueNs));
+        }
+    }
+
+    private void sample(long dueNs) {
+        Timing usual = latest;
+        if (usual == null || slow || testing || dueNs - restedNs < 0) {
+            sampleLater();
+            return;
+        }
+        var _ = work.time(1)
+                .thenRunAsync(
+                        () -> {
+                            boolean late = loop.nanoTime() - dueNs > latePieces * usual.elapsedNs() / FixedWork.PIECES;
+                            lateSamples = (lateSamples << 1 | (late ? 1 : 0)) & LAST_FOUR;
+                            sampleLater();
+                            if (Integer.bitCount(lateSamples) >= LATE_SAMPLES) {
+                                test();
+                            }
+                        },
+                        loop);
+    }
+}
