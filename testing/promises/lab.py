@@ -100,8 +100,9 @@ def manifest_digest(path, aliases):
 
 class Lab:
     def __init__(self, scratch, heap="500m", cores=1, jit=False, app=None, own_disks=False, open_files=None, unlike=False, hosts=None,
-                 own_folders=False, node_options=lambda node: [], init_options=(), archived=False, jvm_options=""):
+                 own_folders=False, node_options=lambda node: [], init_options=(), archived=False):
         self.aliases = {}  # The build from which each other one was made.
+        self.throttles = {}  # Of the nodes whose machines are at times sick.
         self.builds = {}  # The command of each node or client that does not use self.idem.
         self.node_options, self.init_options, self.archive = node_options, list(init_options), f"{scratch}/archive"
         if archived:
@@ -112,7 +113,7 @@ class Lab:
         self.reference_heap, self.favours_clients = "1g", False
         self.own_disks, self.open_files, self.machines, self.delays = own_disks, open_files, {}, None
         self.dir, self.cores, self.began = scratch, cores, time.monotonic()
-        self.node_jvm = f"-Xmx{heap} -XX:ActiveProcessorCount={max(2, cores)} -XX:-UsePerfData {'' if jit else NO_JIT} {jvm_options}"
+        self.node_jvm = f"-Xmx{heap} -XX:ActiveProcessorCount={max(2, cores)} -XX:-UsePerfData {'' if jit else NO_JIT}"
         self.lock, self.events, self.serial = threading.RLock(), [], 0
         self.file = open(f"{scratch}/record.jsonl", "w")
         self.spaces, self.nodes, self.rules, self.client_jvm = {}, {}, {}, CLIENT_JVM
@@ -295,6 +296,12 @@ class Lab:
                  "MACHINE_STATE": f"{self.dir}/machine{node}"})
 
     def signal(self, node, number):
+        if node in self.throttles:
+            self.throttles[node].signal(number)
+        else:
+            self.signal_directly(node, number)
+
+    def signal_directly(self, node, number):
         try:
             os.killpg(self.nodes[node].pid, number)
         except (KeyError, ProcessLookupError):

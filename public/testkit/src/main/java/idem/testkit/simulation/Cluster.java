@@ -35,11 +35,6 @@ final class Cluster {
     /** Has the committed work seem to have taken so long, which would be slow to simulate. */
     long leastRanMs;
 
-    /** The nodes whose disks a test wants to refuse spills, and to fail at reading them. */
-    Predicate<Node> unwritableSpills = _ -> false;
-
-    Predicate<Node> unreadableSpills = _ -> false;
-
     final Storage storage;
     final ControlLog log;
     final List<Machine> machines = new ArrayList<>();
@@ -63,6 +58,10 @@ final class Cluster {
     @Nullable
     Consumer<Node> midSlice;
 
+    /** Null if every machine is well. */
+    @Nullable
+    Sickness sickness;
+
     private int disks;
 
     Cluster(Subject subject, Conditions conditions, Dice dice) {
@@ -83,6 +82,11 @@ final class Cluster {
     Machine addMachine() {
         machines.add(new Machine(machines.size(), new Disk(disks++)));
         return machines.getLast();
+    }
+
+    /** Returns how many times as long as usual everything takes on a machine just now. */
+    int slowdownOf(Machine machine) {
+        return sickness == null ? 1 : sickness.slowdown(machine.index);
     }
 
     List<Node> running() {

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class Node implements Network, Threads {
     static final long TICK_NS = 20 * Timeline.MS;
 
+    private static final long SICK_PERIOD_NS = SickMachines.PERIOD.toNanos();
+
     final int number;
     /** The number of the node that ran on its machine before it, or its own. */
     final int former;
@@ -26,7 +28,6 @@ final class Node implements Network, Threads {
     final int cores;
     RunHost host;
     final NodeBlobs blobs;
-    final NodeSpills spills;
     boolean draining;
 
     /** Stands for a worker in a call that can't be paused, and that outlasts its host. */
@@ -64,7 +65,6 @@ final class Node implements Network, Threads {
         cores = dice.between(1, 3);
         originNs = dice.anyLong();
         blobs = new NodeBlobs(this, cluster);
-        spills = new NodeSpills(this, cluster);
         host = newHost();
         post(dice.upTo(TICK_NS), this::tick);
     }
@@ -83,27 +83,19 @@ final class Node implements Network, Threads {
                         cores,
                         settings.heapBytes(),
                         settings.backlogBytes(),
-                        settings.spillBytes(),
                         settings.tuning().withAuditOfIdleObjects()),
                 _ -> cluster.layout.loadedOn(number));
         if (settings.heapBytes() != HostSettings.ENDLESS_HEAP) {
             fresh.useRoom(() -> Footprint.bytesOn(this) > settings.heapBytes() / 4 * 3);
         }
-        if (settings.spillBytes() > 0) {
-            fresh.spillTo(spills);
-            fresh.whenRestartIsNeeded(_ -> post(TICK_NS, this::restart));
-        }
         return fresh;
     }
 
-    private void restart() {
-        cluster.crash(machine);
-        cluster.boot(machine);
-    }
-
-    /** Does something in this process later: not while it is paused, and never once it is dead. */
+    /** Does something in this process later: not while it is paused or its sick machine stands still, and never once it is dead. */
     void post(long delayNs, Runnable action) {
-        timeline.after(delayNs, () -> {
+        long intoPeriodNs = (timeline.nowNs() + delayNs) % SICK_PERIOD_NS;
+        long stillNs = intoPeriodNs < SICK_PERIOD_NS / cluster.slowdownOf(machine) ? 0 : SICK_PERIOD_NS - intoPeriodNs;
+        timeline.after(delayNs + stillNs, () -> {
             if (isPaused()) {
                 heldUp.add(action);
             } else if (!dead) {
@@ -122,7 +114,8 @@ final class Node implements Network, Threads {
                 working = true;
             }
         }
-        clockNs = Math.max(clockNs, timeline.nowNs()) + (working ? dice.upTo(cluster.conditions.clockStepNs()) : 1);
+        clockNs = Math.max(clockNs, timeline.nowNs())
+                + (working ? cluster.slowdownOf(machine) * dice.upTo(cluster.conditions.clockStepNs()) : 1);
         return originNs + clockNs;
     }
 

@@ -19,7 +19,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -64,14 +63,21 @@ public final class Simulation {
 
     /** As {@link #run}, with the {@link Preemptions} of rented machines besides. */
     public static Verdict runRented(Subject subject, long seed) {
-        return runRented(subject, Conditions::draw, seed);
-    }
-
-    static Verdict runRented(Subject subject, Function<Dice, Conditions> draw, long seed) {
         return onOwnThread(() -> {
             var dice = new Dice(seed);
-            var simulation = new Simulation(subject, draw.apply(dice), seed);
+            var simulation = new Simulation(subject, Conditions.draw(dice), seed);
             new Preemptions(simulation.cluster, dice).begin();
+            return simulation.finish();
+        });
+    }
+
+    /** As {@link #run}, with {@link SickMachines} besides, and so on enough machines for those. */
+    public static Verdict runSick(Subject subject, long seed) {
+        return onOwnThread(() -> {
+            Conditions drawn = Conditions.draw(new Dice(seed));
+            var simulation =
+                    new Simulation(subject, drawn.on(drawn.machines() + SickMachines.LEAST_MACHINES - 1), seed);
+            simulation.sicken();
             return simulation.finish();
         });
     }
@@ -97,6 +103,13 @@ public final class Simulation {
     private static Verdict onOwnThread(Supplier<Verdict> schedule) {
         return CompletableFuture.supplyAsync(schedule, task -> new ProgramThread(task, "schedule").start())
                 .join();
+    }
+
+    /** Makes the seed's {@link SickMachines} sick for good. The run has been submitted, so the first spell begins. */
+    void sicken() {
+        var sickness = new Sickness(new SickMachines(cluster.machines.size(), seed), cluster.timeline);
+        sickness.submitted();
+        cluster.sickness = sickness;
     }
 
     /** Runs until {@code condition} holds, and says whether it did so before the run stopped or was stuck. */
