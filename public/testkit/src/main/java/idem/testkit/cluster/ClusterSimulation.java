@@ -132,9 +132,8 @@ public final class ClusterSimulation {
             int machines = nodes > 0 ? nodes : dice.between(SickMachines.LEAST_MACHINES, 14);
             int directUpTo = nodes == 0 && dice.oneIn(4) ? 0 : ClusterConfig.USUAL_DIRECT_UP_TO;
             var simulation = new ClusterSimulation(subject, drawn.on(machines), directUpTo, seed);
-            simulation.world.warmsUp = true;
             simulation.sicken();
-            return simulation.startAfter(dice.upTo(ModelWarmUp.LENGTH_NS))
+            return simulation.startAfter(dice.upTo(40 * Timeline.SECOND))
                     ? simulation.finish(new RandomFaults(simulation.world, simulation.client)::areOver)
                     : simulation.verdict();
         });

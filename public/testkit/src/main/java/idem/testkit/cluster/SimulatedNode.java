@@ -48,7 +48,6 @@ final class SimulatedNode implements Machine {
     final ModelLinks links;
     final Worker worker;
     final ClusterMember member;
-    final ModelWarmUp warmUp;
     private final UncommittedBudget uncommittedBudget = new UncommittedBudget();
     private final Map<Long, RunHost> hosts = new HashMap<>();
     private final World world;
@@ -79,7 +78,6 @@ final class SimulatedNode implements Machine {
                 server.twin,
                 build);
         member = new ClusterMember(world.config, who, transport, this);
-        warmUp = new ModelWarmUp(core, speed -> member.hosts().ifPresent(joined -> joined.reportSpeed(speed)));
     }
 
     @Override
@@ -179,7 +177,6 @@ final class SimulatedNode implements Machine {
 
     @Override
     public Hosted host(long run, int node, BlobRef plan, Network network, Blobs blobs) {
-        warmUp.end();
         var host = new RunHost(
                 node,
                 plan,

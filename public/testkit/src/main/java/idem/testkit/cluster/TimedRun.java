@@ -14,13 +14,13 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * One run on a new simulated cluster of one-core machines that have warmed up, timed as its client sees it. Times are virtual.
+ * One run on a new simulated cluster of one-core machines, timed as its client sees it. Times are virtual.
  *
  * @param speeds each machine's at the submission, where the fastest kind of machine has 1
  */
 public record TimedRun(Verdict verdict, Pace pace, List<Double> speeds) {
     /** From when all nodes have joined until the submission. */
-    static final long WAIT_NS = ModelWarmUp.LENGTH_NS + 10 * Timeline.SECOND;
+    static final long WAIT_NS = 50 * Timeline.SECOND;
 
     private static final int SLOWEST_NAMED = 12;
 
@@ -39,7 +39,6 @@ public record TimedRun(Verdict verdict, Pace pace, List<Double> speeds) {
         return ClusterSimulation.onOwnThread(() -> {
             var simulation = new ClusterSimulation(subject, conditions, ClusterConfig.USUAL_DIRECT_UP_TO, seed);
             World world = simulation.world;
-            world.warmsUp = true;
             if (troubles.contains(Trouble.SICK_MACHINES)) {
                 simulation.sicken();
             }

@@ -50,9 +50,6 @@ final class World {
     /** How much of each node's heap each of its runs seems to take. */
     int heapPercentPerRun = 20;
 
-    /** Whether nodes rate themselves when they start. */
-    boolean warmsUp;
-
     /** What each build makes of the program. Each cuts it in another way, so none could use another's plan or checkpoints. */
     IntFunction<Layout> layoutOfBuild;
 
@@ -130,9 +127,6 @@ final class World {
             server.powered = true;
             server.node = new SimulatedNode(this, server);
             server.node.member.start();
-            if (warmsUp) {
-                server.node.warmUp.start();
-            }
             var _ = server.node.member.refusal().thenAccept(why -> {
                 if (!wasRemoved(server.disk)) {
                     breach(Promise.PROGRESS).accept(server.address + " was turned away: " + why);

@@ -6,7 +6,6 @@ import idem.cluster.transport.ClusterConfig;
 import idem.testkit.cluster.TimedRun.Trouble;
 import idem.testkit.simulation.Campaign;
 import idem.testkit.simulation.Conditions;
-import idem.testkit.simulation.Dice;
 import idem.testkit.simulation.SickMachines;
 import idem.testkit.simulation.Subject;
 import idem.testkit.simulation.Timeline;
@@ -69,12 +68,6 @@ class SickClusterTest {
         assertSlowedAsIn(1, world);
     }
 
-    @Test
-    void aVerySlowMachineHasNoSpeedYetWhenTheRunComes() {
-        assertThat(speedAfterWarmUp(1)).isEqualTo(2 * speedAfterWarmUp(2)).isPositive();
-        assertThat(speedAfterWarmUp(20)).isZero();
-    }
-
     @ParameterizedTest
     @MethodSource("idem.testkit.cluster.ClusterSchedulesTest#workloads")
     void everyScheduleKeepsEveryPromise(Workload workload) {
@@ -93,19 +86,5 @@ class SickClusterTest {
             Core core = Objects.requireNonNull(world.servers.get(machine).node).core;
             assertThat(core.scaled(1)).as("machine %d", machine).isEqualTo(sick.slowdown(machine, spell));
         }
-    }
-
-    private static int speedAfterWarmUp(double slowness) {
-        var timeline = new Timeline();
-        var core = new Core(timeline, new Dice(1), () -> slowness, thrown -> {
-            throw thrown;
-        });
-        int[] reported = {0};
-        new ModelWarmUp(core, speed -> reported[0] = speed).start();
-        timeline.after(TimedRun.WAIT_NS, () -> {});
-        while (timeline.nowNs() < TimedRun.WAIT_NS) {
-            timeline.step();
-        }
-        return reported[0];
     }
 }
