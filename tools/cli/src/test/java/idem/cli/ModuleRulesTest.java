@@ -123,6 +123,7 @@ class ModuleRulesTest {
                         "EagerCompilation",
                         "WarmUp",
                         "WarmUpRun",
+                        "TimedDeflation",
                         "Workers",
                         "NodeRunner",
                         "MemoryGuard",

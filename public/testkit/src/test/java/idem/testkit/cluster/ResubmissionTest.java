@@ -28,9 +28,12 @@ class ResubmissionTest {
         RunState planless = RunState.submitted(new BlobRef("0".repeat(64), 1, List.of()), List.of(), 1);
         scene.world.servers.forEach(server -> server.logDelayNs = Scene.seconds(0.1));
 
-        var deletion = client.ask(new Request.Delete("keyed"), Reply.Done.class);
+        // Both wait for the round of reads after this one's. The later is served first, so its entry is in the log when
+        // the other is.
+        var _ = client.ask(new Request.Status(), Reply.Status.class);
         scene.pass(0.05);
         var retry = client.ask(new Request.Submit("retry", keyed.origin(), planless), Reply.Admission.class);
+        var deletion = client.ask(new Request.Delete("keyed"), Reply.Done.class);
         scene.await("the replies", 60, () -> deletion.isDone() && retry.isDone());
 
         assertThat(history.ledger().runs()).extracting(RunRecord::identity).containsExactly("only");

@@ -20,7 +20,7 @@ public final class SpeedRating implements LinkListener, AutoCloseable {
     private final Transport transport;
     private final Directory directory;
     private final Loop loop;
-    private final SpeedTest test;
+    private final SpeedProbe test;
     private volatile @Nullable Leader leader;
     private volatile @Nullable SlowNodes verdicts;
     private int self = -1;
@@ -30,7 +30,7 @@ public final class SpeedRating implements LinkListener, AutoCloseable {
         this.transport = transport;
         this.directory = directory;
         this.loop = loop;
-        test = new SpeedTest(work, loop, report -> send(leaderAddress(), report));
+        test = new SpeedProbe(work, loop, report -> send(leaderAddress(), report));
     }
 
     public void start() {

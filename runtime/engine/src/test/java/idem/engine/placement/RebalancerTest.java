@@ -81,27 +81,6 @@ class RebalancerTest {
         assertThat(run.shardsOn(7)).isLessThanOrEqualTo(4);
     }
 
-    @Test
-    void aNodeThatWasAlwaysTenTimesSlowerLosesItsLastShardAndGetsNoneOfALostNodes() {
-        run.slowness = node -> node == 7 ? 10 : 1;
-        run.run(8);
-        assertThat(run.shardsOn(7)).isZero();
-        assertThat(run.shrinkTo(run.members.subList(1, NODES)).values()).doesNotContain(7);
-        run.run(60);
-        assertThat(run.shardsOn(7)).isZero();
-    }
-
-    @Test
-    @OpenBug(name = "restless-placement-and-slow-detours", symptom = "shards on the slow node")
-    void soDoesOneThatBeganWithASingleShard() {
-        var sparse = new ModelRun(NODES, NODES, 0.02);
-        sparse.slowness = node -> node == 7 ? 10 : 1;
-
-        sparse.run(60);
-
-        assertThat(sparse.shardsOn(7)).as("shards on the slow node").isZero();
-    }
-
     /** How slow a node is in one second says nothing of the next, so no move can help. */
     @Test
     @OpenBug(name = "restless-placement-and-slow-detours", symptom = "moves in a minute")
@@ -115,15 +94,6 @@ class RebalancerTest {
         }
 
         assertThat(run.moves).as("moves in a minute").isLessThan(NODES);
-    }
-
-    @Test
-    void aStragglerIsTriedAgainAfterSomeMinutes() {
-        run.slowness = node -> node == 7 ? 10 : 1;
-        run.run(8);
-        run.slowness = _ -> 1;
-        run.run(330);
-        assertThat(run.shardsOn(7)).isGreaterThanOrEqualTo(4);
     }
 
     @Test

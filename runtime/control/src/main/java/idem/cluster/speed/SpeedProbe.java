@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * one piece of the work now and then, as a <em>sample</em>. It takes the whole test when its samples keep ending late, or when the
  * leader asks.
  */
-final class SpeedTest {
+final class SpeedProbe {
     /** The gaps are random, since equal ones could all end in the part of a throttle's period in which the node may run. */
     private static final Duration LEAST_SAMPLE_GAP = Duration.ofMillis(25);
 
@@ -59,7 +59,7 @@ final class SpeedTest {
     private long restedNs;
     private Duration idleGap = FIRST_IDLE_GAP;
 
-    SpeedTest(FixedWork work, Loop loop, Consumer<Report> toLeader) {
+    SpeedProbe(FixedWork work, Loop loop, Consumer<Report> toLeader) {
         this.work = work;
         this.loop = loop;
         this.toLeader = toLeader;

@@ -1,0 +1,183 @@
+package idem.testkit.cluster;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.transport.ClusterConfig;
+import idem.engine.run.ExecutionState;
+import idem.engine.run.Phase;
+import idem.engine.run.RunCommand;
+import idem.testkit.simulation.Conditions;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whole nodes, of which one has a tenth of its speed or less. */
+class SlowNodeTest {
+    private static final int PERIODS = 1_000;
+    private static final int SLOWNESS = 30;
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4, 9})
+    void itLosesEveryShardWithinTwoSecondsAndIsGivenSomeAgainWhenItIsWell(int nodes) {
+        var scene = new Scene(Pipeline.on(nodes, PERIODS), nodes, 1);
+        World world = scene.world;
+        world.servers.forEach(server -> server.slowness = 1);
+        Server slow = scene.followers().getFirst();
+        scene.pass(2);
+        assertThat(shardsOn(slow, world)).isPositive();
+
+        slow.slowness = 10;
+        scene.await("the ejection", 2, () -> shardsOn(slow, world) == 0);
+        scene.pass(4);
+        assertThat(shardsOn(slow, world)).isZero();
+        assertThat(execution(world).recoveries()).isZero();
+
+        slow.slowness = 1;
+        scene.await("its return", 15, () -> shardsOn(slow, world) > 0);
+    }
+
+    /** A lone shard on a slow node looks just like a heavy one. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 6})
+    void oneThatWasAlwaysSlowIsNeverGivenAShardNotEvenALostNodesOrByANewLeader(int shardsEach) {
+        int nodes = 8;
+        var simulation = new ClusterSimulation(
+                Pipeline.on(nodes, PERIODS), conditions(nodes, shardsEach), ClusterConfig.USUAL_DIRECT_UP_TO, 1);
+        World world = simulation.world;
+        Server slow = world.servers.getLast();
+        slow.slowness = SLOWNESS;
+        var gifts = new AtomicInteger();
+        world.history.observe(entry -> {
+            if (entry.change instanceof Entry.Advance(long _, RunCommand.Reassign _)) {
+                gifts.addAndGet((int) shardsOn(slow, world));
+            }
+        });
+
+        assertThat(simulation.startAfter(Scene.seconds(2))).isTrue();
+        awaitMoreResults(simulation);
+        world.kill(world.others(List.of(slow, world.leader())).getLast(), true);
+        awaitMoreResults(simulation);
+        world.kill(world.leader(), true);
+        awaitMoreResults(simulation);
+
+        assertThat(execution(world).recoveries()).isGreaterThanOrEqualTo(2);
+        assertThat(gifts).hasValue(0);
+    }
+
+    @Test
+    void itIsGivenNoCheckpointsAndPassesNoFramesOn() {
+        int nodes = 16;
+        var scene = new Scene(Pipeline.on(nodes, PERIODS), nodes, 0, 1);
+        World world = scene.world;
+        scene.await("a commit", 10, () -> execution(world).committed() > 0);
+        Server slow = scene.spares().stream()
+                .filter(server -> holdsLayerOfLastCommit(server, world) && passesFramesOn(server, world))
+                .findFirst()
+                .orElseThrow();
+
+        slow.slowness = SLOWNESS;
+        scene.await("the ejection", 3, () -> shardsOn(slow, world) == 0);
+        int ejectedIn = execution(world).epoch();
+        scene.await("a whole commit", 30, () -> execution(world).committed() > ejectedIn);
+
+        assertThat(holdsLayerOfLastCommit(slow, world)).isFalse();
+        assertThat(passesFramesOn(slow, world)).isFalse();
+    }
+
+    @Test
+    void aClusterThatSlowsDownAsAWholeLosesNoNode() {
+        int nodes = 8;
+        var scene = new Scene(Pipeline.on(nodes, PERIODS), nodes, 1);
+        World world = scene.world;
+
+        world.servers.forEach(server -> server.slowness *= 10);
+
+        for (int look = 0; look < 100; look++) {
+            scene.pass(0.2);
+            assertThat(world.servers).noneMatch(server -> isSpared(server, world));
+        }
+    }
+
+    @Test
+    void aRunThatFillsAHeapWithoutItTakesItBackInsteadOfFailing() {
+        var scene = new Scene(Pipeline.on(2, PERIODS), 2, 1);
+        World world = scene.world;
+        Server slow = scene.followers().getFirst();
+        slow.slowness = SLOWNESS;
+        scene.await("the ejection", 3, () -> shardsOn(slow, world) == 0);
+        scene.pass(1);
+
+        requireNonNull(world.leader().node).runOutOfMemory(1);
+
+        scene.await("its return", 5, () -> shardsOn(slow, world) > 0);
+        awaitMoreResults(scene.simulation);
+        assertThat(shardsOn(slow, world)).isPositive();
+        assertThat(world.history.run().orElseThrow().phase()).isEqualTo(Phase.RUNNING);
+    }
+
+    private static void awaitMoreResults(ClusterSimulation simulation) {
+        int wanted = simulation.client.results.size() + 10;
+        simulation.await("no more results came", Scene.seconds(60), () -> simulation.client.results.size() >= wanted);
+        assertThat(simulation.world.violations).isEmpty();
+    }
+
+    private static boolean holdsLayerOfLastCommit(Server server, World world) {
+        ExecutionState execution = execution(world);
+        return execution
+                .layersInUse()
+                .filter(layer -> layer.epoch() == execution.committed())
+                .anyMatch(layer ->
+                        layer.blob().holders().contains(recordOf(server, world).disk()));
+    }
+
+    private static boolean passesFramesOn(Server server, World world) {
+        List<Server> others = world.others(List.of(server));
+        return others.stream()
+                .anyMatch(from -> others.stream()
+                        .filter(to -> to != from)
+                        .anyMatch(to -> requireNonNull(from.node)
+                                .transport
+                                .firstHop(to.address)
+                                .equals(server.address)));
+    }
+
+    private static boolean isSpared(Server server, World world) {
+        return requireNonNull(world.leader().node).transport.grid().isDedicated(server.address);
+    }
+
+    private static long shardsOn(Server server, World world) {
+        int node = recordOf(server, world).node();
+        return Arrays.stream(execution(world).nodes())
+                .filter(owner -> owner == node)
+                .count();
+    }
+
+    private static NodeRecord recordOf(Server server, World world) {
+        return world.history.ledger().roster().at(server.address).orElseThrow();
+    }
+
+    private static ExecutionState execution(World world) {
+        return world.history.run().orElseThrow().execution();
+    }
+
+    private static Conditions conditions(int nodes, int shardsEach) {
+        Conditions usual = Conditions.standard(nodes);
+        return new Conditions(
+                nodes,
+                shardsEach * nodes,
+                usual.settings(),
+                usual.clockStepNs(),
+                0,
+                usual.latencyNs(),
+                usual.syncNs(),
+                0,
+                0,
+                0);
+    }
+}

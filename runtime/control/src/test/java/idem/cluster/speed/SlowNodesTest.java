@@ -1,0 +1,235 @@
+package idem.cluster.speed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.speed.SpeedMessage.Report;
+import idem.cluster.speed.SpeedMessage.Retest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each node answers the leader within a tick, with whatever time the test has given it. */
+class SlowNodesTest {
+    private static final Timing USUAL = timing(20, 20);
+    private static final Timing SLOW = timing(200, 200);
+
+    private final Map<Integer, Timing> timings = new HashMap<>();
+    private final Set<Integer> silent = new HashSet<>();
+    private final Set<Integer> toldSlow = new HashSet<>();
+    private final List<Map.Entry<Integer, Retest>> asked = new ArrayList<>();
+    private SlowNodes leader = newLeader();
+    private int retests;
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4, 20, 1000})
+    void aNodeThatSlowsDownIsFoundWithinASecondAndComesBackWhenItIsWell(int nodes) {
+        start(nodes);
+
+        report(1, SLOW);
+        assertThat(pass(1)).containsExactly(1);
+        assertThat(pass(5)).containsExactly(1);
+
+        timings.put(1, USUAL);
+        assertThat(pass(2)).isEmpty();
+        assertThat(toldSlow).isEmpty();
+    }
+
+    @Test
+    void aWellClusterIsAskedNothing() {
+        start(20);
+        report(1, timing(55, 55));
+
+        assertThat(pass(60)).isEmpty();
+        assertThat(retests).isZero();
+        assertThat(leader.ratings().speedOf(1))
+                .isPositive()
+                .isLessThan(leader.ratings().speedOf(2));
+    }
+
+    @Test
+    void theFirstToReportAnOverloadOfAllIsNotBlamedForIt() {
+        start(20);
+        timings.replaceAll((_, _) -> SLOW);
+
+        report(1, SLOW);
+
+        assertThat(everSlowWithin(30)).isEmpty();
+    }
+
+    @Test
+    void norIsANodeWhoseOneBadTimeWasBadLuck() {
+        start(20);
+
+        report(1, SLOW);
+        pass(0.2);
+        timings.put(1, USUAL);
+
+        assertThat(everSlowWithin(5)).isEmpty();
+    }
+
+    @Test
+    void norOneThatIsBusy() {
+        start(20);
+
+        report(1, timing(200, 25));
+
+        assertThat(everSlowWithin(5)).isEmpty();
+    }
+
+    @Test
+    void norAnIdleOneAmongBusyOnesThatShareItsCoresWithOtherProcesses() {
+        start(4);
+        IntStream.range(0, 4).forEach(node -> report(node, timing(200, node == 1 ? 200 : 30)));
+
+        assertThat(everSlowWithin(30)).isEmpty();
+    }
+
+    @Test
+    void norOneThatFallsSilent() {
+        start(20);
+        silent.add(1);
+
+        report(1, SLOW);
+
+        assertThat(everSlowWithin(30)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "2, true", "5, false"})
+    void nodesThatHaveNoTimeAreSlowOnlyIfNearlyAllOthersHaveOne(int unrated, boolean slow) {
+        IntStream.range(0, unrated).forEach(silent::add);
+        start(20);
+
+        assertThat(pass(4)).isEqualTo(slow ? silent : Set.of());
+    }
+
+    @Test
+    void aNodeWhoseReportWasLostIsAskedForIt() {
+        silent.add(1);
+        start(20);
+        silent.clear();
+
+        assertThat(everSlowWithin(5)).isEmpty();
+        assertThat(leader.ratings().speedOf(1)).isPositive();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "5, 1", "12, 4", "50, 6", "600, 37"})
+    void onlySoManyAreSlowAndThoseAreTheSlowest(int nodes, int most) {
+        start(nodes);
+        int sick = Math.max(1, 2 * nodes / 5);
+
+        IntStream.range(0, sick).forEach(node -> report(node, timing(1000 - node, 1000 - node)));
+
+        assertThat(pass(10)).isEqualTo(Set.copyOf(firstNodes(most)));
+    }
+
+    @Test
+    void aClusterThatShrinksTakesBackTheLeastSlow() {
+        start(9);
+        report(0, timing(400, 400));
+        report(1, SLOW);
+        assertThat(pass(1)).hasSize(2);
+
+        leader.follow(firstNodes(5), Set.of());
+
+        assertThat(pass(1)).containsExactly(0);
+    }
+
+    @Test
+    void aNodeThatKeepsRelapsingStaysOutEverLonger() {
+        start(4);
+        List<Integer> ticksOut = new ArrayList<>();
+        for (int spell = 0; spell < 4; spell++) {
+            report(1, SLOW);
+            assertThat(pass(1)).containsExactly(1);
+            timings.put(1, USUAL);
+            int ticks = 0;
+            while (ticks < 1000 && !pass(0.1).isEmpty()) {
+                ticks++;
+            }
+            ticksOut.add(ticks);
+        }
+
+        assertThat(ticksOut).isSorted().allMatch(ticks -> ticks < 1000);
+        assertThat(ticksOut.getLast()).isGreaterThan(6 * ticksOut.getFirst());
+    }
+
+    @Test
+    void aVerdictOutlastsASuspicionAndAnElection() {
+        start(4);
+        report(3, SLOW);
+        pass(1);
+
+        leader.follow(firstNodes(3), Set.of(3));
+        pass(1);
+        leader.follow(firstNodes(4), Set.of());
+        assertThat(pass(0.1)).containsExactly(3);
+
+        leader = newLeader();
+        leader.follow(firstNodes(4), Set.of());
+        Map.copyOf(timings).forEach(this::report);
+        assertThat(pass(0.1)).containsExactly(3);
+    }
+
+    private SlowNodes newLeader() {
+        return new SlowNodes((node, retest) -> asked.add(Map.entry(node, retest)));
+    }
+
+    private void start(int nodes) {
+        leader.follow(firstNodes(nodes), Set.of());
+        for (int node = 0; node < nodes; node++) {
+            timings.put(node, USUAL);
+            if (!silent.contains(node)) {
+                report(node, USUAL);
+            }
+        }
+        assertThat(pass(0.1)).isEmpty();
+    }
+
+    private void report(int node, Timing timing) {
+        timings.put(node, timing);
+        leader.hear(node, new Report(SpeedMessage.UNASKED, timing, toldSlow.contains(node)));
+    }
+
+    private Set<Integer> everSlowWithin(int seconds) {
+        Set<Integer> slow = new HashSet<>();
+        IntStream.range(0, 10 * seconds).forEach(_ -> slow.addAll(pass(0.1)));
+        return slow;
+    }
+
+    /** Returns the nodes that are slow after so long. */
+    private Set<Integer> pass(double seconds) {
+        for (long ms = 0; ms < Math.round(1000 * seconds); ms += SlowNodes.TICK_MS) {
+            List<Map.Entry<Integer, Retest>> due = List.copyOf(asked);
+            asked.clear();
+            due.stream()
+                    .filter(ask -> !silent.contains(ask.getKey()))
+                    .forEach(ask -> answer(ask.getKey(), ask.getValue()));
+            leader.tick();
+        }
+        return leader.ratings().slow();
+    }
+
+    private void answer(int node, Retest retest) {
+        retests++;
+        var _ = retest.slow() ? toldSlow.add(node) : toldSlow.remove(node);
+        leader.hear(node, new Report(retest.request(), timings.getOrDefault(node, USUAL), retest.slow()));
+    }
+
+    private static List<Integer> firstNodes(int count) {
+        return IntStream.range(0, count).boxed().toList();
+    }
+
+    private static Timing timing(long elapsedMs, long netMs) {
+        return new Timing(elapsedMs * 1_000_000, netMs * 1_000_000);
+    }
+}

@@ -1,0 +1,144 @@
+package idem.cluster.speed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.speed.SpeedMessage.Report;
+import idem.cluster.time.Loop;
+import idem.cluster.time.Tasks;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+class SpeedProbeTest {
+    private static final long MS = 1_000_000;
+    private static final long WHOLE_NS = 20 * MS;
+
+    private final ModelNode node = new ModelNode();
+    private final List<Report> reports = new ArrayList<>();
+    private final SpeedProbe probe = new SpeedProbe(node, node, reports::add);
+
+    SpeedProbeTest() {
+        probe.start();
+        node.pass(1_000);
+        probe.setHasRuns(true);
+    }
+
+    @Test
+    void aWellNodeTakesNoTestAndSaysNothingWhileThereAreRuns() {
+        node.pass(120_000);
+
+        assertThat(node.tests).isOne();
+        assertThat(reports).hasSize(1);
+    }
+
+    @Test
+    void oneThatIsThrottledSaysSoWithinASecond() {
+        node.runsForMs = 10;
+
+        node.pass(1_000);
+
+        assertThat(reports.getLast().timing().netNs()).isGreaterThan(5 * WHOLE_NS);
+    }
+
+    @Test
+    void oneWhoseOwnThreadsMakeItLateSoonStopsTestingButStillNoticesAThrottle() {
+        node.wakingNs = 6 * MS;
+        node.pass(120_000);
+        assertThat(node.tests).isBetween(2, 5);
+        assertThat(reports).hasSize(1);
+
+        node.runsForMs = 10;
+        node.pass(1_000);
+
+        assertThat(reports).hasSize(2);
+    }
+
+    @Test
+    void anIdleOneRepeatsItsTestEverMoreSeldom() {
+        probe.setHasRuns(false);
+
+        node.pass(600_000);
+
+        assertThat(node.tests).isBetween(10, 20);
+    }
+
+    /** A node in virtual time, which may run only at the start of each 100 ms. */
+    private static final class ModelNode implements Loop, FixedWork {
+        private record Task(long dueNs, Runnable action) {}
+
+        long runsForMs = 100;
+        long wakingNs;
+        int tests;
+        private final Queue<Task> tasks = new PriorityQueue<>(Comparator.comparingLong(Task::dueNs));
+        private final RandomGenerator random = new SplittableRandom(1);
+        private long nowNs;
+
+        void pass(long ms) {
+            long endNs = nowNs + ms * MS;
+            while (!tasks.isEmpty() && tasks.element().dueNs() < endNs) {
+                Task next = tasks.remove();
+                nowNs = Math.max(nowNs, next.dueNs());
+                awaitTurn();
+                next.action().run();
+            }
+            nowNs = Math.max(nowNs, endNs);
+        }
+
+        @Override
+        public CompletableFuture<Timing> time(int pieces) {
+            tests += pieces == PIECES ? 1 : 0;
+            long startNs = nowNs;
+            for (int piece = 0; piece < pieces; piece++) {
+                awaitTurn();
+                nowNs += WHOLE_NS / PIECES;
+            }
+            long elapsedNs = (nowNs - startNs) * PIECES / pieces;
+            return CompletableFuture.completedFuture(new Timing(elapsedNs, elapsedNs));
+        }
+
+        @Override
+        public long nanoTime() {
+            return nowNs;
+        }
+
+        @Override
+        public RandomGenerator random() {
+            return random;
+        }
+
+        @Override
+        public void execute(Runnable action) {
+            tasks.add(new Task(nowNs, action));
+        }
+
+        @Override
+        public Timer after(Duration delay, Runnable action) {
+            var task = new Task(nowNs + delay.toNanos() + wakingNs, action);
+            tasks.add(task);
+            return () -> tasks.remove(task);
+        }
+
+        @Override
+        public <T> CompletableFuture<T> offload(Callable<T> work) {
+            return Tasks.call(work, this);
+        }
+
+        @Override
+        public void close() {
+            tasks.clear();
+        }
+
+        private void awaitTurn() {
+            long phaseNs = nowNs % (100 * MS);
+            nowNs += phaseNs < runsForMs * MS ? 0 : 100 * MS - phaseNs;
+        }
+    }
+}
