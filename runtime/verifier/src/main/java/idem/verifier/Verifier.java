@@ -9,6 +9,7 @@ import idem.verifier.graph.Interfaces;
 import idem.verifier.graph.Node;
 import idem.verifier.graph.Publishers;
 import idem.verifier.graph.Senders;
+import idem.verifier.graph.SentTrees;
 import idem.verifier.graph.Spawns;
 import idem.verifier.heap.StaticObjects;
 import idem.verifier.input.RecordedInput;
@@ -118,10 +119,12 @@ public final class Verifier {
 
     private void judgeSpawns(CheckedCode code, ProgramLoader loader, Interfaces interfaces) {
         Spawns spawns = new Spawns(loader, interfaces);
-        code.classes().keySet().stream()
+        List<byte[]> classFiles = code.classes().keySet().stream()
                 .map(source::classFile)
                 .filter(Objects::nonNull)
-                .forEach(classFile -> spawns.judge(classFile, code::reaches));
+                .toList();
+        classFiles.forEach(classFile -> spawns.judge(classFile, code::reaches));
+        classFiles.forEach(classFile -> SentTrees.judge(classFile, code::reaches, interfaces));
     }
 
     private CheckedProgram checkAll() {

@@ -5,6 +5,11 @@ public final class Misuse {
     /** How many levels a value may nest. The limit makes a cyclic value an error rather than a stack overflow. */
     public static final int MAX_VALUE_DEPTH = 500;
 
+    /** What to do about a sorted set or map whose comparator is not a value. */
+    public static final String FOR_A_COMPARATOR =
+            "make the comparator a record or an enum, or the keys Comparable, or send"
+                    + " a LinkedHashMap or LinkedHashSet of the content";
+
     private static final int MOST_FRAMES_PER_LEVEL = 16;
 
     private Misuse() {}
@@ -51,6 +56,18 @@ public final class Misuse {
     /** {@return the exception for an argument or result that is not a value} */
     public static RuntimeException notAValue() {
         return inValue("only values can travel between active objects");
+    }
+
+    /** {@return the exception for a sorted set or map that is sent, and whose comparator can't go with it} */
+    public static RuntimeException comparatorIsNoValue() {
+        return inValue("a sorted map or set can't travel with this comparator; " + FOR_A_COMPARATOR);
+    }
+
+    /** {@return the exception for a view that is sent, and leaves its lookups to a set or map of the program's own class} */
+    public static RuntimeException ownTable() {
+        return inValue(
+                "a view of a map or set of the program's own class can't travel, since its copy would not have that"
+                        + " class's methods; send a LinkedHashMap or LinkedHashSet of its content");
     }
 
     /** {@return the exception for a collection that is sent, and yields more or fewer elements than it claims} */
