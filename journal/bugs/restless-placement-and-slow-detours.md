@@ -1,6 +1,6 @@
 # Placement is restless, and detours are slow
 
-**One of its four parts is fixed.** They cost only time.
+**Two of its four parts are fixed.** They cost only time.
 
 **Found by** an independent review, among the limits that the manual stated. All four have now been reproduced, in models or in the simulator.
 
@@ -31,7 +31,11 @@ To have a callee probe its path as soon as it saw a detour changed nothing.
 When each of 20 nodes is one to four times as slow, anew in each second, the placer makes 203 moves in a minute. It remembers a node's slowness for 1.5 s, since it must relieve one that slows down within 3 s.
 To tell the two apart it would need each node's variance. A memory of 6 s was tried and undone. It still made 90 moves, where 20 are allowed, and three cases of `RebalancerTest` failed, among them the relief of a node that slows down. `RebalancerTest.anOverloadThatKeepsShiftingMovesFewShards` is expected to fail.
 
-## A slow node with one shard: open
+## A slow node with one shard: fixed
 
 A node that has always been ten times slower keeps its only shard, which looks like a heavy shard on a sound node. Only a move on trial could tell, and the shards that are really heavy are the dearest to move.
-We tried taking a node for a straggler if it was four times as busy as most, and no shard had left it. The open case passed, but three others failed, in which a shard that was really heavy was moved, so that was undone. `RebalancerTest.soDoesOneThatBeganWithASingleShard` is expected to fail.
+We tried taking a node for a straggler if it was four times as busy as most, and no shard had left it. The open case passed, but three others failed, in which a shard that was really heavy was moved, so that was undone.
+
+**Fix.** Nodes are now [rated by a fixed piece of work](../one-rating.md), and not by their shards.
+
+**Test.** `SlowNodeTest`, with one shard for each node.

@@ -24,7 +24,7 @@ public sealed interface Direction {
      * @param shortHanded whether some nodes are away, so that those may be more than the host has room for
      * @param packs the shards as the wiring left them; empty but in a host's first view
      * @param retention what the host's disk must keep
-     * @param spared the nodes that are kept for the run's heaviest hubs, or are too slow for it to wait for
+     * @param spared the nodes that are kept for the run's heaviest hubs, and those that are slow
      */
     record View(
             int since,

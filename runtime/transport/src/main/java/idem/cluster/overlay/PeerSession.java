@@ -192,14 +192,15 @@ final class PeerSession {
         if (latest.equals(grid)) {
             return;
         }
-        boolean hubsMoved = !latest.dedicatesAsDoes(grid);
+        // The leader of a cluster that has just become a grid would otherwise keep a connection to each early node.
+        boolean reshaped = !latest.dedicatesAsDoes(grid) || latest.isLarge() != grid.isLarge();
         grid = latest;
         boolean wasUsual = path.equals(usual);
         boolean open = grid.isOpen(path);
         usual = grid.usual(self, peer);
         if (confirmed == sent && (wasUsual || !open)) {
             path = usual;
-        } else if (!open || (wasUsual && hubsMoved && !path.equals(usual))) {
+        } else if (!open || (wasUsual && reshaped && !path.equals(usual))) {
             change(usual);
         }
     }

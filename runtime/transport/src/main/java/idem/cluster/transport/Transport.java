@@ -142,7 +142,7 @@ public final class Transport implements AutoCloseable {
         Objects.requireNonNull(router).follow(grid);
     }
 
-    /** Names the nodes that a run keeps for its heaviest hubs, in place of those that it named before. Paths avoid them. */
+    /** Names the nodes that a run keeps for its heaviest hubs, or finds slow, in place of those that it named before. Paths avoid them. */
     public void dedicate(long runTag, Set<Address> nodes) {
         Objects.requireNonNull(router).dedicate(runTag, nodes);
     }
