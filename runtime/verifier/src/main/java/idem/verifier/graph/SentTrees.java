@@ -1,13 +1,13 @@
 package idem.verifier.graph;
 
 import idem.api.spi.Misuse;
+import idem.verifier.graph.Origins.Place;
 import idem.verifier.refusal.RefusalCode;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
-import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -15,8 +15,6 @@ import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
-import org.objectweb.asm.tree.analysis.Frame;
-import org.objectweb.asm.tree.analysis.SourceValue;
 
 /**
  * Refuses a method that makes a sorted map or set with a lambda for its comparator, and sends it. An executor would refuse
@@ -28,26 +26,24 @@ public final class SentTrees {
     private final ClassNode owner;
     private final MethodNode method;
     private final Interfaces interfaces;
-    private final Frame<SourceValue>[] frames;
+    private final Origins origins;
 
     /** The instructions that allocate such trees. */
     private final List<AbstractInsnNode> trees = new ArrayList<>();
 
-    private SentTrees(ClassNode owner, MethodNode method, Interfaces interfaces) {
+    private SentTrees(ClassNode owner, MethodNode method, Origins origins, Interfaces interfaces) {
         this.owner = owner;
         this.method = method;
         this.interfaces = interfaces;
-        frames = SpawnSite.frames(owner, method);
+        this.origins = origins;
     }
 
-    /** Judges the reachable methods of a class file, once {@code interfaces} has judged every object's interface. */
-    public static void judge(byte[] classFile, BiPredicate<ClassNode, MethodNode> isReached, Interfaces interfaces) {
-        ClassNode owner = new ClassNode();
-        new ClassReader(classFile).accept(owner, ClassReader.SKIP_FRAMES);
-        for (MethodNode method : owner.methods) {
-            if (isReached.test(owner, method)
-                    && List.of(method.instructions.toArray()).stream().anyMatch(SentTrees::givesAComparator)) {
-                new SentTrees(owner, method, interfaces).judge();
+    /** Judges the reachable methods, once {@code interfaces} has judged every object's interface. */
+    public static void judge(Origins origins, Interfaces interfaces) {
+        Set<MethodNode> judged = new HashSet<>();
+        for (Place place : origins.code()) {
+            if (givesAComparator(place.instruction()) && judged.add(place.method())) {
+                new SentTrees(place.owner(), place.method(), origins, interfaces).judge();
             }
         }
     }
@@ -63,7 +59,7 @@ public final class SentTrees {
             if (sendsATree(instruction)) {
                 interfaces.refuse(
                         RefusalCode.NOT_A_VALUE,
-                        SpawnSite.locationOf(owner, instruction),
+                        new Place(owner, method, instruction).location(),
                         "a sorted map or set is sent, and its comparator is a lambda",
                         Misuse.FOR_A_COMPARATOR);
             }
@@ -117,7 +113,8 @@ public final class SentTrees {
 
     /** An instruction that can't be reached has no operands. */
     private List<AbstractInsnNode> operand(AbstractInsnNode instruction, int fromTop) {
-        Frame<SourceValue> frame = frames[method.instructions.indexOf(instruction)];
-        return frame == null ? List.of() : SpawnSite.producers(method, frame, fromTop);
+        return origins.local(new Place(owner, method, instruction), fromTop).stream()
+                .map(Place::instruction)
+                .toList();
     }
 }

@@ -6,6 +6,7 @@ import idem.api.InvalidInputException;
 import idem.api.Merged;
 import idem.api.Sender;
 import idem.api.spi.Activity;
+import idem.verifier.classes.ApiLibrary;
 import idem.verifier.heap.StaticObjects;
 import idem.verifier.logs.LogLines;
 import idem.verifier.logs.LogMessage;
@@ -187,7 +188,18 @@ final class WiringActivity extends WiredActivity {
             return;
         }
         StateCopy copy = new StateCopy(stranger, statics);
-        if (!copy.references().isEmpty() || !copy.publishers().isEmpty() || copy.uncopyable() != null) {
+        boolean leaks = !copy.references().isEmpty() || !copy.publishers().isEmpty() || copy.uncopyable() != null;
+        if (ApiLibrary.isCollections(method.getDeclaringClass().getName())) {
+            findings.refuseHere(
+                    leaks ? RefusalCode.LEAKED_REFERENCE : RefusalCode.NOT_A_VALUE,
+                    "a function that this call needs captures "
+                            + (leaks
+                                    ? "a reference, a publisher or the wiring"
+                                    : "a " + stranger.getClass().getTypeName())
+                            + ", which is not a value",
+                    "capture only Deferreds, primitives, strings, enums, input files, and records, arrays and collections of them;"
+                            + " copy a field to a local variable first, and make anything else inside the function");
+        } else if (leaks) {
             findings.refuseHere(
                     RefusalCode.LEAKED_REFERENCE,
                     "the wiring sends a reference, a publisher or itself in a call of " + method.getName(),
