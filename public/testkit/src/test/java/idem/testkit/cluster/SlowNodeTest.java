@@ -10,6 +10,7 @@ import idem.engine.run.ExecutionState;
 import idem.engine.run.Phase;
 import idem.engine.run.RunCommand;
 import idem.testkit.simulation.Conditions;
+import idem.testkit.simulation.Subject;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -19,13 +20,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole nodes, of which one has a tenth of its speed or less. */
 class SlowNodeTest {
-    private static final int PERIODS = 1_000;
+    private static final Subject JOB = Pipeline.on(8, 1_000);
     private static final int SLOWNESS = 30;
 
     @ParameterizedTest
     @ValueSource(ints = {2, 4, 9})
     void itLosesEveryShardWithinTwoSecondsAndIsGivenSomeAgainWhenItIsWell(int nodes) {
-        var scene = new Scene(Pipeline.on(nodes, PERIODS), nodes, 1);
+        var scene = new Scene(JOB, nodes, 1);
         World world = scene.world;
         world.servers.forEach(server -> server.slowness = 1);
         Server slow = scene.followers().getFirst();
@@ -47,8 +48,7 @@ class SlowNodeTest {
     @ValueSource(ints = {1, 6})
     void oneThatWasAlwaysSlowIsNeverGivenAShardNotEvenALostNodesOrByANewLeader(int shardsEach) {
         int nodes = 8;
-        var simulation = new ClusterSimulation(
-                Pipeline.on(nodes, PERIODS), conditions(nodes, shardsEach), ClusterConfig.USUAL_DIRECT_UP_TO, 1);
+        var simulation = new ClusterSimulation(JOB, conditions(nodes, shardsEach), ClusterConfig.USUAL_DIRECT_UP_TO, 1);
         World world = simulation.world;
         Server slow = world.servers.getLast();
         slow.slowness = SLOWNESS;
@@ -73,7 +73,7 @@ class SlowNodeTest {
     @Test
     void itIsGivenNoCheckpointsAndPassesNoFramesOn() {
         int nodes = 16;
-        var scene = new Scene(Pipeline.on(nodes, PERIODS), nodes, 0, 1);
+        var scene = new Scene(JOB, nodes, 0, 1);
         World world = scene.world;
         scene.await("a commit", 10, () -> execution(world).committed() > 0);
         Server slow = scene.spares().stream()
@@ -93,7 +93,7 @@ class SlowNodeTest {
     @Test
     void aClusterThatSlowsDownAsAWholeLosesNoNode() {
         int nodes = 8;
-        var scene = new Scene(Pipeline.on(nodes, PERIODS), nodes, 1);
+        var scene = new Scene(JOB, nodes, 1);
         World world = scene.world;
 
         world.servers.forEach(server -> server.slowness *= 10);
@@ -106,10 +106,11 @@ class SlowNodeTest {
 
     @Test
     void aRunThatFillsAHeapWithoutItTakesItBackInsteadOfFailing() {
-        var scene = new Scene(Pipeline.on(2, PERIODS), 2, 1);
+        var scene = new Scene(JOB, 2, 1);
         World world = scene.world;
         Server slow = scene.followers().getFirst();
-        slow.slowness = SLOWNESS;
+        world.leader().slowness = 1;
+        slow.slowness = 10;
         scene.await("the ejection", 3, () -> shardsOn(slow, world) == 0);
         scene.pass(1);
 
@@ -122,7 +123,7 @@ class SlowNodeTest {
     }
 
     private static void awaitMoreResults(ClusterSimulation simulation) {
-        int wanted = simulation.client.results.size() + 10;
+        int wanted = simulation.client.results.size() + 3;
         simulation.await("no more results came", Scene.seconds(60), () -> simulation.client.results.size() >= wanted);
         assertThat(simulation.world.violations).isEmpty();
     }

@@ -87,6 +87,7 @@ final class SlowNodes {
         /** The trials that it has failed in a row, or the tests that it has passed in a row if it is slow. */
         int streak;
 
+        int answered;
         int passesNeeded = LEAST_PASSES;
 
         Node(int number) {
@@ -130,6 +131,10 @@ final class SlowNodes {
 
     void hear(int number, Report report) {
         Node node = node(number);
+        if (report.request() != SpeedMessage.UNASKED && report.request() <= node.answered) {
+            return;
+        }
+        node.answered = Math.max(node.answered, report.request());
         if (node.timing == null && report.slow() && !node.slow) {
             set(node, true);
         }

@@ -2,7 +2,7 @@ package idem.cluster.speed;
 
 import idem.engine.wire.RecordCodec;
 
-/** What the leader and a node say to each other about its speed. */
+/** What the leader and a node say to each other about its speed. Each goes by several paths, and so may come twice. */
 sealed interface SpeedMessage {
     RecordCodec<SpeedMessage> CODEC = RecordCodec.of(SpeedMessage.class);
 
@@ -12,6 +12,8 @@ sealed interface SpeedMessage {
     /** Has a node take the test now, and tells it whether it counts as slow. */
     record Retest(int request, boolean slow) implements SpeedMessage {}
 
+    record From(int node, Report report) implements SpeedMessage {}
+
     /** A node's latest test. It repeats whether it was last told that it is {@code slow}, for the sake of a new leader. */
-    record Report(int request, Timing timing, boolean slow) implements SpeedMessage {}
+    record Report(int request, Timing timing, boolean slow) {}
 }

@@ -47,6 +47,7 @@ final class SpeedProbe {
     private @Nullable Timing latest;
     private long reportedNetNs;
     private int request = SpeedMessage.UNASKED;
+    private int lastRequest = SpeedMessage.UNASKED;
     private boolean slow;
     private boolean testing;
     private boolean hasRuns;
@@ -81,9 +82,18 @@ final class SpeedProbe {
     }
 
     void hear(Retest asked) {
-        slow = asked.slow();
-        request = asked.request();
-        test();
+        if (asked.request() > lastRequest) {
+            lastRequest = asked.request();
+            request = lastRequest;
+            slow = asked.slow();
+            test();
+        }
+    }
+
+    /** Each leader numbers its requests from the start. */
+    void forgetRequests() {
+        lastRequest = SpeedMessage.UNASKED;
+        request = SpeedMessage.UNASKED;
     }
 
     /** Tells the latest time to a leader that may lack it. */

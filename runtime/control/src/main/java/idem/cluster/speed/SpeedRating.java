@@ -7,8 +7,6 @@ import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.View;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
-import idem.cluster.transport.Label;
-import idem.cluster.transport.LinkListener;
 import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
 import java.time.Duration;
@@ -16,11 +14,11 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One node's part in rating the nodes: its own test, and the verdicts while it leads. Any thread may call it. */
-public final class SpeedRating implements LinkListener, AutoCloseable {
+public final class SpeedRating implements AutoCloseable {
     private final Transport transport;
     private final Directory directory;
     private final Loop loop;
-    private final SpeedProbe test;
+    private final SpeedProbe probe;
     private volatile @Nullable Leader leader;
     private volatile @Nullable SlowNodes verdicts;
     private int self = -1;
@@ -30,24 +28,27 @@ public final class SpeedRating implements LinkListener, AutoCloseable {
         this.transport = transport;
         this.directory = directory;
         this.loop = loop;
-        test = new SpeedProbe(work, loop, report -> send(leaderAddress(), report));
+        probe = new SpeedProbe(work, loop, report -> send(leaderAddress(), new SpeedMessage.From(self, report)));
     }
 
     public void start() {
-        transport.addListener(this);
-        transport.onMessage(Service.SPEED, (from, label, body) -> {
+        transport.onMessage(Service.SPEED, (from, _, body) -> {
             SpeedMessage message = SpeedMessage.CODEC.decode(body);
-            loop.execute(() -> hear(from.address(), label.fromNode(), message));
+            loop.execute(() -> hear(from.address(), message));
         });
-        loop.execute(test::start);
+        loop.execute(probe::start);
     }
 
     /** Takes each view, once the directory has, and this node's number in it. */
     public void follow(View view, int node) {
         loop.execute(() -> {
-            boolean isNews = !view.leader().equals(leader) || node != self;
+            // A node whose record has changed has just joined, or has been out of reach.
+            boolean isNews = !view.leader().equals(leader)
+                    || view.changed().stream().anyMatch(record -> record.node() == node)
+                    || node != self;
             if (!view.leader().equals(leader)) {
                 leader = view.leader();
+                probe.forgetRequests();
                 verdicts = view.leader().address().equals(transport.self().address()) ? preside() : null;
             }
             self = node;
@@ -63,9 +64,9 @@ public final class SpeedRating implements LinkListener, AutoCloseable {
                                 .map(NodeRecord::node)
                                 .collect(Collectors.toSet()));
             }
-            test.setHasRuns(!view.tags().isEmpty());
+            probe.setHasRuns(!view.tags().isEmpty());
             if (isNews) {
-                test.repeat();
+                probe.repeat();
             }
         });
     }
@@ -74,13 +75,6 @@ public final class SpeedRating implements LinkListener, AutoCloseable {
     public Ratings ratings() {
         SlowNodes own = verdicts;
         return own == null ? Ratings.NONE : own.ratings();
-    }
-
-    @Override
-    public void reset(Address peer) {
-        if (peer.equals(leaderAddress())) {
-            loop.execute(test::repeat);
-        }
     }
 
     @Override
@@ -103,12 +97,12 @@ public final class SpeedRating implements LinkListener, AutoCloseable {
         });
     }
 
-    private void hear(@Nullable Address from, int node, SpeedMessage message) {
+    private void hear(@Nullable Address from, SpeedMessage message) {
         SlowNodes own = verdicts;
-        if (message instanceof SpeedMessage.Report report && own != null) {
+        if (message instanceof SpeedMessage.From(int node, SpeedMessage.Report report) && own != null) {
             own.hear(node, report);
         } else if (message instanceof SpeedMessage.Retest retest && from != null && from.equals(leaderAddress())) {
-            test.hear(retest);
+            probe.hear(retest);
         }
     }
 
@@ -119,7 +113,7 @@ public final class SpeedRating implements LinkListener, AutoCloseable {
 
     private void send(@Nullable Address to, SpeedMessage message) {
         if (to != null) {
-            transport.send(to, Service.SPEED, new Label(0, self, 0), SpeedMessage.CODEC.encode(message));
+            transport.sendEveryWay(to, Service.SPEED, SpeedMessage.CODEC.encode(message));
         }
     }
 }

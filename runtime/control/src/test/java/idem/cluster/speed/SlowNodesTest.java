@@ -16,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each node answers the leader within a tick, with whatever time the test has given it. */
+/** Each node answers the leader within a tick and by two paths, with whatever time the test has given it. */
 class SlowNodesTest {
     private static final Timing USUAL = timing(20, 20);
     private static final Timing SLOW = timing(200, 200);
@@ -222,7 +222,9 @@ class SlowNodesTest {
     private void answer(int node, Retest retest) {
         retests++;
         var _ = retest.slow() ? toldSlow.add(node) : toldSlow.remove(node);
-        leader.hear(node, new Report(retest.request(), timings.getOrDefault(node, USUAL), retest.slow()));
+        var report = new Report(retest.request(), timings.getOrDefault(node, USUAL), retest.slow());
+        leader.hear(node, report);
+        leader.hear(node, report);
     }
 
     private static List<Integer> firstNodes(int count) {

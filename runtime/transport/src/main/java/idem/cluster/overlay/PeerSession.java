@@ -192,15 +192,14 @@ final class PeerSession {
         if (latest.equals(grid)) {
             return;
         }
-        // The leader of a cluster that has just become a grid would otherwise keep a connection to each early node.
-        boolean reshaped = !latest.dedicatesAsDoes(grid) || latest.isLarge() != grid.isLarge();
+        boolean hubsMoved = !latest.dedicatesAsDoes(grid);
         grid = latest;
         boolean wasUsual = path.equals(usual);
         boolean open = grid.isOpen(path);
         usual = grid.usual(self, peer);
         if (confirmed == sent && (wasUsual || !open)) {
             path = usual;
-        } else if (!open || (wasUsual && reshaped && !path.equals(usual))) {
+        } else if (!open || (wasUsual && hubsMoved && !path.equals(usual))) {
             change(usual);
         }
     }

@@ -14,7 +14,7 @@ public enum Service {
     /** What any node may ask the leader. */
     LOOKUPS(Lane.BULK),
     /** Between a node and the leader, about how fast the node is. */
-    SPEED(Lane.BULK),
+    SPEED(Lane.CONTROL),
     COORDINATOR(Lane.BULK),
     HOST(Lane.BULK),
 
@@ -32,12 +32,7 @@ public enum Service {
 
     /** Says whether any node may need any other for this, so that its frames follow the grid. */
     boolean isRouted() {
-        return this == LOOKUPS
-                || this == SPEED
-                || this == COORDINATOR
-                || this == HOST
-                || this == BLOBS
-                || this == INPUT;
+        return this == LOOKUPS || this == COORDINATOR || this == HOST || this == BLOBS || this == INPUT;
     }
 
     Lane lane() {
