@@ -108,6 +108,8 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [clients-remember](clients-remember.md): how a client notices that a whole cluster has gone back, and how a recovery tells it to go on.
 - [founding-permit](founding-permit.md): why `--found` counts for an hour.
 - [an-archive](an-archive.md): why clients archive, which library speaks S3, and how the archive witnesses a cluster's history.
+- [confirmed-writes-to-s3](confirmed-writes-to-s3.md): when an object counts as written, and what Amazon's SDK costs.
+- [checksums-of-input](checksums-of-input.md): where a `SHA256SUMS` is checked, and why `verify` does not refuse by it.
 - [run-queue](run-queue.md): admitting runs whose needs nobody knows, and telling a greedy run from one that was crowded out.
 - [memory-guard](memory-guard.md): failing the greedy run, and not its neighbour.
 - [local-cluster](local-cluster.md): node processes that start quickly, and die with their owner.
