@@ -4,6 +4,7 @@ import idem.cluster.speed.SpeedMessage.Report;
 import idem.cluster.speed.SpeedMessage.Retest;
 import idem.cluster.time.Loop;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -96,11 +97,9 @@ final class SpeedProbe {
         request = SpeedMessage.UNASKED;
     }
 
-    /** Tells the latest time to a leader that may lack it. */
-    void repeat() {
-        if (latest != null) {
-            report(SpeedMessage.UNASKED, latest);
-        }
+    /** Returns the latest time, for a leader that may lack it. */
+    Optional<Report> latest() {
+        return Optional.ofNullable(latest).map(timing -> new Report(SpeedMessage.UNASKED, timing, slow));
     }
 
     private void testIfIdle() {
@@ -128,14 +127,10 @@ final class SpeedProbe {
         }
         lateSamples = 0;
         if (worse || better || request != SpeedMessage.UNASKED) {
-            report(request, timing);
+            reportedNetNs = timing.netNs();
+            toLeader.accept(new Report(request, timing, slow));
         }
         request = SpeedMessage.UNASKED;
-    }
-
-    private void report(int answered, Timing timing) {
-        reportedNetNs = timing.netNs();
-        toLeader.accept(new Report(answered, timing, slow));
     }
 
     private void sampleLater() {

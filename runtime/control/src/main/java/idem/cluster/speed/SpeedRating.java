@@ -7,10 +7,13 @@ import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.View;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
+import idem.cluster.transport.Label;
 import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
 import java.time.Duration;
-import java.util.stream.Collectors;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One node's part in rating the nodes: its own test, and the verdicts while it leads. Any thread may call it. */
@@ -41,34 +44,7 @@ public final class SpeedRating implements AutoCloseable {
 
     /** Takes each view, once the directory has, and this node's number in it. */
     public void follow(View view, int node) {
-        loop.execute(() -> {
-            // A node whose record has changed has just joined, or has been out of reach.
-            boolean isNews = !view.leader().equals(leader)
-                    || view.changed().stream().anyMatch(record -> record.node() == node)
-                    || node != self;
-            if (!view.leader().equals(leader)) {
-                leader = view.leader();
-                probe.forgetRequests();
-                verdicts = view.leader().address().equals(transport.self().address()) ? preside() : null;
-            }
-            self = node;
-            SlowNodes own = verdicts;
-            if (own != null) {
-                own.follow(
-                        directory.records().stream()
-                                .filter(NodeRecord::isLive)
-                                .map(NodeRecord::node)
-                                .toList(),
-                        directory.records().stream()
-                                .filter(record -> record.standing() == NodeState.SUSPECTED)
-                                .map(NodeRecord::node)
-                                .collect(Collectors.toSet()));
-            }
-            probe.setHasRuns(!view.tags().isEmpty());
-            if (isNews) {
-                probe.repeat();
-            }
-        });
+        loop.execute(() -> see(view, node));
     }
 
     /** Only the leader has any. */
@@ -80,6 +56,39 @@ public final class SpeedRating implements AutoCloseable {
     @Override
     public void close() {
         loop.close();
+    }
+
+    private void see(View view, int node) {
+        Address leading = view.leader().address();
+        boolean hasJoined = node != self;
+        boolean isNewLeader = !view.leader().equals(leader);
+        self = node;
+        if (isNewLeader) {
+            leader = view.leader();
+            probe.forgetRequests();
+            verdicts = leading.equals(transport.self().address()) ? preside() : null;
+        }
+        SlowNodes own = verdicts;
+        if (own != null) {
+            own.follow(nodesThatAre(NodeState.LIVE), Set.copyOf(nodesThatAre(NodeState.SUSPECTED)));
+        }
+        probe.setHasRuns(!view.tags().isEmpty());
+        Optional<SpeedMessage> latest = probe.latest().map(report -> new SpeedMessage.From(self, report));
+        if (hasJoined) {
+            // This takes the connection of the join. A grid that is still filling would have it open another.
+            latest.ifPresent(
+                    message -> transport.send(leading, Service.SPEED, Label.NONE, SpeedMessage.CODEC.encode(message)));
+        } else if (isNewLeader || view.changed().stream().anyMatch(record -> record.node() == node)) {
+            // A node whose record has changed may have been out of reach.
+            latest.ifPresent(message -> send(leading, message));
+        }
+    }
+
+    private List<Integer> nodesThatAre(NodeState standing) {
+        return directory.records().stream()
+                .filter(record -> record.standing() == standing)
+                .map(NodeRecord::node)
+                .toList();
     }
 
     private SlowNodes preside() {
