@@ -1,6 +1,7 @@
 package idem.cluster.consensus;
 
 import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.LogPosition;
 import idem.cluster.protocol.NodeReport;
 import idem.cluster.protocol.VoterId;
 import idem.cluster.protocol.VoterReport;
@@ -109,6 +110,15 @@ final class LocalVoter {
     boolean needsFloor() {
         return dormant != null
                 || voter().filter(open -> !open.report().current()).isPresent();
+    }
+
+    /** Says whether the replica is loaded, has neither logged nor voted, and can do neither yet. */
+    boolean isEmptyAndClosed() {
+        return !fence.isOpen()
+                && Optional.ofNullable(dormant)
+                        .or(() -> voter().map(Replica::report))
+                        .filter(report -> report.term() == 0 && report.log().equals(LogPosition.EMPTY))
+                        .isPresent();
     }
 
     /** Returns nothing if the replica counts as lost, and fails if it is too early to say. */

@@ -172,9 +172,22 @@ public final class LocalVoters implements AutoCloseable {
     public void joined(Reply.Joined answer) throws IOException {
         mark.learn(answer.draws());
         mark.raiseAndSync(answer.mark());
+        // A disk from the time of the founding has lost its replica just as an empty one has.
+        Set<String> lost = held.values().stream()
+                .filter(replica -> replica.isEmptyAndClosed() && !unused.ids().contains(replica.id()))
+                .map(LocalVoter::id)
+                .collect(Collectors.toSet());
         unused.are(ownAmong(answer.replicas())
-                .filter(id -> !held.containsKey(id) || unused.ids().contains(id))
+                .filter(id -> !held.containsKey(id)
+                        || lost.contains(id)
+                        || unused.ids().contains(id))
                 .collect(Collectors.toSet()));
+        for (LocalVoter replica : held.values()) {
+            // One that has opened meanwhile may have promised something before there was a note to take back.
+            if (lost.contains(replica.id()) && !replica.isEmptyAndClosed()) {
+                unused.use(replica.id());
+            }
+        }
     }
 
     /** Takes note that a leader is at work, and that it no longer needs some of this node's replicas. */

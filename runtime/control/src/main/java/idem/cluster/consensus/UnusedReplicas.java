@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
  * is empty or missing. It is thread-safe, and what changes it blocks on the disk.
  *
  * <p>One kind is a founder's, once it has seen that all the founders' logs are empty. One that was formatted again never sees that. The other
- * is a replica that was missing when its node joined, since the mark of that join is past all that it helped to commit.
+ * is a replica that was missing or empty when its node joined, since the mark of that join is past all that it helped to commit.
  */
 final class UnusedReplicas {
     private final VoterDisk disk;
