@@ -3,6 +3,8 @@ package idem.testkit.cluster;
 import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.transport.ClusterConfig;
+import idem.testkit.simulation.Conditions;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,29 @@ class OldDisksTest {
         later.forEach(world::boot);
 
         scene.finish();
+    }
+
+    /** The first disk is no longer stale once its node has joined, though its replica is still empty. */
+    @Test
+    void aDiskFromTheFoundingThatHasJoinedAgainHelpsToOutvoteAWipedOne() {
+        var simulation =
+                new ClusterSimulation(Periods.on(2, 400), Conditions.standard(3), ClusterConfig.USUAL_DIRECT_UP_TO, 1);
+        World world = simulation.world;
+        List<ModelDisk> backups =
+                world.servers.stream().map(server -> server.disk.copy()).toList();
+        assertThat(simulation.holdsWithin(seconds(30), simulation::isSettled)).isTrue();
+        List<Server> followers = world.others(List.of(world.leader()));
+        Server restored = followers.getFirst();
+        world.kill(restored, false);
+        restored.disk = backups.get(world.servers.indexOf(restored));
+        world.boot(restored);
+        Scene.stepUntil(world, () -> restored.disk.history != 0);
+
+        world.servers.forEach(server -> world.kill(server, false));
+        followers.getLast().disk = world.newDisk();
+        world.servers.forEach(world::boot);
+
+        assertThat(simulation.holdsWithin(seconds(60), simulation::isSettled)).isTrue();
     }
 
     @Test

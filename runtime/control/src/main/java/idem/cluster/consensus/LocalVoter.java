@@ -112,13 +112,13 @@ final class LocalVoter {
                 || voter().filter(open -> !open.report().current()).isPresent();
     }
 
-    /** Says whether the replica is loaded, has neither logged nor voted, and can do neither yet. */
+    /** Says whether the replica has neither logged nor voted, and can do neither yet. */
     boolean isEmptyAndClosed() {
         return !fence.isOpen()
                 && Optional.ofNullable(dormant)
                         .or(() -> voter().map(Replica::report))
-                        .filter(report -> report.term() == 0 && report.log().equals(LogPosition.EMPTY))
-                        .isPresent();
+                        .map(report -> report.term() == 0 && report.log().equals(LogPosition.EMPTY))
+                        .orElseGet(() -> disk.isBlank(id()));
     }
 
     /** Returns nothing if the replica counts as lost, and fails if it is too early to say. */
