@@ -5,7 +5,7 @@ All of that is decided by placement and the leader, so it needs one design. Five
 
 | entry | decision | evidence |
 | --- | --- | --- |
-| [one-rating](one-rating.md) | Each node times a fixed piece of work. One that is far behind loses its duties, for all runs. | a prototype |
+| [one-rating](one-rating.md) | Each node times a fixed piece of work. One that is far behind loses its duties, for all runs. | built, but for voting and leading |
 | [what-the-leader-does](what-the-leader-does.md) | Coordinators stay on the leader. Routine reports share writes and go last. | the leader's CPU, measured in the simulator |
 | [handing-over-a-shard](handing-over-a-shard.md) | A planned move seals the shard, and replays nothing. | reasoning |
 | [a-local-gate](a-local-gate.md) | One round of prompt answers, and later only from witnesses. | timed in the simulator; its safety is reasoning |
@@ -29,7 +29,7 @@ Every step can land alone, and none leaves a message that nothing sends.
 ### First stage
 | step | what | files | done when |
 | --- | --- | --- | --- |
-| L1 | The rating, for shards, borrowing, forwarding and checkpoints. **P** | see [its entry](one-rating.md) | its entry says what is left |
+| L1 | The rating, for shards, borrowing, forwarding and checkpoints. **P** | see [its entry](one-rating.md) | built |
 | H1 | A test that needs the gate's second round. Then one round, and `Agreed`. **P** | `BatchReceiver`, `CatchUp`, `ObservedValues`, `ReplayCheck`, `ReplayGate`; L's `Reporter`, and one case in `Coordinator` | a loss withholds results as briefly on 400 nodes as on 50 |
 | H2 | `Owner.since`, `Cause.HANDOVER`, sealing and handing back. Logs are still sent again. **P F** | `Owner`, `NewOwners`, `ExecutionState`, `PreCopier`, `Checkpointer`, `ShardRunner`, `ShardStarter`, `Prefetches`, `ReplayCheck`, `Handovers`; L's `ShardMover` | the six plants are caught, and a run without losses never closes its gate |
 | L2 | The simulator charges for the leader's work. | `time/Loop`, the simulator's `Core`, `Coordinator` | it gives the measured table within a factor of two |
