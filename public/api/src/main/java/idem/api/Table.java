@@ -79,6 +79,17 @@ public abstract sealed class Table permits Csv, Parquet {
                 : Csv.whole(file, columns).cut(bytes);
     }
 
+    /**
+     * {@return the files of a table that may have several, in the order of their names, in which numbers count as numbers} It leaves
+     * out checksums, and markers such as Spark's {@code _SUCCESS}.
+     *
+     * @param name of a file, of a folder, or with a {@code *} for any characters but a slash
+     * @throws InvalidInputException if there is none
+     */
+    public static List<String> files(Input input, String name) {
+        return TableFiles.matching(input, name);
+    }
+
     /** {@return the columns' names as the file spells them, in order} To ask for one, use {@link #has}. */
     public final List<String> columns() {
         return columns;

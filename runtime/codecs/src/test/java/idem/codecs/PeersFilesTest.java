@@ -3,10 +3,12 @@ package idem.codecs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.api.Column;
 import idem.api.InputFile;
 import idem.api.InvalidInputException;
 import idem.api.Split;
 import idem.api.Table;
+import idem.api.TableWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,6 +75,34 @@ class PeersFilesTest {
             assertThat(rows.text("Name")).isEqualTo(Sample.row(row).get(8));
             assertThat(rows.texts("name")).hasSize(499 - row);
         }
+    }
+
+    @ParameterizedTest
+    @MethodSource("samples")
+    void pagesThatArePassedOverLeaveNoTrace(String name) throws IOException {
+        InputFile file = file(name);
+        for (String column : Table.open(file).columns()) {
+            String[] all = Table.open(file).texts(column);
+            for (Table rows = Table.open(file); rows.next(); ) {
+                if (rows.row() % 230 == 0) {
+                    assertThat(rows.text(column)).isEqualTo(all[(int) rows.row()]);
+                }
+            }
+        }
+    }
+
+    @Test
+    void aPageThatIsPassedOverIsNotUnpacked() {
+        TableWriter table = TableWriter.of("t.parquet", Column.int64("n"));
+        LongStream.range(0, 100_000).forEach(n -> table.add(n).endRow());
+        byte[] bytes = table.finish();
+        bytes[1_000] ^= 1;
+        Table rows = Table.open(InputFile.of("t.parquet", bytes));
+        assertThatThrownBy(() -> rows.longIntegers("n")).hasMessageContaining("damaged");
+        while (rows.row() < 99_999) {
+            rows.next();
+        }
+        assertThat(rows.longInteger("n")).isEqualTo(99_999);
     }
 
     @Test

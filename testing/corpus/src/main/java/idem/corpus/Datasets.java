@@ -12,6 +12,8 @@ import idem.api.spi.Columns;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /** Programs that try to get past the check by way of the parallel collections. */
 final class Datasets {
@@ -45,6 +47,26 @@ final class Datasets {
             return twice(
                     numbers.map(number -> 2 * number),
                     number -> number + replies.get("a").getFirst().get());
+        }
+    }
+
+    @Ends("result.txt = [7 [a, B], 7 [a, B], 7 [a, B]]")
+    public static final class CapturesASortedMapOfDeferreds extends OnNumbers {
+        @Override
+        Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
+            Map<String, Deferred<Integer>> replies = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+            replies.put("B", Deferred.of(Future.of(1)));
+            replies.put("a", Deferred.of(echo(wiring).echo(7)));
+            return numbers.map(_ -> replies.get("A").get() + " " + replies.keySet());
+        }
+    }
+
+    @Ends("a function captures a Deferred in a set")
+    public static final class CapturesASetOfDeferreds extends OnNumbers {
+        @Override
+        Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
+            Set<Deferred<Integer>> replies = Set.of(Deferred.of(echo(wiring).echo(7)));
+            return numbers.map(_ -> replies.size());
         }
     }
 

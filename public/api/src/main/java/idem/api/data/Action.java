@@ -33,8 +33,8 @@ final class Action {
         reference.start(codes);
     }
 
-    static Closure reducerOf(Tail tail) {
-        return Closure.of(Optional.ofNullable(tail.reducer()));
+    static Object reducerOf(Tail tail) {
+        return Optional.ofNullable(tail.reducer());
     }
 
     private PassDriver.Stage wire(Stage.Input input, List<Inlet> receivers) {
@@ -42,7 +42,7 @@ final class Action {
         Shape shape = stage.shape(mostWorkers);
         int number = codes.size();
         codes.add(new Driver.Code(
-                Closure.of(new Job.Work(stage.head(), stage.steps(), input.tail())), reducerOf(input.tail())));
+                new Job.Work(stage.head(), stage.steps(), input.tail()), reducerOf(input.tail())));
         String prefix = name + "-" + stage.head().name().toLowerCase(Locale.ROOT) + number + "-";
         List<Worker> workers = new ArrayList<>();
         for (int index = 0; index < shape.workers(); index++) {

@@ -91,8 +91,7 @@ final class BlockRun {
         for (int started = 0; started < cuts.size() || !running.isEmpty(); ) {
             for (; started < cuts.size() && running.size() < ahead; started++) {
                 Cuts.Cut cut = cuts.get(started);
-                running.add(start(
-                        orders.work(), left.slice(cut.from(), cut.to()), right.slice(cut.rightFrom(), cut.rightTo())));
+                running.add(Idem.task(Job::compute, Job.of(orders.work(), left.slice(cut.from(), cut.to()), right.slice(cut.rightFrom(), cut.rightTo()))));
             }
             output.add(outputOf(running.remove()));
             if (!output.reduces() && output.bytes() > BATCH_BYTES) {
@@ -100,15 +99,6 @@ final class BlockRun {
                 output = new Pile(null);
             }
         }
-    }
-
-    /** The values go nowhere but into the argument, so the check lets a node's workers share one copy of each. */
-    private static Future<Rows> start(Closure work, Rows left, Rows right) {
-        List<Object> captured = new ArrayList<>();
-        for (Future<?> future : work.futures()) {
-            captured.add(future.get());
-        }
-        return Idem.task(Job::compute, new Job(work.code(), captured, left, right));
     }
 
     private static Rows outputOf(Future<Rows> task) {

@@ -3,21 +3,21 @@ package idem.api.data;
 import idem.api.Future;
 import idem.api.spi.Columns;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.ListIterator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Some functions, with a numbered slot in place of each {@link Deferred} that they capture. A task's argument may hold no future,
  * so it holds {@code code} and the futures' values, and the task puts them together.
+ *
+ * <p>All of this works on a copy that has just arrived in a request or a task, and changes that copy's collections in place. So
+ * they keep their classes, orders and comparators.
  */
 record Closure(Object code, List<Future<?>> futures) {
-    /** No value may be nested deeper, so sending the closure refuses whatever is left unvisited. */
-    private static final int MOST_LEVELS = 500;
-
     record Awaited<T>(Future<T> future) implements Deferred<T> {}
 
     record Slot<T>(int index) implements Deferred<T> {
@@ -41,7 +41,7 @@ record Closure(Object code, List<Future<?>> futures) {
     static Closure of(Object code) {
         List<Future<?>> futures = new ArrayList<>();
         return new Closure(
-                replace(code, captured -> {
+                replaceIn(code, captured -> {
                     if (!futures.contains(captured.future())) {
                         futures.add(captured.future());
                     }
@@ -51,10 +51,10 @@ record Closure(Object code, List<Future<?>> futures) {
     }
 
     static Object fill(Object code, List<Object> values) {
-        return values.isEmpty() ? code : replace(code, slot -> new Present<>(values.get(((Slot<?>) slot).index)));
+        return values.isEmpty() ? code : replaceIn(code, slot -> new Present<>(values.get(((Slot<?>) slot).index)));
     }
 
-    /** Waits for the values, and returns the functions with private copies of them. */
+    /** Waits for the values, and returns the functions with private copies of them. It uses up the closure. */
     Object open() {
         List<Object> values = new ArrayList<>();
         for (Future<?> future : futures) {
@@ -69,54 +69,69 @@ record Closure(Object code, List<Future<?>> futures) {
         return ((Optional<Fn.Binary<Object, Object, Object>>) open()).orElse(null);
     }
 
-    private static Object replace(Object code, Replacement replacement) {
-        Object replaced = replace(code, replacement, 0);
+    private static Object replaceIn(Object code, Replacement replacement) {
+        Object replaced = replace(code, replacement);
         return replaced == null ? code : replaced;
     }
 
-    /** Returns a copy with the replacements, or null if there is nothing to replace. */
-    private static @Nullable Object replace(@Nullable Object value, Replacement replacement, int level) {
-        if (level > MOST_LEVELS) {
-            throw new IllegalArgumentException(
-                    "a function captures a value that is cyclic, or nested more than " + MOST_LEVELS + " deep");
-        } else if (value == null) {
-            return null;
-        } else if (value instanceof Deferred<?> captured) {
-            return replacement.of(captured);
+    /** Returns what must take the value's place, or null if it can stay. */
+    @SuppressWarnings("unchecked") // A part is replaced only by one of its own type.
+    private static @Nullable Object replace(@Nullable Object value, Replacement replacement) {
+        switch (value) {
+            case Deferred<?> captured -> {
+                return replacement.of(captured);
+            }
+            case Record record -> {
+                @Nullable Object[] parts = Columns.components(record);
+                return replaceAll(parts, replacement) ? Columns.withComponents(record, parts) : null;
+            }
+            case Optional<?> optional -> {
+                Object part = replace(optional.orElse(null), replacement);
+                return part == null ? null : Optional.of(part);
+            }
+            case Object[] array -> replaceAll(array, replacement);
+            case List<?> list -> {
+                for (ListIterator<Object> parts = ((List<Object>) list).listIterator(); parts.hasNext(); ) {
+                    Object part = replace(parts.next(), replacement);
+                    if (part != null) {
+                        parts.set(part);
+                    }
+                }
+            }
+            case Map<?, ?> map -> {
+                refuseAmong(map.keySet());
+                for (Map.Entry<?, Object> entry : ((Map<?, Object>) map).entrySet()) {
+                    Object part = replace(entry.getValue(), replacement);
+                    if (part != null) {
+                        entry.setValue(part);
+                    }
+                }
+            }
+            case Set<?> set -> refuseAmong(set);
+            case null, default -> {}
         }
-        @Nullable
-        Object[] parts = switch (value) {
-            case Record record -> Columns.components(record);
-            case Object[] array -> array.clone();
-            case List<?> list -> list.toArray();
-            case Map<?, ?> map -> map.values().toArray();
-            case Optional<?> optional -> new Object[] {optional.orElse(null)};
-            default -> new Object[0];
-        };
+        return null;
+    }
+
+    private static boolean replaceAll(@Nullable Object[] parts, Replacement replacement) {
         boolean changed = false;
         for (int at = 0; at < parts.length; at++) {
-            Object part = replace(parts[at], replacement, level + 1);
+            Object part = replace(parts[at], replacement);
             if (part != null) {
                 parts[at] = part;
                 changed = true;
             }
         }
-        return changed ? rebuild(value, parts) : null;
+        return changed;
     }
 
-    private static Object rebuild(Object value, @Nullable Object[] parts) {
-        if (value instanceof Map<?, ?> map) {
-            Map<@Nullable Object, @Nullable Object> copy = new LinkedHashMap<>();
-            for (Object key : map.keySet()) {
-                copy.put(key, parts[copy.size()]);
-            }
-            return copy;
+    /** A key would equal other keys, or cease to, once it had its value. */
+    private static void refuseAmong(Set<?> keys) {
+        for (Object key : keys) {
+            var _ = replace(key, _ -> {
+                throw new IllegalArgumentException(
+                        "a function captures a Deferred in a set or as a map's key; keep it in a list, or as a map's value");
+            });
         }
-        return switch (value) {
-            case Record record -> Columns.withComponents(record, parts);
-            case List<?> _ -> new ArrayList<>(Arrays.asList(parts));
-            case Optional<?> _ -> Optional.ofNullable(parts[0]);
-            default -> parts;
-        };
     }
 }

@@ -4,8 +4,8 @@ import idem.api.Future;
 
 /** What the wiring asks of the object at the end of an action. */
 interface Collector extends Inlet {
-    /** Takes the closure of a {@link Fn.Binary}, or an empty one, and of the {@link Fn} that gets a list of what is left. */
-    Future<Object> collect(Closure reducer, Closure finish);
+    /** Takes an {@code Optional} with a reducer, and the function that is given a list of what is left. */
+    Future<Object> collect(Object reducer, Fn<?, ?> finish);
 
     void write();
 }

@@ -62,8 +62,8 @@ final class Cuts {
             int place = Math.min(
                     at < cut.to ? left.places()[at] : Integer.MAX_VALUE,
                     rightAt < cut.rightTo ? right.places()[rightAt] : Integer.MAX_VALUE);
-            int end = after(left, at, cut.to, place);
-            int rightEnd = after(right, rightAt, cut.rightTo, place);
+            int end = left.after(at, cut.to, place);
+            int rightEnd = right.after(rightAt, cut.rightTo, place);
             pairs += head.isJoin() ? (long) (end - at) * (rightEnd - rightAt) : 0;
             lowest = keys == 0 ? place : lowest;
             at = end;
@@ -73,8 +73,8 @@ final class Cuts {
         boolean isLarge = Math.max(pairs, (long) cut.to - cut.from + rights) > manyRows;
         if (keys > 1 && (isLarge || (keys > FEW_KEYS && halvings > 0))) {
             int lastOfLowerHalf = (lowest & -(2 << bit)) | ((1 << bit) - 1);
-            int middle = after(left, cut.from, cut.to, lastOfLowerHalf);
-            int rightMiddle = after(right, cut.rightFrom, cut.rightTo, lastOfLowerHalf);
+            int middle = left.after(cut.from, cut.to, lastOfLowerHalf);
+            int rightMiddle = right.after(cut.rightFrom, cut.rightTo, lastOfLowerHalf);
             halve(new Cut(cut.from, middle, cut.rightFrom, rightMiddle), bit - 1, halvings - 1);
             halve(new Cut(middle, cut.to, rightMiddle, cut.rightTo), bit - 1, halvings - 1);
         } else if (head.isJoin()) {
@@ -89,15 +89,5 @@ final class Cuts {
         for (int from = cut.from; from < cut.to; from += rows) {
             cuts.add(new Cut(from, Math.min(cut.to, from + rows), cut.rightFrom, cut.rightTo));
         }
-    }
-
-    /** Returns the first row from {@code from} on whose place is above {@code place}, or {@code to}. */
-    private static int after(Rows rows, int from, int to, int place) {
-        int[] places = rows.places();
-        int at = from;
-        while (at < to && places[at] <= place) {
-            at++;
-        }
-        return at;
     }
 }

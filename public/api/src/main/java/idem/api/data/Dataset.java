@@ -159,7 +159,7 @@ public final class Dataset<T> {
 
     private <E, R> Deferred<R> act(String kind, Tail tail, Fn<List<E>, R> finish) {
         Collector collector = new Action(pipeline, kind, new Stage.Input(stage, tail), null).collector;
-        return Deferred.of((Future<R>) collector.collect(Action.reducerOf(tail), Closure.of(finish)));
+        return Deferred.of((Future<R>) collector.collect(Action.reducerOf(tail), finish));
     }
 
     private Stage.Input by(Fn<? super T, ?> key) {

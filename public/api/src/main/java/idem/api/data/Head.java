@@ -28,6 +28,9 @@ enum Head {
     SORT,
     SORT_DESCENDING;
 
+    /** Rows become objects about so many at a time. Those die young, and are in no checkpoint. */
+    private static final int WINDOW_ROWS = 1 << 10;
+
     boolean isJoin() {
         return this == JOIN || this == LEFT_JOIN;
     }
@@ -42,6 +45,21 @@ enum Head {
 
     /** Takes rows that are sorted by place, if they are hashed. Only two datasets that meet have any on the {@code right}. */
     void feed(Rows left, Rows right, Sink sink) {
+        for (int from = 0, rightFrom = 0; from < left.count() || rightFrom < right.count(); ) {
+            int to = isSort() ? left.count() : Math.min(left.count(), from + WINDOW_ROWS);
+            int rightTo = 0;
+            if (isHashed()) {
+                int last = Math.min(left.placeOrMost(from + WINDOW_ROWS), right.placeOrMost(rightFrom + WINDOW_ROWS));
+                to = left.after(from, left.count(), last);
+                rightTo = right.after(rightFrom, right.count(), last);
+            }
+            feedWindow(left.slice(from, to), right.slice(rightFrom, rightTo), sink);
+            from = to;
+            rightFrom = rightTo;
+        }
+    }
+
+    private void feedWindow(Rows left, Rows right, Sink sink) {
         Object[] values = this == TABLE ? Columns.construct(left.values()) : Columns.values(left.values());
         Object[] keys = Columns.values(left.keys());
         if (this == GROUP || isJoin()) {

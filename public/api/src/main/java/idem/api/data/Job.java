@@ -1,5 +1,8 @@
 package idem.api.data;
 
+import idem.api.Future;
+import idem.api.spi.Columns;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -11,6 +14,22 @@ import java.util.List;
 record Job(Object code, List<Object> captured, Rows left, Rows right) {
     /** All that a stage's tasks do. */
     record Work(Head head, List<Step> steps, Tail tail) {}
+
+    /** The values go nowhere but into a task's argument, so the check lets a node's workers share one copy of each. */
+    static Job of(Closure work, Rows left, Rows right) {
+        List<Object> captured = new ArrayList<>();
+        for (Future<?> future : work.futures()) {
+            captured.add(future.get());
+        }
+        return new Job(work.code(), captured, left, right);
+    }
+
+    /** Returns about how many bytes a task is given and returns, whatever its rows. */
+    long weigh() {
+        long given = Columns.weight(code) + Columns.weight(captured);
+        Fn.Source<Object> empty = ((Work) Closure.fill(code, captured)).tail instanceof Tail.Fold fold ? fold.empty() : null;
+        return given + (empty == null ? 0 : Columns.weight(empty.get()));
+    }
 
     Rows compute() {
         Work work = (Work) Closure.fill(code, captured);

@@ -1,6 +1,7 @@
 package idem.api.data;
 
 import idem.api.Future;
+import idem.api.Idem;
 import idem.api.spi.Columns;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +40,8 @@ final class PassDriver implements Driver {
 
     private final Stage last;
     private final long roomBytes;
-    private List<Code> codes = List.of();
+    private final List<Closure> works = new ArrayList<>();
+    private final List<Closure> reducers = new ArrayList<>();
 
     PassDriver(Stage last, long roomBytes) {
         this.last = last;
@@ -48,16 +50,18 @@ final class PassDriver implements Driver {
 
     @Override
     public void start(List<Code> codes) {
-        this.codes = codes;
+        for (Code code : codes) {
+            works.add(Closure.of(code.work()));
+            reducers.add(Closure.of(code.reducer()));
+        }
         emit(last, 0, last.shape.blocks(), null);
         release(last);
     }
 
     /** Has a stage send on some of its blocks, in as many passes as that takes. */
     private void emit(Stage stage, int from, int to, @Nullable Route route) {
-        Code code = codes.get(stage.number);
         if (stage.copiedBytes < 0) {
-            stage.copiedBytes = copiedBytes((Job.Work) code.work().open());
+            stage.copiedBytes = Idem.task(Job::weigh, Job.of(works.get(stage.number), Rows.none(), Rows.none())).get();
         }
         for (int next = from; next < to; ) {
             if (stage.inputs.isEmpty() || (next >= stage.firstHeld && next < stage.endHeld)) {
@@ -81,8 +85,7 @@ final class PassDriver implements Driver {
                     Ranges.of(stage.samples, route.next().blocks(), route.next().head() == Head.SORT_DESCENDING);
             stage.samples.clear();
         }
-        Code code = codes.get(stage.number);
-        return new Worker.Orders(code.work(), code.reducer(), stage.copiedBytes, route, stage.ranges);
+        return new Worker.Orders(works.get(stage.number), reducers.get(stage.number), stage.copiedBytes, route, stage.ranges);
     }
 
     /** Makes one pass, which fills as many buckets from {@code from} on as there is room for. The first tries them all. */
@@ -92,7 +95,7 @@ final class PassDriver implements Driver {
         awaitEmpty(stage);
         List<Future<Buckets.Census>> censuses = new ArrayList<>();
         for (Worker worker : stage.workers) {
-            worker.load(codes.get(stage.inputs.getFirst().number).reducer(), from, to, known == null, roomBytes);
+            worker.load(reducers.get(stage.inputs.getFirst().number), from, to, known == null, roomBytes);
             censuses.add(worker.census());
         }
         feed(stage, from, to);
@@ -172,10 +175,5 @@ final class PassDriver implements Driver {
             }
         }
         return cleared;
-    }
-
-    private static long copiedBytes(Job.Work work) {
-        Fn.Source<Object> empty = work.tail() instanceof Tail.Fold fold ? fold.empty() : null;
-        return Columns.weight(work) + (empty == null ? 0 : Columns.weight(empty.get()));
     }
 }

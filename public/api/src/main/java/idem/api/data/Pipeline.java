@@ -34,11 +34,11 @@ public final class Pipeline {
     final long memoryBytes;
 
     interface Computation {
-        Future<Object> compute(Closure source);
+        Future<Object> compute(Fn.Source<?> source);
     }
 
     interface Reporter {
-        void report(Closure report);
+        void report(Fn.Report report);
     }
 
     private Pipeline(Wiring wiring, int workers, long memoryBytes) {
@@ -74,15 +74,14 @@ public final class Pipeline {
     /**
      * {@return the rows of a Parquet or CSV table, as records whose components are named after its columns}
      *
-     * @param name of a file of the input, of a folder, or with a {@code *} for any characters but a slash. Several files are read
-     *     in the order of their names, in which numbers count as numbers.
+     * @param name of a file, of a folder, or a pattern, as for {@link Table#files}
      * @throws idem.api.InvalidInputException if there is no such file, or one lacks a column
      */
     public <T extends Record> Dataset<T> read(String name, Class<T> type) {
         String[] columns = RecordTables.names(type);
         List<Split> splits = new ArrayList<>();
         long rows = 0;
-        for (String file : TableFiles.matching(wiring.input(), name)) {
+        for (String file : Table.files(wiring.input(), name)) {
             for (Split split : Table.splits(wiring.input().file(file), SPLIT_BYTES, columns)) {
                 splits.add(split);
                 rows += split.rows();
@@ -118,15 +117,15 @@ public final class Pipeline {
     @SuppressWarnings("unchecked") // The future is filled with what the source returns.
     public <T> Deferred<T> broadcast(Fn.Source<T> source) {
         Computation computation = wiring.create(
-                uniqueName("broadcast"), Computation.class, code -> Future.of(((Fn.Source<?>) code.open()).get()));
-        return Deferred.of((Future<T>) computation.compute(Closure.of(source)));
+                uniqueName("broadcast"), Computation.class, code -> Future.of(((Fn.Source<?>) Closure.of(code).open()).get()));
+        return Deferred.of((Future<T>) computation.compute(source));
     }
 
     /** Has {@code report} publish results under the {@linkplain Wiring#publisher patterns}, once all that it captures is there. */
     public void publish(Fn.Report report, String... patterns) {
         Publisher results = wiring.publisher(patterns);
-        wiring.create(uniqueName("publish"), Reporter.class, code -> ((Fn.Report) code.open()).publishTo(results))
-                .report(Closure.of(report));
+        wiring.create(uniqueName("publish"), Reporter.class, code -> ((Fn.Report) Closure.of(code).open()).publishTo(results))
+                .report(report);
     }
 
     /** Idem numbers identity hashes from 1 in each wiring, so names differ even among several pipelines. */

@@ -30,13 +30,13 @@ final class RowCollector implements Collector, Selective {
 
     @Override
     @SuppressWarnings("unchecked") // See Collector.
-    public Future<Object> collect(Closure reducer, Closure finish) {
-        pile = new Pile(reducer.openReducer());
+    public Future<Object> collect(Object reducer, Fn<?, ?> finish) {
+        pile = new Pile(Closure.of(reducer).openReducer());
         feed.serve(0, feed.blocks);
         List<Object> elements =
                 new ArrayList<>(Arrays.asList(Columns.values(pile.all().values())));
         pile = new Pile(null);
-        return Future.of(((Fn<List<Object>, Object>) finish.open()).apply(elements));
+        return Future.of(((Fn<List<Object>, Object>) Closure.of(finish).open()).apply(elements));
     }
 
     @Override

@@ -79,6 +79,19 @@ record Rows(int count, int[] places, Object keys, Object values) {
         return gather(order);
     }
 
+    /** Returns the first row from {@code from} on whose place is above {@code place}, or {@code to}. */
+    int after(int from, int to, int place) {
+        int at = from;
+        while (at < to && places[at] <= place) {
+            at++;
+        }
+        return at;
+    }
+
+    int placeOrMost(int row) {
+        return row < count ? places[row] : Integer.MAX_VALUE;
+    }
+
     long bytes() {
         return count == 0 ? 0 : Columns.weight(places) + Columns.weight(keys) + Columns.weight(values);
     }

@@ -71,12 +71,8 @@ sealed interface Source {
             long skip = skipped;
             int left = count;
             for (Split split : splits) {
-                Table table = Table.open(split);
-                for (long row = 0; row < skip; row++) {
-                    var _ = table.next();
-                }
                 int taken = (int) Math.min(left, split.rows() - skip);
-                parts.add(RecordTables.read(table, taken, type));
+                parts.add(RecordTables.read(split, skip, taken, type));
                 left -= taken;
                 skip = 0;
             }

@@ -32,6 +32,12 @@ public final class FileNames {
         return matches.isEmpty() ? name : matches.getFirst();
     }
 
+    /** {@return whether a file, in any folder, is a list of other files' checksums} An editor on Windows may add the ending. */
+    public static boolean isChecksumList(String file) {
+        String name = file.substring(file.lastIndexOf('/') + 1);
+        return name.equalsIgnoreCase("SHA256SUMS") || name.equalsIgnoreCase("SHA256SUMS.txt");
+    }
+
     /** {@return whether a name has an ending, in any capitals} */
     public static boolean endsIn(String name, String ending) {
         return name.regionMatches(true, name.length() - ending.length(), ending, 0, ending.length());

@@ -1,6 +1,7 @@
 package idem.api.spi;
 
 import idem.api.Column;
+import idem.api.Split;
 import idem.api.Table;
 import idem.api.TableWriter;
 import java.lang.reflect.Array;
@@ -55,8 +56,12 @@ public final class RecordTables {
         return Arrays.stream(bindings(type)).map(Binding::name).toArray(String[]::new);
     }
 
-    /** {@return the next rows of a table as one of {@link Columns}} No constructor has run for them yet. */
-    public static Object read(Table table, int rows, Class<?> type) {
+    /** {@return some of a split's rows as one of {@link Columns}} No constructor has run for them yet. */
+    public static Object read(Split split, long skipped, int rows, Class<?> type) {
+        Table table = Table.open(split);
+        for (long row = 0; row < skipped; row++) {
+            var _ = table.next();
+        }
         Binding[] bindings = bindings(type);
         Object[] arrays = layout(type).newArrays(rows);
         for (int row = 0; row < rows && table.next(); row++) {

@@ -26,9 +26,6 @@ import java.util.TreeMap;
 public final class Rollup implements Program {
     private static final String RESULT = "totals.parquet";
 
-    /** Checksums, and what Spark, Hadoop and Dask leave among the parts. Any other file may hold claims, and so is read or refused. */
-    private static final String NO_TABLE = ".*/((?i:SHA256SUMS(\\.txt)?)|_SUCCESS|_(common_)?metadata|\\.[^/]+\\.crc)";
-
     public record Key(String region, int year) {}
 
     /** The loss is exact, so it does not depend on where the splits end. */
@@ -57,14 +54,8 @@ public final class Rollup implements Program {
         }
         Report report = wiring.create("report", Report.class, new ParquetReport(wiring.publisher(RESULT)));
 
-        List<String> names = wiring.input().files().stream()
-                .filter(name -> name.startsWith("claims") && !name.matches(NO_TABLE))
-                .toList();
-        if (names.isEmpty()) {
-            throw new InvalidInputException("claims.parquet", "no such file in the input");
-        }
         int next = 0;
-        for (String name : names) {
+        for (String name : Table.files(wiring.input(), "claims*")) {
             InputFile file = wiring.input().file(name);
             for (Split split :
                     Table.splits(file, 1024L * sizes.get("split_kib", 1, 16_384), "region", "date", "loss")) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import idem.api.Column;
 import idem.api.InvalidInputException;
 import idem.api.Program;
+import idem.api.Table;
 import idem.api.Wiring;
 import idem.api.data.Deferred;
 import idem.api.data.Pipeline;
@@ -129,6 +130,8 @@ class RecordTablesTest {
         assertThatThrownBy(() -> Rehearsal.of(Copies.class))
                 .isInstanceOf(InvalidInputException.class)
                 .hasMessageContaining("rows-*.csv");
+        assertThatThrownBy(() -> Table.files(MemoryInput.ofText(Map.of("t/_temporary/0/part-0.csv", "n\n")), "t"))
+                .hasMessageContaining("a write that did not finish");
         assertThatThrownBy(() -> Rehearsal.of(GetsTooSoon.class)).hasMessageContaining("use Pipeline.publish");
         assertThatThrownBy(() -> Rehearsal.of(WritesDecimals.class))
                 .hasMessageContaining("Price.price is a BigDecimal");

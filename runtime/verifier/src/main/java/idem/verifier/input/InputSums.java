@@ -1,6 +1,7 @@
 package idem.verifier.input;
 
 import idem.api.InvalidInputException;
+import idem.api.spi.FileNames;
 import java.text.Normalizer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,8 +17,6 @@ import java.util.function.UnaryOperator;
 
 /** What the files called {@code SHA256SUMS}, in any folder of an input, say of its other files. Files that none lists pass. */
 public final class InputSums {
-    private static final String NAME = "SHA256SUMS";
-
     /** Enough for a million files. */
     private static final int MOST_BYTES = 256 << 20;
 
@@ -40,7 +39,7 @@ public final class InputSums {
      * @throws InvalidInputException if a list can't be read, or names a file that the input lacks
      */
     public static Optional<InputSums> of(RandomAccessInput input, Predicate<String> isExempt) {
-        List<String> lists = input.files().stream().filter(InputSums::isList).toList();
+        List<String> lists = input.files().stream().filter(FileNames::isChecksumList).toList();
         if (lists.isEmpty()) {
             return Optional.empty();
         }
@@ -62,12 +61,6 @@ public final class InputSums {
                             + (broken.size() > 1 ? ", and " + (broken.size() - 1) + " more differ" : "")
                             + "; copy it again, or write " + first.list + " again if you have changed it");
         }
-    }
-
-    /** An editor on Windows may add the ending. */
-    private static boolean isList(String file) {
-        String name = file.substring(file.lastIndexOf('/') + 1);
-        return name.equalsIgnoreCase(NAME) || name.equalsIgnoreCase(NAME + ".txt");
     }
 
     private static byte[] read(RandomAccessInput input, String list) {
