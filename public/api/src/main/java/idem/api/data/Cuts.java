@@ -19,6 +19,9 @@ final class Cuts {
     /** Tasks are made small, to be shared out and remembered, until a stage's tasks copy this much beside their rows. */
     private static final long STAGE_BYTES = 2L << 30;
 
+    /** The work on whole groups is what is most often long, and so worth remembering in small parts. */
+    private static final int MORE_COPIES_FOR_GROUPS = 8;
+
     /** Starting a task takes as long as copying this much. */
     private static final long TASK_BYTES = 1 << 17;
 
@@ -41,7 +44,9 @@ final class Cuts {
      * @param copiedBytes what each task is given and returns, whatever its rows
      */
     static List<Cut> of(Shape stage, Rows left, Rows right, long copiedBytes) {
-        long tasks = STAGE_BYTES / (TASK_BYTES + copiedBytes) / stage.blocks();
+        long tasks = STAGE_BYTES
+                / (TASK_BYTES + (stage.head() == Head.GROUP ? copiedBytes / MORE_COPIES_FOR_GROUPS : copiedBytes))
+                / stage.blocks();
         int halvings = Long.SIZE - 1 - Long.numberOfLeadingZeros(Math.max(1, tasks));
         var cuts = new Cuts(stage.head(), left, right, copiedBytes);
         var all = new Cut(0, left.count(), 0, right.count());
