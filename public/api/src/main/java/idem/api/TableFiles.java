@@ -43,6 +43,7 @@ final class TableFiles {
     /** Puts its length before each number, so that {@code part-2} comes before {@code part-10}. */
     private static String sortKey(String file) {
         return NUMBER.matcher(file)
-                .replaceAll(number -> String.format(Locale.ROOT, "%04d%s", number.group(1).length(), number.group(1)));
+                .replaceAll(number ->
+                        String.format(Locale.ROOT, "%04d%s", number.group(1).length(), number.group(1)));
     }
 }

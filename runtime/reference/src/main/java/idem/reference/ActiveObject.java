@@ -352,13 +352,15 @@ final class ActiveObject extends WiredActivity {
     @SuppressWarnings("unchecked") // Idem.task ties the argument's type to the function's.
     public Future<?> task(Function<?, ?> function, @Nullable Object argument) {
         step();
-        Words words = Encoder.value(argument);
-        if (words.named().stream().anyMatch(NamedFuture.class::isInstance)) {
-            throw Misuse.futureForTask();
-        }
+        Words words = Task.argumentOf(argument);
         Promise<?> promise = run.newPromise(address.id(), futuresAsked++, "Idem", "task");
         new Task((Function<@Nullable Object, ?>) function, words, promise).start(run, name());
         return promise;
+    }
+
+    @Override
+    public @Nullable Object copy(@Nullable Object value) {
+        return new Decoder(Task.argumentOf(value)).value();
     }
 
     @Override

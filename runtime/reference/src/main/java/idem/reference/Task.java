@@ -4,6 +4,8 @@ import idem.api.Future;
 import idem.api.RequestFailedException;
 import idem.api.spi.Activity;
 import idem.api.spi.InputReader;
+import idem.api.spi.Misuse;
+import idem.api.spi.NamedFuture;
 import idem.api.spi.TaskActivity;
 import idem.verifier.logs.LogMessage;
 import idem.verifier.outcome.Route;
@@ -17,6 +19,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One call of {@link idem.api.Idem#task}. It has a thread of its own from the start, whether or not anybody waits. */
 record Task(Function<@Nullable Object, ?> function, Words argument, Promise<?> promise) {
+    static Words argumentOf(@Nullable Object value) {
+        Words words = Encoder.value(value);
+        if (words.named().stream().anyMatch(NamedFuture.class::isInstance)) {
+            throw Misuse.futureForTask();
+        }
+        return words;
+    }
+
     void start(Run run, String callerName) {
         Motion motion = run.motion;
         motion.start(() -> {
@@ -42,6 +52,11 @@ record Task(Function<@Nullable Object, ?> function, Words argument, Promise<?> p
     /** Takes the count of the messages that have been {@code passedOn}, so that a repeat logs none twice. */
     private Activity activity(Run run, String callerName, AtomicLong passedOn) {
         return new TaskActivity() {
+            @Override
+            public @Nullable Object copy(@Nullable Object value) {
+                return new Decoder(argumentOf(value)).value();
+            }
+
             @Override
             public InputReader input() {
                 return run.input();

@@ -12,6 +12,7 @@ import idem.api.spi.Columns;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -67,6 +68,44 @@ final class Datasets {
         Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
             Set<Deferred<Integer>> replies = Set.of(Deferred.of(echo(wiring).echo(7)));
             return numbers.map(_ -> replies.size());
+        }
+    }
+
+    @Ends("a key of the class Wrapped does not equal its own copy")
+    public static final class GroupsByARecordOfAnArray extends OnNumbers {
+        record Wrapped(int[] parts) {}
+
+        @Override
+        Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
+            return numbers.groupBy(_ -> new Wrapped(new int[1]));
+        }
+    }
+
+    @Ends("a java.util.Random can't be broadcast")
+    public static final class BroadcastsANonValue extends OnNumbers {
+        @Override
+        Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
+            Deferred<Random> random = Pipeline.of(wiring).broadcast(() -> new Random(1));
+            return numbers.map(_ -> random.get().nextInt());
+        }
+    }
+
+    /** Every element is one array, which the reducers would double if they were given it to change. */
+    @Ends("result.txt = [9 9, 9 9]")
+    public static final class ReducesOneArrayInPlace extends OnNumbers {
+        static long[] add(long[] total, long[] more) {
+            total[0] += more[0];
+            return total;
+        }
+
+        @Override
+        Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
+            long[] one = {1};
+            Deferred<long[]> all =
+                    numbers.flatMap(_ -> List.of(one, one, one)).reduce(new long[1], ReducesOneArrayInPlace::add);
+            return numbers.flatMap(_ -> List.of(0, 1, 0, 1, 0, 1))
+                    .reduceByKey(key -> key, _ -> one, ReducesOneArrayInPlace::add)
+                    .map(total -> total.value()[0] + " " + all.get()[0]);
         }
     }
 
@@ -170,7 +209,7 @@ final class Datasets {
         }
     }
 
-    @Ends("an array equals only itself")
+    @Ends("does not equal its own copy")
     public static final class GroupsByAnArray extends OnNumbers {
         @Override
         Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {

@@ -6,7 +6,6 @@ import idem.api.Wiring;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Wires the objects that compute one dataset: a driver, the workers of each stage, and a collector. */
@@ -17,7 +16,7 @@ final class Action {
     private final String name;
     private final int mostWorkers;
     private final Sender driver;
-    private final List<Driver.Code> codes = new ArrayList<>();
+    private final List<Job.Work> works = new ArrayList<>();
 
     /** The collector is then to be asked for the outcome. It writes to {@code table}, if there is one. */
     Action(Pipeline pipeline, String kind, Stage.Input last, @Nullable TableWriter table) {
@@ -30,19 +29,14 @@ final class Action {
         PassDriver.Stage stage = wire(last, List.of(collector));
         wiring.define(collector, new RowCollector(feedOf(stage), table));
         wiring.define(reference, new PassDriver(stage, pipeline.memoryBytes));
-        reference.start(codes);
-    }
-
-    static Object reducerOf(Tail tail) {
-        return Optional.ofNullable(tail.reducer());
+        reference.start(works);
     }
 
     private PassDriver.Stage wire(Stage.Input input, List<Inlet> receivers) {
         Stage stage = input.stage();
         Shape shape = stage.shape(mostWorkers);
-        int number = codes.size();
-        codes.add(new Driver.Code(
-                new Job.Work(stage.head(), stage.steps(), input.tail()), reducerOf(input.tail())));
+        int number = works.size();
+        works.add(new Job.Work(stage.head(), stage.steps(), input.tail()));
         String prefix = name + "-" + stage.head().name().toLowerCase(Locale.ROOT) + number + "-";
         List<Worker> workers = new ArrayList<>();
         for (int index = 0; index < shape.workers(); index++) {

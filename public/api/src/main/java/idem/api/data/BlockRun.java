@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Has tasks work on one block, and sends on what they return. A join takes its left rows a <em>segment</em> at a time, so a hot
@@ -37,20 +36,14 @@ final class BlockRun {
     private long pendingRows;
     private Pile output;
 
-    BlockRun(
-            Shape stage,
-            int block,
-            Worker.Orders orders,
-            Fn.@Nullable Binary<Object, Object, Object> reducer,
-            List<Inlet> receivers,
-            Rows right) {
+    BlockRun(Shape stage, int block, Worker.Orders orders, List<Inlet> receivers, Rows right) {
         this.stage = stage;
         this.block = block;
         this.orders = orders;
         this.receivers = receivers;
         this.right = right.sortedByPlace();
         segmentRows = stage.head().isJoin() ? Math.max(SEGMENT_ROWS, right.count()) : Integer.MAX_VALUE;
-        output = new Pile(reducer);
+        output = new Pile(orders.reducer());
     }
 
     /** Takes the block's next rows. How they are divided among calls makes no difference. */
@@ -91,7 +84,12 @@ final class BlockRun {
         for (int started = 0; started < cuts.size() || !running.isEmpty(); ) {
             for (; started < cuts.size() && running.size() < ahead; started++) {
                 Cuts.Cut cut = cuts.get(started);
-                running.add(Idem.task(Job::compute, Job.of(orders.work(), left.slice(cut.from(), cut.to()), right.slice(cut.rightFrom(), cut.rightTo()))));
+                running.add(Idem.task(
+                        Job::compute,
+                        Job.of(
+                                orders.work(),
+                                left.slice(cut.from(), cut.to()),
+                                right.slice(cut.rightFrom(), cut.rightTo()))));
             }
             output.add(outputOf(running.remove()));
             if (!output.reduces() && output.bytes() > BATCH_BYTES) {

@@ -25,7 +25,7 @@ final class Buckets {
     }
 
     private final Shape stage;
-    private final Fn.@Nullable Binary<Object, Object, Object> reducer;
+    private final @Nullable Closure reducer;
     private final long roomBytes;
     private final TreeMap<Integer, Bucket> buckets = new TreeMap<>();
     private int firstDropped;
@@ -33,7 +33,7 @@ final class Buckets {
     private long shuffledBytes;
 
     /** @param roomBytes for all the stage's workers together */
-    Buckets(Shape stage, Fn.@Nullable Binary<Object, Object, Object> reducer, long roomBytes) {
+    Buckets(Shape stage, @Nullable Closure reducer, long roomBytes) {
         this.stage = stage;
         this.reducer = reducer;
         this.roomBytes = roomBytes;

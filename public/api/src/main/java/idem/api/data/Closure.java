@@ -50,6 +50,11 @@ record Closure(Object code, List<Future<?>> futures) {
                 futures);
     }
 
+    /** Returns the closure of a part of the code, which needs no other part's values. */
+    Closure part(Object part) {
+        return of(replaceIn(Columns.copy(part), slot -> new Awaited<>(futures.get(((Slot<?>) slot).index))));
+    }
+
     static Object fill(Object code, List<Object> values) {
         return values.isEmpty() ? code : replaceIn(code, slot -> new Present<>(values.get(((Slot<?>) slot).index)));
     }
@@ -63,10 +68,10 @@ record Closure(Object code, List<Future<?>> futures) {
         return fill(code, values);
     }
 
-    /** Opens the closure of an {@code Optional} with a reducer. */
-    @SuppressWarnings("unchecked") // See Action.reducerOf.
-    Fn.@Nullable Binary<Object, Object, Object> openReducer() {
-        return ((Optional<Fn.Binary<Object, Object, Object>>) open()).orElse(null);
+    /** Opens a copy of the closure of a reducer. */
+    @SuppressWarnings("unchecked") // The caller knows what it is the closure of.
+    Fn.Binary<Object, Object, Object> newReducer() {
+        return (Fn.Binary<Object, Object, Object>) new Closure(Columns.copy(code), futures).open();
     }
 
     private static Object replaceIn(Object code, Replacement replacement) {

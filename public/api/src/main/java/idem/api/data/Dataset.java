@@ -57,6 +57,12 @@ public final class Dataset<T> {
         return with(Stage.shuffle(Head.REDUCE, new Stage.Input(stage, tail)));
     }
 
+    /** {@return one of each set of equal elements, which are taken for keys} */
+    public Dataset<T> distinct() {
+        return this.<T, Boolean>reduceByKey(element -> element, _ -> true, (first, _) -> first)
+                .map(Keyed::key);
+    }
+
     /** {@return each key of either dataset, with its elements in both, in order} */
     public <K, U> Dataset<CoGroup<K, T, U>> coGroup(
             Dataset<U> right, Fn<? super T, ? extends K> key, Fn<? super U, ? extends K> rightKey) {
@@ -159,7 +165,7 @@ public final class Dataset<T> {
 
     private <E, R> Deferred<R> act(String kind, Tail tail, Fn<List<E>, R> finish) {
         Collector collector = new Action(pipeline, kind, new Stage.Input(stage, tail), null).collector;
-        return Deferred.of((Future<R>) collector.collect(Action.reducerOf(tail), finish));
+        return Deferred.of((Future<R>) collector.collect(tail.reducer(), finish));
     }
 
     private Stage.Input by(Fn<? super T, ?> key) {

@@ -27,7 +27,8 @@ record Job(Object code, List<Object> captured, Rows left, Rows right) {
     /** Returns about how many bytes a task is given and returns, whatever its rows. */
     long weigh() {
         long given = Columns.weight(code) + Columns.weight(captured);
-        Fn.Source<Object> empty = ((Work) Closure.fill(code, captured)).tail instanceof Tail.Fold fold ? fold.empty() : null;
+        Fn.Source<Object> empty =
+                ((Work) Closure.fill(code, captured)).tail instanceof Tail.Fold fold ? fold.empty() : null;
         return given + (empty == null ? 0 : Columns.weight(empty.get()));
     }
 

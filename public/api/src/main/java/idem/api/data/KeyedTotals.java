@@ -15,16 +15,19 @@ final class KeyedTotals {
     }
 
     private final Fn.Binary<Object, Object, Object> reducer;
+    private final boolean mayBeShared;
     private final Map<Object, Total> totals = new LinkedHashMap<>();
 
-    KeyedTotals(Fn.Binary<Object, Object, Object> reducer) {
+    /** @param mayBeShared whether anything else may hold the values, which the reducer must then not be given to change */
+    KeyedTotals(Fn.Binary<Object, Object, Object> reducer, boolean mayBeShared) {
+        this.mayBeShared = mayBeShared;
         this.reducer = reducer;
     }
 
     void add(Object key, Object value) {
         Total total = totals.get(key);
         if (total == null) {
-            totals.put(key, new Total(value));
+            totals.put(key, new Total(mayBeShared ? Columns.copy(value) : value));
         } else {
             total.value = reducer.apply(total.value, value);
         }

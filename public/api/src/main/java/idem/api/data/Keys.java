@@ -1,5 +1,7 @@
 package idem.api.data;
 
+import idem.api.spi.Columns;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,13 +15,18 @@ final class Keys {
     /** Places each row by its key's hash, which Idem makes the same on every machine. */
     static Rows hashed(Object[] keys, Object[] values) {
         int[] places = new int[keys.length];
+        List<Class<?>> tried = new ArrayList<>();
         for (int row = 0; row < keys.length; row++) {
-            int hash = Objects.hashCode(keys[row]);
-            // Every array hashes to 1.
-            if (hash == 1 && keys[row].getClass().isArray()) {
-                throw new IllegalArgumentException("an array equals only itself, so it can't be a key; use a List");
+            Object key = keys[row];
+            if (key != null && !tried.contains(key.getClass())) {
+                tried.add(key.getClass());
+                if (!key.equals(Columns.copy(key))) {
+                    throw new IllegalArgumentException(
+                            "a key of the class " + key.getClass().getSimpleName()
+                                    + " does not equal its own copy, as an array or a record with one does not; use a List");
+                }
             }
-            places[row] = mix(hash) >>> (Integer.SIZE - HASH_BITS);
+            places[row] = mix(Objects.hashCode(key)) >>> (Integer.SIZE - HASH_BITS);
         }
         return Rows.keyed(places, keys, values);
     }

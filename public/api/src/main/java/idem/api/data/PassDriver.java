@@ -2,7 +2,6 @@ package idem.api.data;
 
 import idem.api.Future;
 import idem.api.Idem;
-import idem.api.spi.Columns;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +40,7 @@ final class PassDriver implements Driver {
     private final Stage last;
     private final long roomBytes;
     private final List<Closure> works = new ArrayList<>();
-    private final List<Closure> reducers = new ArrayList<>();
+    private final List<@Nullable Closure> reducers = new ArrayList<>();
 
     PassDriver(Stage last, long roomBytes) {
         this.last = last;
@@ -49,10 +48,12 @@ final class PassDriver implements Driver {
     }
 
     @Override
-    public void start(List<Code> codes) {
-        for (Code code : codes) {
-            works.add(Closure.of(code.work()));
-            reducers.add(Closure.of(code.reducer()));
+    public void start(List<Job.Work> stages) {
+        for (Job.Work stage : stages) {
+            Closure work = Closure.of(stage);
+            works.add(work);
+            Object reducer = ((Job.Work) work.code()).tail().reducer();
+            reducers.add(reducer == null ? null : work.part(reducer));
         }
         emit(last, 0, last.shape.blocks(), null);
         release(last);
@@ -61,7 +62,8 @@ final class PassDriver implements Driver {
     /** Has a stage send on some of its blocks, in as many passes as that takes. */
     private void emit(Stage stage, int from, int to, @Nullable Route route) {
         if (stage.copiedBytes < 0) {
-            stage.copiedBytes = Idem.task(Job::weigh, Job.of(works.get(stage.number), Rows.none(), Rows.none())).get();
+            stage.copiedBytes = Idem.task(Job::weigh, Job.of(works.get(stage.number), Rows.none(), Rows.none()))
+                    .get();
         }
         for (int next = from; next < to; ) {
             if (stage.inputs.isEmpty() || (next >= stage.firstHeld && next < stage.endHeld)) {
@@ -85,7 +87,8 @@ final class PassDriver implements Driver {
                     Ranges.of(stage.samples, route.next().blocks(), route.next().head() == Head.SORT_DESCENDING);
             stage.samples.clear();
         }
-        return new Worker.Orders(works.get(stage.number), reducers.get(stage.number), stage.copiedBytes, route, stage.ranges);
+        return new Worker.Orders(
+                works.get(stage.number), reducers.get(stage.number), stage.copiedBytes, route, stage.ranges);
     }
 
     /** Makes one pass, which fills as many buckets from {@code from} on as there is room for. The first tries them all. */

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Batches in the order in which they came. With a reducer it keeps about one row for each key. Each key's values are reduced from
- * left to right, so the outcome does not depend on when that is done.
+ * left to right, so the outcome does not depend on when that is done. Each time takes a new copy of the reducer, so that not even one with
+ * state can tell which piles share a worker.
  */
 final class Pile {
     private static final long LEAST_REDUCED_BYTES = 1 << 16;
@@ -14,13 +15,13 @@ final class Pile {
     /** Small batches are joined, since a checkpoint pays for each array. */
     private static final int MOST_LOOSE_BATCHES = 32;
 
-    private final Fn.@Nullable Binary<Object, Object, Object> reducer;
+    private final @Nullable Closure reducer;
     private final List<Rows> packed = new ArrayList<>();
     private final List<Rows> loose = new ArrayList<>();
     private long packedBytes;
     private long looseBytes;
 
-    Pile(Fn.@Nullable Binary<Object, Object, Object> reducer) {
+    Pile(@Nullable Closure reducer) {
         this.reducer = reducer;
     }
 
@@ -61,7 +62,7 @@ final class Pile {
             packed.add(Rows.concat(loose));
             packedBytes += looseBytes;
         } else {
-            var totals = new KeyedTotals(reducer);
+            var totals = new KeyedTotals(reducer.newReducer(), false);
             packed.addAll(loose);
             for (Rows rows : packed) {
                 totals.addAll(rows);

@@ -5,6 +5,7 @@ import idem.api.Publisher;
 import idem.api.Split;
 import idem.api.Table;
 import idem.api.Wiring;
+import idem.api.spi.Columns;
 import idem.api.spi.RecordTables;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -116,16 +117,30 @@ public final class Pipeline {
     /** {@return a value that is computed once, on the cluster, for any function to capture} */
     @SuppressWarnings("unchecked") // The future is filled with what the source returns.
     public <T> Deferred<T> broadcast(Fn.Source<T> source) {
-        Computation computation = wiring.create(
-                uniqueName("broadcast"), Computation.class, code -> Future.of(((Fn.Source<?>) Closure.of(code).open()).get()));
+        Computation computation = wiring.create(uniqueName("broadcast"), Computation.class, Pipeline::compute);
         return Deferred.of((Future<T>) computation.compute(source));
     }
 
     /** Has {@code report} publish results under the {@linkplain Wiring#publisher patterns}, once all that it captures is there. */
     public void publish(Fn.Report report, String... patterns) {
         Publisher results = wiring.publisher(patterns);
-        wiring.create(uniqueName("publish"), Reporter.class, code -> ((Fn.Report) Closure.of(code).open()).publishTo(results))
+        wiring.create(
+                        uniqueName("publish"),
+                        Reporter.class,
+                        code -> ((Fn.Report) Closure.of(code).open()).publishTo(results))
                 .report(report);
+    }
+
+    /** Copies the value itself, to say which it was if it can't travel. */
+    private static Future<Object> compute(Fn.Source<?> source) {
+        Object value = ((Fn.Source<?>) Closure.of(source).open()).get();
+        try {
+            return Future.of(Columns.copy(value));
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(
+                    "a " + value.getClass().getTypeName() + " can't be broadcast: " + e.getMessage()
+                            + "; broadcast numbers, strings, or records, arrays and collections of them, and make the rest in the function");
+        }
     }
 
     /** Idem numbers identity hashes from 1 in each wiring, so names differ even among several pipelines. */

@@ -30,8 +30,8 @@ final class RowCollector implements Collector, Selective {
 
     @Override
     @SuppressWarnings("unchecked") // See Collector.
-    public Future<Object> collect(Object reducer, Fn<?, ?> finish) {
-        pile = new Pile(Closure.of(reducer).openReducer());
+    public Future<Object> collect(@Nullable Object reducer, Fn<?, ?> finish) {
+        pile = new Pile(reducer == null ? null : Closure.of(reducer));
         feed.serve(0, feed.blocks);
         List<Object> elements =
                 new ArrayList<>(Arrays.asList(Columns.values(pile.all().values())));

@@ -1,5 +1,6 @@
 package idem.api.data;
 
+import idem.api.RequestFailedException;
 import idem.api.Split;
 import idem.api.Table;
 import idem.api.spi.Columns;
@@ -19,6 +20,9 @@ sealed interface Source {
     int WANTED_BLOCKS = 64;
 
     Rows read();
+
+    /** Hears that a task on its rows has failed, and throws instead if it can say which row is to blame. */
+    default void explain(RequestFailedException failure) {}
 
     /** It is a power of two, so that a table which grows a little keeps its blocks. */
     static int rowsInABlock(long rows, int columns) {
@@ -77,6 +81,30 @@ sealed interface Source {
                 skip = 0;
             }
             return Rows.unkeyed(count, Columns.concat(parts));
+        }
+
+        /** A task does not know where its rows were, so this constructs them again, one by one. */
+        @Override
+        public void explain(RequestFailedException failure) {
+            Rows rows = read();
+            long row = -skipped;
+            for (Split split : splits) {
+                for (Table table = Table.open(split); row < count && table.next(); row++) {
+                    if (row >= 0) {
+                        construct(rows.slice((int) row, (int) row + 1), table, failure);
+                    }
+                }
+            }
+        }
+
+        private static void construct(Rows one, Table table, RequestFailedException failure) {
+            try {
+                var _ = Columns.construct(one.values());
+            } catch (RuntimeException e) {
+                if (e.getClass().getName().equals(failure.type())) {
+                    throw table.invalid(e.getMessage() == null || e.getMessage().isEmpty() ? failure.type() : e.getMessage());
+                }
+            }
         }
     }
 }

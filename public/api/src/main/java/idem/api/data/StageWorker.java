@@ -1,6 +1,7 @@
 package idem.api.data;
 
 import idem.api.Future;
+import idem.api.RequestFailedException;
 import idem.api.Selective;
 import idem.api.Sender;
 import java.util.ArrayList;
@@ -44,8 +45,8 @@ final class StageWorker implements Worker, Selective {
     }
 
     @Override
-    public void load(Closure reducer, int from, int to, boolean isFirst, long roomBytes) {
-        buckets = new Buckets(stage, reducer.openReducer(), isFirst ? roomBytes : Long.MAX_VALUE);
+    public void load(@Nullable Closure reducer, int from, int to, boolean isFirst, long roomBytes) {
+        buckets = new Buckets(stage, reducer, isFirst ? roomBytes : Long.MAX_VALUE);
         isSampling = isFirst && stage.head() == Head.SAMPLE;
         for (int each = feeds.size() - 1; each >= LEFT; each--) {
             serve(each, from, to);
@@ -59,13 +60,7 @@ final class StageWorker implements Worker, Selective {
         serve(RIGHT, bucket, bucket + 1);
         BlockRun run = stage.firstOf(index, bucket) != bucket
                 ? null
-                : new BlockRun(
-                        stage,
-                        bucket,
-                        orders,
-                        orders.reducer().openReducer(),
-                        receivers,
-                        Rows.concat(held.batches(bucket, RIGHT)));
+                : new BlockRun(stage, bucket, orders, receivers, Rows.concat(held.batches(bucket, RIGHT)));
         streamed = run;
         serve(LEFT, bucket, bucket + 1);
         streamed = null;
@@ -97,13 +92,19 @@ final class StageWorker implements Worker, Selective {
 
     @Override
     public void emit(Orders orders, int from, int to) {
-        Fn.Binary<Object, Object, Object> reducer = orders.reducer().openReducer();
         for (int block = stage.firstOf(index, from); block < to; block += stage.workers()) {
-            var run = new BlockRun(stage, block, orders, reducer, receivers, Rows.concat(batches(block, RIGHT)));
+            var run = new BlockRun(stage, block, orders, receivers, Rows.concat(batches(block, RIGHT)));
+try {
             for (Rows batch : batches(block, LEFT)) {
                 run.add(batch);
             }
             run.finish();
+} catch (RequestFailedException failure) {
+if (buckets == null) {
+sources.get(block / stage.workers()).explain(failure);
+}
+throw failure;
+}
         }
     }
 

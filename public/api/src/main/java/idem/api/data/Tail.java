@@ -40,7 +40,7 @@ sealed interface Tail {
     /**
      * Makes one value of the elements, if there are any.
      *
-     * @param empty makes a container; without it, the first element is the start
+     * @param empty makes a container; without it, the start is a copy of the first element, which others may share
      */
     record Fold(
             Fn.@Nullable Source<Object> empty,
@@ -54,7 +54,7 @@ sealed interface Tail {
                 @Override
                 public void accept(Object element) {
                     if (total.isEmpty()) {
-                        total.add(empty == null ? element : next.apply(empty.get(), element));
+                        total.add(empty == null ? Columns.copy(element) : next.apply(empty.get(), element));
                     } else {
                         total.set(0, next.apply(total.getFirst(), element));
                     }
@@ -73,7 +73,7 @@ sealed interface Tail {
             implements Tail {
         @Override
         public Output open() {
-            var totals = new KeyedTotals(reducer);
+            var totals = new KeyedTotals(reducer, true);
             return new Output() {
                 @Override
                 public void accept(Object element) {

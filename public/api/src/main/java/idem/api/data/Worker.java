@@ -14,13 +14,13 @@ interface Worker extends Inlet {
      */
     record Orders(
             Closure work,
-            Closure reducer,
+            @Nullable Closure reducer,
             long copiedBytes,
             @Nullable Route route,
             @Nullable Ranges ranges) {}
 
     /** Takes the buckets from {@code from} up to {@code to}. The first pass may keep fewer. */
-    void load(Closure reducer, int from, int to, boolean isFirst, long roomBytes);
+    void load(@Nullable Closure reducer, int from, int to, boolean isFirst, long roomBytes);
 
     Future<Buckets.Census> census();
 

@@ -46,6 +46,14 @@ public abstract class Activity {
     /** Implements {@link idem.api.Idem#task}. */
     public abstract Future<?> task(Function<?, ?> function, @Nullable Object argument);
 
+    /**
+     * {@return what a task would get for {@code value}} It throws what starting that task would. Only the parallel collections ask,
+     * and never in the wiring.
+     */
+    public @Nullable Object copy(@Nullable Object value) {
+        throw new IllegalStateException("only an object or a task can copy a value");
+    }
+
     /** {@return where the files of the run's input have their bytes} */
     public InputReader input() {
         return InputReader.NONE;

@@ -142,6 +142,20 @@ public final class Columns {
                 };
     }
 
+    /** {@return a value that shares nothing that can change with {@code value}} It throws as sending that to a task would. */
+    @SuppressWarnings("NullAway") // An element may be null, whatever its type.
+    public static Object copy(Object value) {
+        if (value == null
+                || value instanceof Double
+                || value instanceof Long
+                || value instanceof Integer
+                || value instanceof String) {
+            return value;
+        }
+        RecordLayout layout = RecordLayout.of(value.getClass());
+        return layout != null && layout.isFlat ? value : Activity.current().copy(value);
+    }
+
     /** {@return the fields of one of the program's records, and none of any other} */
     public static @Nullable Object[] components(Record record) {
         RecordLayout layout = RecordLayout.of(record.getClass());

@@ -32,6 +32,9 @@ final class RecordLayout {
 
     final RecordComponent[] components;
 
+    /** Whether it has only primitives and strings, and so can't change. */
+    final boolean isFlat;
+
     private final Class<?>[] elements;
     private final MethodHandle store;
     private final MethodHandle copy;
@@ -41,6 +44,7 @@ final class RecordLayout {
         components = type.getRecordComponents();
         Class<?>[] types =
                 Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
+        isFlat = Arrays.stream(types).allMatch(each -> each.isPrimitive() || each == String.class);
         elements = Arrays.stream(types)
                 .map(each -> each.isPrimitive() ? each : Object.class)
                 .toArray(Class<?>[]::new);

@@ -3,7 +3,6 @@ package idem.examples.rollup;
 import idem.api.Column;
 import idem.api.Future;
 import idem.api.InputFile;
-import idem.api.InvalidInputException;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Split;
@@ -15,7 +14,6 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 

@@ -8,6 +8,7 @@ import idem.api.TableWriter;
 import idem.api.Wiring;
 import idem.api.data.Dataset;
 import idem.api.data.Deferred;
+import idem.api.data.Keyed;
 import idem.api.data.Pipeline;
 import idem.verifier.MemoryInput;
 import java.nio.charset.StandardCharsets;
@@ -138,6 +139,13 @@ final class Claims {
                             Policy::policy,
                             (claim, policy) -> new Line("" + claim.policy, claim.id + " " + policy))
                     .write("leftJoin.parquet", Line.class);
+            publish(
+                    data,
+                    "distinct",
+                    claims.map(Claim::policy)
+                            .distinct()
+                            .sortBy(policy -> policy)
+                            .toList());
             publish(data, "sortBy", claims.sortBy(Claim::policy).toList());
             publish(
                     data,
@@ -153,6 +161,11 @@ final class Claims {
             publish(data, "sum", claims.map(Claim::loss).reduce(0.0, Double::sum));
             publish(data, "tree", claims.map(claim -> (long) claim.id).reduce(0L, Claims::bracket));
             int[] seen = {0};
+            publish(
+                    data,
+                    "countedByKey",
+                    claims.reduceByKey(Claim::policy, _ -> 1, (first, second) -> first + second + seen[0]++)
+                            .toList());
             publish(data, "counted", claims.map(_ -> seen[0]++).toList());
             publish(
                     data,
@@ -210,6 +223,35 @@ final class Claims {
                                     (first, second) -> List.of(
                                             first.getFirst() + second.getFirst(),
                                             bracket(first.getLast(), second.getLast()))));
+        }
+    }
+
+    /** Reaches the rules for full blocks, for more buckets, and for functions and containers that are large. */
+    public static final class LargeBrackets implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Pipeline data = Pipeline.of(wiring).withWorkers(4);
+            Dataset<Long> many = data.range(0, 9_000_000);
+            OnClaims.publish(data, "blocks", many.reduce(0L, Claims::bracket));
+            OnClaims.publish(
+                    data,
+                    "buckets",
+                    many.filter(n -> n % 100 == 0)
+                            .groupBy(n -> n % 7_001)
+                            .map(Keyed::key)
+                            .reduce(0L, Claims::bracket));
+            Deferred<long[]> large = data.broadcast(() -> new long[1 << 19]);
+            OnClaims.publish(
+                    data,
+                    "copies",
+                    data.range(0, 300)
+                            .groupBy(n -> n)
+                            .map(group -> group.key() + large.get()[0])
+                            .reduce(0L, Claims::bracket));
+            OnClaims.publish(
+                    data,
+                    "fewer",
+                    data.range(0, 512).map(n -> n + large.get()[0]).reduce(0L, Claims::bracket));
         }
     }
 

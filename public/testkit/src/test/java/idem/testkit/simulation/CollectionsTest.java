@@ -10,6 +10,7 @@ import idem.api.Table;
 import idem.reference.Rehearsal;
 import idem.testkit.simulation.Claims.Claim;
 import idem.testkit.simulation.Claims.Policy;
+import idem.verifier.MemoryInput;
 import idem.verifier.outcome.History;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -84,6 +85,13 @@ class CollectionsTest {
         assertThat(lines(run, "coGroup.parquet")).isEqualTo(both);
         assertThat(lines(run, "join.parquet")).isEqualTo(joined);
         assertThat(lines(run, "leftJoin.parquet")).isEqualTo(leftJoined);
+        assertThat(run.text("distinct"))
+                .isEqualTo(claims.stream()
+                        .map(Claim::policy)
+                        .distinct()
+                        .sorted()
+                        .toList()
+                        .toString());
         assertThat(run.text("sortBy"))
                 .isEqualTo(claims.stream()
                         .sorted(Comparator.comparing(Claim::policy))
@@ -160,6 +168,24 @@ class CollectionsTest {
         assertThat(held.text("both")).startsWith("[" + sum + ", ").isEqualTo(streamed.text("both"));
         assertThat(held.outcome().requestsByMethod()).doesNotContainKey("Worker.stream");
         assertThat(streamed.outcome().requestsByMethod()).containsKey("Worker.stream");
+    }
+
+    /**
+     * These are not worked out by a judge. They are what users' runs have given, so a change to one is a change to users' results, and
+     * needs a step in the changelog.
+     */
+    @Test
+    void bracketsAndTheOrderOfKeysAreThoseOfEarlierReleases() {
+        Rehearsal small = rehearse(Claims.Brackets.class, new Claims(5_000).input(4, PLENTY, 1, ".parquet"));
+        Rehearsal large = rehearse(Claims.LargeBrackets.class, MemoryInput.EMPTY);
+        Map<String, String> pinned = new TreeMap<>();
+        Stream.of("sum", "tree", "grouped", "sorted").forEach(name -> pinned.put(name, small.text(name)));
+        pinned.put("byKey", "" + small.text("byKey").hashCode());
+        large.results().keySet().forEach(name -> pinned.put(name, large.text(name)));
+
+        assertThat(pinned).hasToString("{blocks=7974843762954412153, buckets=7473752863129743875, byKey=566374412,"
+ + " copies=-365516681574334648, fewer=133579091407534023, grouped=-707454988386215199,"
+ + " sorted=3239985525299194853, sum=6.597712131890008E13, tree=5041084722699931302}");
     }
 
     private static String chained(Claims tables) {

@@ -119,7 +119,7 @@ class RecordTablesTest {
         assertThat(reportOf("1,,0.5,true,a,wind,2027-01-01,2027-01-01T10:00:00Z,x,1.5,1"))
                 .contains("rows-1.csv:2: n must be");
         assertThat(reportOf("1,-1,0.5,true,a,wind,2027-01-01,2027-01-01T10:00:00Z,x,1.5,1"))
-                .contains("n is negative");
+                .contains("InvalidInputException: rows-1.csv:2: n is negative");
     }
 
     @Test

@@ -7,6 +7,7 @@ import idem.api.spi.Misuse;
 import idem.api.spi.NamedFuture;
 import idem.api.spi.Ready;
 import idem.api.spi.TableValues;
+import idem.engine.frames.ContinuationContext;
 import idem.verifier.outcome.Route;
 import idem.verifier.runtime.KeyOrder;
 import idem.verifier.runtime.StableMap;
@@ -101,6 +102,22 @@ public final class Values {
      */
     public void write(@Nullable Object value, WordWriter out) {
         write(value, out, 0);
+    }
+
+    /** Implements {@link idem.api.spi.Activity#copy}. */
+    public @Nullable Object copy(@Nullable Object value) {
+        ContinuationContext context = ContinuationContext.current();
+        context.pin();
+        try {
+            WordList words = new WordList();
+            write(value, words);
+            if (!words.futures().isEmpty()) {
+                throw Misuse.futureForTask();
+            }
+            return read(new PlainReader(words.take(), 0));
+        } finally {
+            context.unpin();
+        }
     }
 
     /** Does what {@link #write} does, and is small enough to be inlined where a named future is likely. */

@@ -320,6 +320,11 @@ final class ObjectReplay extends WiredActivity implements Externals {
     }
 
     @Override
+    public @Nullable Object copy(@Nullable Object value) {
+        return program.values().copy(value);
+    }
+
+    @Override
     public InputReader input() {
         return input;
     }

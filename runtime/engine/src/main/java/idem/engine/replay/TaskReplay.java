@@ -13,12 +13,15 @@ import idem.verifier.runtime.Exceptions;
 import idem.verifier.runtime.MachineFailures;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one task by a plain call. */
 final class TaskReplay extends TaskActivity {
     private final InputReader input;
+    private final Values values;
 
-    private TaskReplay(InputReader input) {
+    private TaskReplay(InputReader input, Values values) {
+        this.values = values;
         this.input = input;
     }
 
@@ -35,7 +38,7 @@ final class TaskReplay extends TaskActivity {
     }) // Idem.task ties the argument's type to the function's, and a result may be null.
     static int[] run(Class<?> function, int[] argument, List<Stretch.Read> reads, Values values) {
         Activity caller = Activity.currentOrNull();
-        Activity.enter(new TaskReplay(InputTape.playing(reads)));
+        Activity.enter(new TaskReplay(InputTape.playing(reads), values));
         var reply = new WordList();
         try {
             var instance = (Function<Object, ?>) RawFields.allocate(function);
@@ -48,6 +51,11 @@ final class TaskReplay extends TaskActivity {
             Activity.enter(caller);
         }
         return reply.take();
+    }
+
+    @Override
+    public @Nullable Object copy(@Nullable Object value) {
+        return values.copy(value);
     }
 
     @Override

@@ -172,6 +172,11 @@ public final class Services extends Activity {
     }
 
     @Override
+    public @Nullable Object copy(@Nullable Object value) {
+        return population.program().values().copy(value);
+    }
+
+    @Override
     public InputReader input() {
         ObjectRecording recording = running().recording;
         return recording == null ? population.program().input() : recording.input;

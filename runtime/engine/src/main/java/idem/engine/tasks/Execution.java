@@ -50,6 +50,11 @@ final class Execution extends TaskActivity {
     }
 
     @Override
+    public @Nullable Object copy(@Nullable Object value) {
+        return program.values().copy(value);
+    }
+
+    @Override
     public InputReader input() {
         return recording == null ? program.input() : recording.input;
     }

@@ -39,7 +39,8 @@ public final class InputSums {
      * @throws InvalidInputException if a list can't be read, or names a file that the input lacks
      */
     public static Optional<InputSums> of(RandomAccessInput input, Predicate<String> isExempt) {
-        List<String> lists = input.files().stream().filter(FileNames::isChecksumList).toList();
+        List<String> lists =
+                input.files().stream().filter(FileNames::isChecksumList).toList();
         if (lists.isEmpty()) {
             return Optional.empty();
         }
