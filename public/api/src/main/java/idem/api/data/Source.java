@@ -102,7 +102,8 @@ sealed interface Source {
                 var _ = Columns.construct(one.values());
             } catch (RuntimeException e) {
                 if (e.getClass().getName().equals(failure.type())) {
-                    throw table.invalid(e.getMessage() == null || e.getMessage().isEmpty() ? failure.type() : e.getMessage());
+                    throw table.invalid(
+                            e.getMessage() == null || e.getMessage().isEmpty() ? failure.type() : e.getMessage());
                 }
             }
         }

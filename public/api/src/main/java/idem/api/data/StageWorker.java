@@ -94,17 +94,17 @@ final class StageWorker implements Worker, Selective {
     public void emit(Orders orders, int from, int to) {
         for (int block = stage.firstOf(index, from); block < to; block += stage.workers()) {
             var run = new BlockRun(stage, block, orders, receivers, Rows.concat(batches(block, RIGHT)));
-try {
-            for (Rows batch : batches(block, LEFT)) {
-                run.add(batch);
+            try {
+                for (Rows batch : batches(block, LEFT)) {
+                    run.add(batch);
+                }
+                run.finish();
+            } catch (RequestFailedException failure) {
+                if (buckets == null) {
+                    sources.get(block / stage.workers()).explain(failure);
+                }
+                throw failure;
             }
-            run.finish();
-} catch (RequestFailedException failure) {
-if (buckets == null) {
-sources.get(block / stage.workers()).explain(failure);
-}
-throw failure;
-}
         }
     }
 

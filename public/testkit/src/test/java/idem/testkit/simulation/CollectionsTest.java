@@ -183,9 +183,10 @@ class CollectionsTest {
         pinned.put("byKey", "" + small.text("byKey").hashCode());
         large.results().keySet().forEach(name -> pinned.put(name, large.text(name)));
 
-        assertThat(pinned).hasToString("{blocks=7974843762954412153, buckets=7473752863129743875, byKey=566374412,"
- + " copies=-365516681574334648, fewer=133579091407534023, grouped=-707454988386215199,"
- + " sorted=3239985525299194853, sum=6.597712131890008E13, tree=5041084722699931302}");
+        assertThat(pinned)
+                .hasToString("{blocks=7974843762954412153, buckets=7473752863129743875, byKey=566374412,"
+                        + " copies=-365516681574334648, fewer=133579091407534023, grouped=-707454988386215199,"
+                        + " sorted=3239985525299194853, sum=6.597712131890008E13, tree=5041084722699931302}");
     }
 
     private static String chained(Claims tables) {
