@@ -23,9 +23,6 @@ final class BlockRun {
     /** A block's output is sent on in several batches if it is larger. */
     private static final long BATCH_BYTES = 16 << 20;
 
-    /** A bucket without a hot key is seldom larger. */
-    private static final int SEGMENT_ROWS = 1 << 19;
-
     private final Shape stage;
     private final int block;
     private final Worker.Orders orders;
@@ -33,6 +30,7 @@ final class BlockRun {
     private final Rows right;
     private final int segmentRows;
     private final List<Rows> pending = new ArrayList<>();
+    private final Deque<Future<Rows>> running = new ArrayDeque<>();
     private long pendingRows;
     private Pile output;
 
@@ -42,7 +40,7 @@ final class BlockRun {
         this.orders = orders;
         this.receivers = receivers;
         this.right = right.sortedByPlace();
-        segmentRows = stage.head().isJoin() ? Math.max(SEGMENT_ROWS, right.count()) : Integer.MAX_VALUE;
+        segmentRows = stage.head().isJoin() ? Math.max(Cuts.MANY_ROWS, right.count()) : Integer.MAX_VALUE;
         output = new Pile(orders.reducer());
     }
 
@@ -63,6 +61,7 @@ final class BlockRun {
         Ranges ranges = orders.ranges();
         if (ranges == null) {
             compute(takePending());
+            awaitAllBut(0);
         } else {
             output.add(ranges.place(takePending(), block));
         }
@@ -80,17 +79,19 @@ final class BlockRun {
         List<Cuts.Cut> cuts = Cuts.of(stage, left, right, orders.copiedBytes());
         long taskBytes = 1 + orders.copiedBytes() + (left.bytes() + right.bytes()) / Math.max(1, cuts.size());
         int ahead = Math.clamp(AHEAD_BYTES / taskBytes, 1, MOST_TASKS_AHEAD);
-        Deque<Future<Rows>> running = new ArrayDeque<>();
-        for (int started = 0; started < cuts.size() || !running.isEmpty(); ) {
-            for (; started < cuts.size() && running.size() < ahead; started++) {
-                Cuts.Cut cut = cuts.get(started);
-                running.add(Idem.task(
-                        Job::compute,
-                        Job.of(
-                                orders.work(),
-                                left.slice(cut.from(), cut.to()),
-                                right.slice(cut.rightFrom(), cut.rightTo()))));
-            }
+        for (Cuts.Cut cut : cuts) {
+            awaitAllBut(ahead - 1);
+            running.add(Idem.task(
+                    Job::compute,
+                    Job.of(
+                            orders.work(),
+                            left.slice(cut.from(), cut.to()),
+                            right.slice(cut.rightFrom(), cut.rightTo()))));
+        }
+    }
+
+    private void awaitAllBut(int tasks) {
+        while (running.size() > tasks) {
             output.add(outputOf(running.remove()));
             if (!output.reduces() && output.bytes() > BATCH_BYTES) {
                 send(output.all(), false);

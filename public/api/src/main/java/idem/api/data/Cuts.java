@@ -11,9 +11,11 @@ final class Cuts {
     /** A task's rows on each side. */
     record Cut(int from, int to, int rightFrom, int rightTo) {}
 
+    /** The most rows that a task has as a rule, and the length of a join's segments. */
+    static final int MANY_ROWS = 1 << 16;
+
     private static final int FEW_KEYS = 8;
     private static final int MOST_HALVINGS_IN_ORDER = 3;
-    private static final int MANY_ROWS = 1 << 16;
     private static final int BYTES_PER_ROW = 64;
 
     /** Tasks are made small, to be shared out and remembered, until a stage's tasks copy this much beside their rows. */
@@ -51,7 +53,8 @@ final class Cuts {
         var cuts = new Cuts(stage.head(), left, right, copiedBytes);
         var all = new Cut(0, left.count(), 0, right.count());
         if (stage.head().isHashed()) {
-            cuts.halve(all, stage.shift() - 1, halvings);
+            // A bucket of many segments has tasks enough.
+            cuts.halve(all, stage.shift() - 1, stage.head().isJoin() && left.count() >= MANY_ROWS ? 0 : halvings);
         } else {
             int parts = stage.head().isSort() ? 1 : 1 << Math.min(halvings, MOST_HALVINGS_IN_ORDER);
             cuts.chop(all, Math.ceilDiv(left.count(), parts));

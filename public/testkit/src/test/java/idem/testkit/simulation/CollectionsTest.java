@@ -155,7 +155,7 @@ class CollectionsTest {
     /** The hot key has more than one segment of rows, and the table has several row groups. */
     @Test
     void aHotKeyIsJoinedAlikeWhetherItIsHeldOrStreamed() {
-        Claims tables = new Claims(1_100_000);
+        Claims tables = new Claims(300_000);
         Map<Integer, Long> limits = new HashMap<>();
         tables.policies.forEach(policy -> limits.merge(policy.policy(), policy.limit(), Long::sum));
         long sum = 0;
@@ -163,9 +163,10 @@ class CollectionsTest {
             sum += claim.id() * limits.getOrDefault(claim.policy(), 0L);
         }
         Rehearsal held = rehearse(Claims.HotJoin.class, tables.input(8, PLENTY, 1, ".parquet"));
-        Rehearsal streamed = rehearse(Claims.HotJoin.class, tables.input(3, 20 << 20, 3, ".parquet"));
+        Rehearsal streamed = rehearse(Claims.HotJoin.class, tables.input(3, 5 << 20, 3, ".parquet"));
 
         assertThat(held.text("both")).startsWith("[" + sum + ", ").isEqualTo(streamed.text("both"));
+        assertThat(held.text("both")).as("the brackets of earlier releases").endsWith(" 1558422648088427672]");
         assertThat(held.outcome().requestsByMethod()).doesNotContainKey("Worker.stream");
         assertThat(streamed.outcome().requestsByMethod()).containsKey("Worker.stream");
     }
