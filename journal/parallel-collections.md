@@ -40,6 +40,7 @@ since a first stage's workers are kept with the driver, their only sender. The p
 - **A reducer that changes its first argument gave wrong sums** if elements shared an array, as when each row maps to an entry of a broadcast table. The first element had been the accumulator. It is now copied, by the executor's own encoding, so that collections keep their kinds.
 - **A reducer with state showed the number of workers,** since each worker opened it once. Each reduction of a pile now takes a new copy. Running those in tasks would also hide identity hashes, but copies a large container three more times for each task.
 - **A record with an array in it made every row its own group.** The first key of each class must now equal its own copy.
+- **A hot key of wide rows still filled heaps of 384 MiB,** since a segment had 524,288 rows. It now has 65,536, and tasks run ahead from one segment into the next. Six million rows, half of them with one key, then passed on two such heaps in 55 s. The timings below are from before that.
 - **A captured map of `Deferred`s lost its comparator,** since the wiring rebuilt it. The slots are now put into the copy that the driver receives, in place.
 
 ## First timings
