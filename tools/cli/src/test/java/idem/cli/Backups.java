@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.cluster.consensus.ratis.MirroredFile;
 import idem.cluster.consensus.ratis.RestartMarkerFile;
 import idem.cluster.store.Folders;
 import idem.cluster.transport.Address;
@@ -55,9 +56,14 @@ final class Backups {
     /** Removes what a local cluster's nodes have left in this machine's memory. */
     static void reboot(Path cluster) throws IOException {
         ClusterConfig config = ClusterConfig.load(cluster);
+        Path memory = RestartMarkerFile.usualFolder();
+        if (memory == null) {
+            return;
+        }
         for (Address node : config.founders()) {
+            MirroredFile.delete(RestartMarkerFile.generationFile(memory, config, node));
             for (ClusterGeneration generation : List.of(ClusterGeneration.FIRST, config.generation())) {
-                new RestartMarkerFile(RestartMarkerFile.usualFolder(), config, node, generation).delete();
+                new RestartMarkerFile(memory, config, node, generation).delete();
             }
         }
     }

@@ -1,9 +1,11 @@
 package idem.cli;
 
+import static idem.cli.JammedCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cli.archive.ArchiveWitness;
 import idem.cli.archive.ObjectStore;
+import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.Safeguards.Setting;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
@@ -49,6 +51,36 @@ class SafeRecoveryTest extends ArchivedClusterFixture {
         start(0);
 
         assertThat(idem(1, "cluster", "recover")).contains("--destroyed");
+    }
+
+    @Test
+    void norDoesItIfItAloneShowsThatAWorkingGroupIsBehind() throws IOException {
+        found(3, archive());
+        idem(0, "status");
+        backUp();
+        start(0, 1, 2);
+        idem(0, "cluster", "set", "--archive=off");
+        restore();
+        Address silent = FreePorts.onLoopback(1).getFirst();
+
+        assertThat(idem(1, "cluster", "recover", silent)).contains("--destroyed " + silent);
+    }
+
+    @Test
+    void aClientWhoseWitnessHasSeenMoreStopsDeletions() throws Exception {
+        found(3, archive());
+        idem(0, "submit", "hello");
+        backUp();
+        start(0, 1, 2);
+        idem(0, "hold", 1);
+        restore();
+
+        assertThat(idem(1, "runs")).contains("the archive");
+
+        try (var unvouched = ClusterClient.connect(ClusterConfig.load(cluster()))) {
+            eventually(
+                    () -> assertThat(unvouched.status().deletionsAreSuspended()).isTrue());
+        }
     }
 
     @Test

@@ -100,17 +100,17 @@ public record Roster(
         return new ReplicationPolicy(sites, unknown.size(), awaitedMachines, nextVoters);
     }
 
-    /** Says, for the address of each of some nodes, whether a server is there that is a voter, or may have become one since. */
+    /** Says, for the address of each of some nodes, whether a server or a worker is there. It says nothing of a server that has left. */
     public static Map<Address, Boolean> mayVoteAmong(Collection<NodeRecord> nodes) {
         return nodes.stream()
-                .collect(Collectors.toMap(
-                        NodeRecord::address, node -> node.isServer() && node.isAskedInRecovery(), Boolean::logicalOr));
+                .filter(node -> !node.isServer() || node.isAskedInRecovery())
+                .collect(Collectors.toMap(NodeRecord::address, NodeRecord::isServer, Boolean::logicalOr));
     }
 
-    /** Does as {@link #mayVoteAmong}. A node that missed a recovery, and has not joined since, is no voter of this group. */
+    /** Does as {@link #mayVoteAmong}. A node that knows of another history may be a voter of that. */
     public Map<Address, Boolean> mayVote() {
         Map<Address, Boolean> all = new HashMap<>(mayVoteAmong(disks));
-        missed.forEach(address -> all.putIfAbsent(address, false));
+        Optional.ofNullable(lineage.forkedAt()).ifPresent(address -> all.putIfAbsent(address, true));
         return all;
     }
 

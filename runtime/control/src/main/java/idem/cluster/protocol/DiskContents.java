@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  *
  * @param copies the hashes of its durable blobs, whose bytes have not been checked
  * @param nodes the addresses of the members that it knows of
- * @param mayVote for each address of which it has a record, whether a server of the present control group may be there
+ * @param mayVote see {@link idem.cluster.ledger.Roster#mayVote}
  * @param lastRun the highest number that it knows to have been given out or skipped
  * @param unreadable the files and folders that could not be read whole
  */

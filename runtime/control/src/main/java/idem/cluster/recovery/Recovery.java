@@ -228,17 +228,25 @@ public final class Recovery implements AutoCloseable {
         destroyed.addAll(servers);
     }
 
+    /** Takes the cluster's witness, and compares the group with it as with {@link #compareWith the caller}. */
     public void consult(RecoveryWitness outside) {
         witness = outside;
+        if (mayHaveALaterGroup()) {
+            lossIsKnown = witness.hasSeenMoreThan(() -> status(survivors.nodes()));
+        }
     }
 
     /** Takes the states that the caller has seen. A group that lacks one may work, while later voters of it serve elsewhere. */
     public void compareWith(List<LedgerPosition> seen) throws InterruptedException {
-        if (!givesUpAHistory() && !seen.isEmpty() && !survivors.silentServers().isEmpty()) {
+        if (!seen.isEmpty() && mayHaveALaterGroup()) {
             lossIsKnown = poll(TIMEOUT, () -> status(survivors.nodes()))
                     .filter(now -> seen.stream().allMatch(state -> state.isReachedBy(now.lineage(), now.version())))
                     .isEmpty();
         }
+    }
+
+    private boolean mayHaveALaterGroup() {
+        return !givesUpAHistory() && !survivors.silentServers().isEmpty();
     }
 
     /** Fails if the old group may be running where the recovery can't stop it. It changes nothing. */

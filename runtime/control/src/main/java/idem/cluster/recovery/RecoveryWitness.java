@@ -1,11 +1,19 @@
 package idem.cluster.recovery;
 
 import idem.cluster.ledger.HoldsAndCancels;
+import idem.cluster.protocol.ClusterStatus;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /** The part in a recovery of a witness, which is a place outside the cluster that every client consults before it believes an answer. */
 public interface RecoveryWitness {
     /** Stands in where a cluster has no witness. */
     RecoveryWitness NONE = new RecoveryWitness() {
+        @Override
+        public boolean hasSeenMoreThan(Supplier<Optional<ClusterStatus>> group) {
+            return false;
+        }
+
         @Override
         public boolean canFence() {
             return false;
@@ -21,6 +29,9 @@ public interface RecoveryWitness {
             return HoldsAndCancels.NONE;
         }
     };
+
+    /** Says whether clients have been told of a state that a group lacks, or may lack, since it gives no status. It changes nothing. */
+    boolean hasSeenMoreThan(Supplier<Optional<ClusterStatus>> group);
 
     /** Says whether the old group's clients are sure to consult it. It changes nothing. */
     boolean canFence();

@@ -33,7 +33,8 @@ import java.util.stream.Stream;
  *
  * @param generations of each node that answered
  * @param silent the other addresses that the cluster's folder, the operator or any disk names
- * @param silentServers those of them at which a voter may be. The disks that answer may be old, so that is any but a known worker's or a removed node's.
+ * @param silentServers those of them at which a voter may be. The disks that answer may be old, so that is any server's, and any other that the folder
+ *     or the operator names, unless it is known as a worker's. A new server may have the address of one that was lost or removed.
  * @param lastRun the highest number that any disk knows to have been given out or skipped
  * @param unreadable the files that could not be read whole, each with its node
  */
@@ -89,8 +90,9 @@ public record Survivors(
                 .orElse(0);
         Map<Address, Boolean> mayVote = DiskContents.mayVoteByAnyOf(inventories.values().stream()
                 .map(inventory -> inventory.contents().mayVote()));
-        List<Address> servers =
-                silent.stream().filter(node -> mayVote.getOrDefault(node, true)).toList();
+        List<Address> servers = silent.stream()
+                .filter(node -> mayVote.getOrDefault(node, first.contains(node)))
+                .toList();
         return new Survivors(generations, silent, servers, findings.runs(), findings.tombstones(), lastRun, unreadable);
     }
 

@@ -202,6 +202,10 @@ final class LeaderClient {
         while (true) {
             try {
                 return outside == null ? ask.get() : outside.vouchFor(ask);
+            } catch (StaleClusterException stale) {
+                // The leader then suspends deletions, since the later state may have had a hold.
+                tell(new Request.Since(List.of(stale.lacking()), new Request.Status()));
+                throw stale;
             } catch (IOException e) {
                 overdue("the cluster's answers can't be checked against its archive: " + e.getMessage());
                 pause(Timeouts.SLOW_ANSWER);

@@ -9,7 +9,7 @@ public interface Witness {
     /**
      * Returns the status that {@code ask} gets, once that is remembered.
      *
-     * @throws ClusterException if it is stale
+     * @throws StaleClusterException if it is stale
      * @throws IOException if the witness can't be reached
      */
     ClusterStatus vouchFor(Supplier<ClusterStatus> ask) throws IOException;

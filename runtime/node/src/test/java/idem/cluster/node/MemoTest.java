@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.cluster.consensus.CachedHardState;
 import idem.cluster.consensus.ratis.RestartMarkerFile;
+import idem.cluster.node.disk.DataFolder;
 import idem.cluster.recovery.Recovery;
 import idem.cluster.recovery.UnfencedServersException;
+import idem.cluster.store.Folders;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
@@ -199,6 +201,28 @@ class MemoTest {
             cluster.start(flickering);
 
             assertThat(cluster.answersWithin(LONG_ENOUGH_TO_GO_WRONG)).isFalse();
+        }
+    }
+
+    /** The memo of the earlier generation went when the node left that. */
+    @Test
+    void aMachineThatStaysUpDoesNotGoBackToBeforeARecovery() throws Exception {
+        try (var cluster = found(1)) {
+            List<Address> nodes = cluster.addresses();
+            cluster.record("early");
+            cluster.kill(nodes);
+            Path backup = cluster.backUp(nodes.getFirst());
+            Folders.delete(DataFolder.controlIn(cluster.data(nodes.getFirst())));
+            cluster.start(nodes);
+            var _ = DeletedRunsTest.recover(cluster);
+            cluster.record("saved");
+            cluster.kill(nodes);
+
+            cluster.restore(nodes.getFirst(), backup);
+            cluster.start(nodes);
+
+            assertThat(cluster.answersWithin(LONG_ENOUGH_TO_GO_WRONG)).isFalse();
+            assertThat(DeletedRunsTest.recover(cluster).runs()).hasSize(1);
         }
     }
 

@@ -374,6 +374,38 @@ class SecondHistoryTest {
         }
     }
 
+    /** New servers may have taken those addresses since the backup, and be a majority. */
+    @Test
+    void norWhileAFounderThatWasLostOrRemovedIsSilent() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            List<Address> gone = List.copyOf(cluster.addresses().subList(0, 2));
+            Address survivor = cluster.addresses().getLast();
+            Address worker = cluster.newAddress();
+            cluster.startWorker(worker);
+            cluster.awaitSettled(4);
+            cluster.kill(List.of(gone.getFirst(), gone.getLast(), worker));
+            recover(cluster, List.of());
+            cluster.wipe(gone.getLast());
+            cluster.start(List.of(gone.getLast()));
+            cluster.awaitSettled(2);
+            cluster.client.drain(gone.getLast(), true);
+            cluster.client.awaitDrained(gone.getLast());
+            cluster.client.remove(gone.getLast());
+            cluster.kill(List.of(gone.getLast(), survivor));
+            Path backup = cluster.backUp(survivor);
+            cluster.start(List.of(survivor));
+            cluster.record("saved");
+            cluster.kill(List.of(survivor));
+            cluster.restoreOnlyTheData(survivor, backup);
+            cluster.start(List.of(survivor));
+
+            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+                assertThatThrownBy(() -> recovery.carryOut(0))
+                        .hasMessageEndingWith("--destroyed " + gone.getFirst() + "," + gone.getLast());
+            }
+        }
+    }
+
     /** The voters may have changed since the backup, and the later ones may be serving. A worker is never one of them. */
     @Test
     void norIsARestoredGroupWhileAnotherServerIsSilent() throws Exception {

@@ -1,6 +1,6 @@
 package idem.cli.archive;
 
-import idem.cluster.client.ClusterException;
+import idem.cluster.client.StaleClusterException;
 import idem.cluster.ledger.HoldsAndCancels;
 import idem.cluster.ledger.Safeguards;
 import idem.cluster.protocol.ClusterStatus;
@@ -77,14 +77,15 @@ public final class ArchiveWitness {
             List<Mark> marks = marksAmong(items);
             ClusterStatus status = ask.get();
             int recoveries = recoveriesIn(marks);
-            if (marks.stream()
-                    .anyMatch(mark -> mark.recoveries == recoveries
-                            && !status.lineage().includes(mark.draw, mark.version, status.version()))) {
-                throw new ClusterException(
+            Optional<Mark> lacking = firstLacking(marks, status);
+            if (lacking.isPresent()) {
+                throw new StaleClusterException(
                         "the archive " + store + " shows that clients have been told of things that the leader at "
                                 + status.leader().address()
                                 + " does not know, so its machines were restored, or the cluster was recovered without them,"
-                                + " or a recovery has not ended; start every node, and run `idem cluster recover`");
+                                + " or a recovery has not ended; start every node, and run `idem cluster recover`",
+                        lacking.get().draw(),
+                        lacking.get().version());
             }
             replace(marks, recoveries, status);
             // A recovery fences first, and then reads the holds. So it has those that were written before a listing
@@ -93,6 +94,22 @@ public final class ArchiveWitness {
                 return status;
             }
         }
+    }
+
+    /** See {@link idem.cluster.recovery.RecoveryWitness#hasSeenMoreThan}. */
+    public boolean hasSeenMoreThan(Supplier<Optional<ClusterStatus>> group) throws IOException {
+        List<Mark> marks = marks();
+        return group.get()
+                .map(status -> firstLacking(marks, status).isPresent())
+                .orElse(true);
+    }
+
+    private static Optional<Mark> firstLacking(List<Mark> marks, ClusterStatus status) {
+        int recoveries = recoveriesIn(marks);
+        return marks.stream()
+                .filter(mark -> mark.recoveries == recoveries
+                        && !status.lineage().includes(mark.draw, mark.version, status.version()))
+                .findFirst();
     }
 
     /** Leaves a mark that no history includes, so that clients refuse the old control group from now on, wherever it runs. */

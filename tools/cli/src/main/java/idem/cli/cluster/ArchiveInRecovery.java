@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /** The cluster's archive as a recovery's witness. One that can't be used gets a warning, and fences nothing. */
 final class ArchiveInRecovery implements RecoveryWitness {
@@ -29,6 +31,16 @@ final class ArchiveInRecovery implements RecoveryWitness {
         this.safeguards = safeguards;
         this.found = found;
         this.err = err;
+    }
+
+    @Override
+    public boolean hasSeenMoreThan(Supplier<Optional<ClusterStatus>> group) {
+        List<Boolean> answers = new ArrayList<>();
+        var _ = withEach(
+                found,
+                witness -> answers.add(witness.hasSeenMoreThan(group)),
+                "the control group was not checked against the archive");
+        return answers.contains(true);
     }
 
     @Override

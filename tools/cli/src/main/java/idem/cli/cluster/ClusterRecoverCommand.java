@@ -129,6 +129,7 @@ final class ClusterRecoverCommand extends Subcommand {
                 new ArrayList<>(destroyed.stream().map(Address::parse).toList());
         if (FoundingMark.hasBeenUp(cluster.folder())) {
             nodes.addAll(LocalRoll.members(cluster.folder()));
+            nodes.addAll(ClusterConfig.foundersIn(cluster.folder()));
         }
         return nodes;
     }

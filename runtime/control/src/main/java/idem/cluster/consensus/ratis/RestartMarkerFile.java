@@ -55,6 +55,12 @@ public final class RestartMarkerFile {
                 : folder.resolve(UUID.nameUUIDFromBytes(key).toString());
     }
 
+    /** Returns the file in a {@link #usualFolder} that names the node's latest generation, and so says which memo is the latest. */
+    public static Path generationFile(Path folder, ClusterConfig config, Address node) {
+        return folder.resolve(
+                UUID.nameUUIDFromBytes((config.id() + " " + node).getBytes(StandardCharsets.UTF_8)) + ".era");
+    }
+
     /** Returns this user's folder in the machine's memory, or null if there can be none that is that user's alone. */
     public static @Nullable Path usualFolder() {
         try {

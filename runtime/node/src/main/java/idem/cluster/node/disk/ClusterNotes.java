@@ -36,12 +36,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterNotes {
     private interface Note {
-        void write(Path folder) throws IOException;
+        void write(Path into) throws IOException;
     }
 
     private final ClusterConfig config;
     private final @Nullable Path folder;
     private final boolean inStateFolder;
+    private final Optional<Path> generationInMemory;
     private final Address address;
     private final Loop loop;
     private final DistinctLog log = new DistinctLog();
@@ -51,6 +52,7 @@ public final class ClusterNotes {
         config = settings.config();
         address = settings.address();
         this.loop = loop;
+        generationInMemory = generationInMemory(settings);
         Path shared = config.folder();
         Path own = settings.state() == null && shared != null && !Files.isWritable(shared)
                 ? settings.spareFolder()
@@ -59,15 +61,19 @@ public final class ClusterNotes {
         folder = inStateFolder ? own : shared;
     }
 
-    /** Returns the latest generation that is noted outside a node's data folder. */
+    /** Returns the latest generation that is noted outside a node's data folder. The machine's memory has it even if all folders have gone back. */
     public static ClusterGeneration latestGeneration(NodeSettings settings, DataFolder data) {
-        ClusterGeneration ofCluster = settings.config().generation();
-        return Optional.ofNullable(settings.state())
+        Optional<ClusterGeneration> inState = Optional.ofNullable(settings.state())
                 .or(() -> Optional.ofNullable(settings.spareFolder()))
                 .map(state -> new GenerationNote(state, settings.config())
-                        .read(data.identity().history() != 0))
-                .filter(generation -> generation.isAfter(ofCluster))
-                .orElse(ofCluster);
+                        .read(data.identity().history() != 0));
+        return Stream.concat(inState.stream(), generationInMemory(settings).flatMap(GenerationNote::readFile).stream())
+                .reduce(settings.config().generation(), (known, noted) -> noted.isAfter(known) ? noted : known);
+    }
+
+    private static Optional<Path> generationInMemory(NodeSettings settings) {
+        return Optional.ofNullable(settings.memory())
+                .map(memory -> RestartMarkerFile.generationFile(memory, settings.config(), settings.address()));
     }
 
     /** Says whether a founder is noted, outside its data folder, to have joined this cluster. One that would begin it also asks the others. */
@@ -132,6 +138,9 @@ public final class ClusterNotes {
         if (config.founders().contains(address)) {
             write(into -> new FoundingNote(into, config).create());
         }
+        if (generation.isAfter(ClusterGeneration.FIRST)) {
+            generationInMemory.ifPresent(memory -> write(memory, file -> GenerationNote.writeFile(file, generation)));
+        }
         if (generation.isAfter(config.generation()) && inStateFolder) {
             write(into -> new GenerationNote(into, config).write(generation));
         } else if (generation.isAfter(config.generation())) {
@@ -149,16 +158,19 @@ public final class ClusterNotes {
     }
 
     private void write(Note note) {
-        Path into = folder;
-        if (into != null) {
-            var _ = loop.offload(() -> {
-                try {
-                    note.write(inStateFolder ? Secrets.createPrivateFolder(into) : into);
-                } catch (IOException e) {
-                    log.report("could not keep " + into + " up to date: " + e);
-                }
-                return into;
-            });
+        if (folder != null) {
+            write(folder, into -> note.write(inStateFolder ? Secrets.createPrivateFolder(into) : into));
         }
+    }
+
+    private void write(Path into, Note note) {
+        var _ = loop.offload(() -> {
+            try {
+                note.write(into);
+            } catch (IOException e) {
+                log.report("could not keep " + into + " up to date: " + e);
+            }
+            return into;
+        });
     }
 }

@@ -31,8 +31,8 @@ final class GenerationNote {
      * only other clusters. That is decided once, since this cluster will leave its traces too.
      */
     ClusterGeneration read(boolean diskHasJoined) {
-        Optional<ClusterGeneration> own = generationIn(name);
-        Optional<ClusterGeneration> unnamed = generationIn("era");
+        Optional<ClusterGeneration> own = readFile(folder.resolve(name));
+        Optional<ClusterGeneration> unnamed = readFile(folder.resolve("era"));
         if (own.isPresent() || unnamed.isEmpty()) {
             return own.orElse(ClusterGeneration.FIRST);
         }
@@ -47,7 +47,11 @@ final class GenerationNote {
     }
 
     void write(ClusterGeneration generation) throws IOException {
-        MirroredFile.write(folder.resolve(name), generation.toString().getBytes(StandardCharsets.UTF_8));
+        writeFile(folder.resolve(name), generation);
+    }
+
+    static void writeFile(Path file, ClusterGeneration generation) throws IOException {
+        MirroredFile.write(file, generation.toString().getBytes(StandardCharsets.UTF_8));
     }
 
     private boolean showsAnotherCluster() {
@@ -56,8 +60,8 @@ final class GenerationNote {
                 .anyMatch(file -> file.matches("(era|begun)-\\p{XDigit}+") && !file.equals(name));
     }
 
-    private Optional<ClusterGeneration> generationIn(String file) {
-        return MirroredFile.readAndMend(folder.resolve(file))
+    static Optional<ClusterGeneration> readFile(Path file) {
+        return MirroredFile.readAndMend(file)
                 .map(bytes -> ClusterGeneration.parse(new String(bytes, StandardCharsets.UTF_8)));
     }
 }
