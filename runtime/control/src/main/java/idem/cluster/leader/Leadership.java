@@ -322,7 +322,7 @@ public final class Leadership implements BlobCatalogue {
             case Request.Unanswered silent -> recovery.commit(new Entry.Unanswered(silent.nodes()));
             case Request.ConfirmGroup asked -> recovery.confirm(asked.generation());
             case Request.AdmitOtherFoundings _ -> registrar.admitOtherFoundings();
-            case Request.EndRecovery _ -> recovery.end(wallClockMs.getAsLong());
+            case Request.EndRecovery(long afterMs) -> recovery.end(Math.max(wallClockMs.getAsLong(), afterMs + 1));
             case Request.Status _ -> term.read().thenCompose(this::status);
             case Request.Unreachable asked -> term.read().thenCompose(ledger -> unreachable(ledger, asked.run()));
             case Request.Locate locate ->

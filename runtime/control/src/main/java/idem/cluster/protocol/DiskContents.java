@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  * @param nodes the addresses of the members that it knows of
  * @param mayVote see {@link idem.cluster.ledger.Roster#mayVote}
  * @param lastRun the highest number that it knows to have been given out or skipped
+ * @param recoveredAtMs the latest {@link idem.cluster.ledger.LeaderHistory#recoveredAtMs} of its replicas
  * @param unreadable the files and folders that could not be read whole
  */
 public record DiskContents(
@@ -28,9 +29,10 @@ public record DiskContents(
         List<Address> nodes,
         Map<Address, Boolean> mayVote,
         long lastRun,
+        long recoveredAtMs,
         List<String> unreadable) {
     public DiskContents(List<RunListing> runs, Set<String> copies, List<Address> nodes) {
-        this(runs, RunStarts.NONE, Tombstones.NONE, copies, nodes, Map.of(), 0, List.of());
+        this(runs, RunStarts.NONE, Tombstones.NONE, copies, nodes, Map.of(), 0, 0, List.of());
     }
 
     /** Adds another {@link InventoryPart} of the same folder. */
@@ -43,6 +45,7 @@ public record DiskContents(
                 Stream.concat(nodes.stream(), more.nodes.stream()).distinct().toList(),
                 mayVoteByAnyOf(Stream.of(mayVote, more.mayVote)),
                 Math.max(lastRun, more.lastRun),
+                Math.max(recoveredAtMs, more.recoveredAtMs),
                 Stream.concat(unreadable.stream(), more.unreadable.stream())
                         .distinct()
                         .toList());
@@ -55,7 +58,7 @@ public record DiskContents(
     }
 
     public DiskContents with(Tombstones next) {
-        return new DiskContents(runs, starts, next, copies, nodes, mayVote, lastRun, unreadable);
+        return new DiskContents(runs, starts, next, copies, nodes, mayVote, lastRun, recoveredAtMs, unreadable);
     }
 
     /** Says whether this disk may have a copy of a run's blob that another has not. */

@@ -413,8 +413,16 @@ public sealed interface Request {
     /** Has the leader take in the disks of another founding of its cluster, which ends their part in that. */
     record AdmitOtherFoundings() implements ForLeader {}
 
-    /** Says that all runs have been restored, so that the group may serve clients and collect garbage. */
-    record EndRecovery() implements ForLeader {}
+    /**
+     * Says that all runs have been restored, so that the group may serve clients and collect garbage.
+     *
+     * @param afterMs the latest {@link idem.cluster.ledger.LeaderHistory#recoveredAtMs} that is known of any history. This recovery gets a later one.
+     */
+    record EndRecovery(long afterMs) implements ForLeader {
+        public EndRecovery() {
+            this(0);
+        }
+    }
 
     /** Asks a node for its {@link Load}. If its heap seems fuller than this, it soon collects its garbage, for the next to ask. */
     record Weigh(int heapPercentOfInterest) implements ForMachine {}

@@ -86,6 +86,9 @@ public final class Recovery implements AutoCloseable {
     /** Whether the group, though it may work, is known to lack changes that other voters may have gone on from. */
     private boolean lossIsKnown;
 
+    /** When the latest recovery that the caller has seen ended. That may be ahead of the next leader's clock. */
+    private long seenRecoveryAtMs;
+
     private @Nullable Leader workingLeader;
 
     /** Whether the group will work once it has been told to go on from older data folders. */
@@ -238,6 +241,8 @@ public final class Recovery implements AutoCloseable {
 
     /** Takes the states that the caller has seen. A group that lacks one may work, while later voters of it serve elsewhere. */
     public void compareWith(List<LedgerPosition> seen) throws InterruptedException {
+        seenRecoveryAtMs =
+                seen.stream().mapToLong(LedgerPosition::recoveredAtMs).max().orElse(0);
         if (!seen.isEmpty() && mayHaveALaterGroup()) {
             lossIsKnown = poll(TIMEOUT, () -> status(survivors.nodes()))
                     .filter(now -> seen.stream().allMatch(state -> state.isReachedBy(now.lineage(), now.version())))
@@ -402,7 +407,10 @@ public final class Recovery implements AutoCloseable {
 
             announceDisputed(nodes, found.nodes(), run);
         }
-        commit(nodes, new Request.EndRecovery());
+        commit(
+                nodes,
+                new Request.EndRecovery(
+                        Math.max(seenRecoveryAtMs, Math.max(survivors.recoveredAtMs(), found.recoveredAtMs()))));
         // This comes before the listings, so that a run which stops meanwhile is listed with its end.
         Predicate<FoundRun> goesOn =
                 isRunningIn(poll(PATIENCE, () -> status(nodes)).orElseThrow(() -> unanswered()));

@@ -36,6 +36,7 @@ import java.util.stream.Stream;
  * @param silentServers those of them at which a voter may be. The disks that answer may be old, so that is any server's, and any other that the folder
  *     or the operator names, unless it is known as a worker's. A new server may have the address of one that was lost or removed.
  * @param lastRun the highest number that any disk knows to have been given out or skipped
+ * @param recoveredAtMs when the latest recovery that any disk knows of ended
  * @param unreadable the files that could not be read whole, each with its node
  */
 public record Survivors(
@@ -45,6 +46,7 @@ public record Survivors(
         List<FoundRun> runs,
         Tombstones tombstones,
         long lastRun,
+        long recoveredAtMs,
         List<String> unreadable) {
     private static final int AT_ONCE = 32;
     private static final Duration READING_TIMEOUT = Duration.ofMinutes(2);
@@ -88,12 +90,24 @@ public record Survivors(
                 .mapToLong(inventory -> inventory.contents().lastRun())
                 .max()
                 .orElse(0);
+        long recoveredAtMs = inventories.values().stream()
+                .mapToLong(inventory -> inventory.contents().recoveredAtMs())
+                .max()
+                .orElse(0);
         Map<Address, Boolean> mayVote = DiskContents.mayVoteByAnyOf(inventories.values().stream()
                 .map(inventory -> inventory.contents().mayVote()));
         List<Address> servers = silent.stream()
                 .filter(node -> mayVote.getOrDefault(node, first.contains(node)))
                 .toList();
-        return new Survivors(generations, silent, servers, findings.runs(), findings.tombstones(), lastRun, unreadable);
+        return new Survivors(
+                generations,
+                silent,
+                servers,
+                findings.runs(),
+                findings.tombstones(),
+                lastRun,
+                recoveredAtMs,
+                unreadable);
     }
 
     /** Takes the copies that are corrupt or can't be read out of the findings, and names the disks that did not say. */
@@ -143,6 +157,7 @@ public record Survivors(
                 runs,
                 tombstones,
                 lastRun,
+                recoveredAtMs,
                 Stream.concat(earlier.unreadable.stream(), unreadable.stream())
                         .distinct()
                         .toList());
@@ -157,7 +172,8 @@ public record Survivors(
     }
 
     Survivors withRuns(List<FoundRun> nextRuns) {
-        return new Survivors(generations, silent, silentServers, nextRuns, tombstones, lastRun, unreadable);
+        return new Survivors(
+                generations, silent, silentServers, nextRuns, tombstones, lastRun, recoveredAtMs, unreadable);
     }
 
     public List<Address> nodes() {

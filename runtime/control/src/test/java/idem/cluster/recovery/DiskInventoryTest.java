@@ -214,7 +214,8 @@ class DiskInventoryTest {
                 .tombstones();
         addUncommitted(0, acceptedBy(1));
         findings.add(
-                1, new DiskContents(List.of(), RunStarts.NONE, deleted, Set.of(), List.of(), Map.of(), 0, List.of()));
+                1,
+                new DiskContents(List.of(), RunStarts.NONE, deleted, Set.of(), List.of(), Map.of(), 0, 0, List.of()));
 
         assertThat(findings.runs()).as("the runs that come back").isEmpty();
     }
@@ -265,7 +266,15 @@ class DiskInventoryTest {
         findings.add(
                 disk,
                 new DiskContents(
-                        runs, RunStarts.in(log), Tombstones.NONE, Set.of(copies), List.of(), Map.of(), 0, List.of()));
+                        runs,
+                        RunStarts.in(log),
+                        Tombstones.NONE,
+                        Set.of(copies),
+                        List.of(),
+                        Map.of(),
+                        0,
+                        0,
+                        List.of()));
     }
 
     private static SavedResult chunked(List<Integer> holders, String... hashes) {

@@ -332,6 +332,7 @@ public final class Node implements AutoCloseable {
                             members,
                             DiskContents.mayVoteByAnyOf(Stream.of(onDisk.mayVote(), member.mayVote())),
                             Math.max(onDisk.lastRun(), index.lastRun()),
+                            onDisk.recoveredAtMs(),
                             onDisk.unreadable()),
                     part.count());
         } catch (IOException e) {

@@ -7,7 +7,9 @@ import idem.cluster.client.ClusterClient;
 import idem.cluster.consensus.ratis.MirroredFile;
 import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.CommitWatermark;
+import idem.cluster.protocol.LedgerPosition;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
@@ -24,6 +26,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -370,6 +373,34 @@ class SecondHistoryTest {
 
             try (Recovery recovery = Recovery.survey(cluster.config, List.of(other))) {
                 assertThatThrownBy(() -> recovery.carryOut(0)).hasMessageEndingWith("--destroyed " + old);
+            }
+        }
+    }
+
+    /** Otherwise clients would refuse the new group, and take the old one for the later. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRecoveryComesAfterOneWhoseLeadersClockWasAhead(boolean diskKnowsOfIt) throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Address old = cluster.addresses().getFirst();
+            Address other = cluster.newAddress();
+            cluster.record("early");
+            cluster.kill(List.of(old));
+            Path backup = cluster.backUp(old);
+            cluster.start(List.of(old));
+            cluster.carryOut(new Request.EndRecovery(
+                    Instant.now().plus(Duration.ofDays(1)).toEpochMilli()));
+            ClusterStatus earlier = cluster.client.status();
+            var seen = LedgerPosition.of(earlier.lineage(), earlier.version());
+            cluster.kill(List.of(old));
+            Folders.copy(diskKnowsOfIt ? cluster.data(old) : backup, cluster.data(other));
+            cluster.start(List.of(other));
+
+            try (Recovery recovery = Recoveries.survey(cluster.config, List.of(other))) {
+                recovery.compareWith(diskKnowsOfIt ? List.of() : List.of(seen));
+
+                assertThat(recovery.carryOut(0).status().lineage().recoveredAtMs())
+                        .isGreaterThan(seen.recoveredAtMs());
             }
         }
     }

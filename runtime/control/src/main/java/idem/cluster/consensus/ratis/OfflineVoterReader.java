@@ -42,6 +42,7 @@ import org.slf4j.LoggerFactory;
  * @param nodes the addresses of the cluster's members, and of the node for which its group has halted
  * @param mayVote see {@link idem.cluster.ledger.Roster#mayVote}
  * @param lastRun the highest number that it has given out or skipped, perhaps without a commit
+ * @param recoveredAtMs see {@link idem.cluster.ledger.LeaderHistory#recoveredAtMs}
  * @param unreadable the files that could not be read to their ends
  */
 public record OfflineVoterReader(
@@ -51,6 +52,7 @@ public record OfflineVoterReader(
         List<Address> nodes,
         Map<Address, Boolean> mayVote,
         long lastRun,
+        long recoveredAtMs,
         List<String> unreadable) {
     private static final Pattern SNAPSHOT = Pattern.compile("snapshot\\.\\d+_(\\d{1,18})");
     private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d{1,18})(?:-\\d+)?");
@@ -109,6 +111,7 @@ public record OfflineVoterReader(
                         .toList(),
                 replay.ledger.roster().mayVote(),
                 replay.ledger.lastRun(),
+                replay.ledger.roster().lineage().recoveredAtMs(),
                 replay.unreadable);
     }
 

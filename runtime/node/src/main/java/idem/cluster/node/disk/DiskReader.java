@@ -117,6 +117,10 @@ public record DiskReader(Path root) {
                         .toList(),
                 DiskContents.mayVoteByAnyOf(replicas.stream().map(OfflineVoterReader::mayVote)),
                 replicas.stream().mapToLong(OfflineVoterReader::lastRun).max().orElse(0),
+                replicas.stream()
+                        .mapToLong(OfflineVoterReader::recoveredAtMs)
+                        .max()
+                        .orElse(0),
                 unreadable);
     }
 
