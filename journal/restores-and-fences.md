@@ -44,7 +44,7 @@ Our first design asked for nothing if a majority of the known voters answered, a
 - A voter that is cut off is replaced by a spare server within seconds, and never hears of that. So the survivor's list of voters is likely to be old just when it matters.
 
 So every silent *server* counts, unless a ledger or a running node knows the address as a worker's, as removed, or as having missed an earlier recovery. A recovery that keeps a restored group needs the same, since the voters may have changed after the backup.
-So does one whose own client remembers a state that a working group lacks.
+So does one whose own client remembers a state that a working group lacks. [A later review](review-of-restores-and-fences.md) ended the exception for lost and removed servers that the cluster's folder names.
 
 The archive fences too. Before anything else the recovery leaves a mark that no history includes, and clients list the marks before they report anything. That fails if the old group has meanwhile been given another archive,
 so `cluster set` first leaves a file `replaced-…` in the one that it gives up. If it can't reach that one, it warns, and a recovery that later trusts that archive fences nobody. The client then has no record of the later state in reach.

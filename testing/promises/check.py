@@ -268,7 +268,7 @@ def check(events):
             live = {n["address"] for n in s["json"].get("nodes", []) if n["standing"] == "live"}
             need(not live >= set(e["addresses"]), "D21", f"a folder and its copy are both live in {told(s)}")
     for e in of("unfenced"):
-        need(e["rc"] == 1, "D17", f"a recovery that could not fence the old group exited with {e['rc']} at {e['t1']:.0f} s")
+        need(e["rc"] == 1 and e["refused"], "D17", f"a recovery without a fence was not refused ({e['rc']}) at {e['t1']:.0f} s")
     for e in of("recovered"):
         need(e["done"], "D17", f"three tries of `cluster recover` had failed by {e['t1']:.0f} s")
 

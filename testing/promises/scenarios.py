@@ -538,7 +538,8 @@ class Scenarios(Faults, Access, Ailing, Archiving, Bundled, Dealing, Deleting, E
         self.clients.places = lambda: []
         with self.without_submissions():
             side = dict(client="apart", at=apart[0])
-            self.lab.note("unfenced", rc=self.lab.ask("cluster recover", limit=200, staged=True, **side)["rc"])
+            unasked = self.lab.ask("cluster recover", limit=200, staged=True, **side)
+            self.lab.note("unfenced", rc=unasked["rc"], refused="the recovery is refused" in unasked["err"])
             words = self.as_destroyed(self.members[:-2])
             self.lab.note("recovered", done=any(self.lab.ask("cluster recover", *words, limit=200, **side)["rc"] == 0 for _ in range(3)))
             self.must_save("D17", "its side had been recovered", **side)
