@@ -43,6 +43,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [locating-a-difference](locating-a-difference.md): naming the object and request at which two runs part.
 
 ## The engine
+- [remembered-tasks](remembered-tasks.md): what a task's key must cover, where replies are kept, and what reuse saves.
 - [untangling-shard](untangling-shard.md): the six classes behind `Shard`, and one list of what a checkpoint holds.
 - [untangling-hosts](untangling-hosts.md): the parts of `Coordinator`, `RunHost` and `ShardRunner`, and the orderings between threads that they keep.
 - [requests-as-words](requests-as-words.md): generated stubs that encode a call without allocating.

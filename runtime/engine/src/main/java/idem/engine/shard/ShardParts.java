@@ -22,6 +22,7 @@ import idem.engine.serving.Services;
 import idem.engine.serving.StallFinder;
 import idem.engine.snapshot.Paging;
 import idem.engine.tasks.OwnTask;
+import idem.engine.tasks.Recall;
 import idem.engine.tasks.TaskQueue;
 import idem.engine.trace.Traced;
 import idem.engine.trace.Tracer;
@@ -121,6 +122,9 @@ final class ShardParts {
                 population::taskThrew,
                 world.tuning().queueBytes(),
                 world.tuning().sliceNs());
+        if (world.cache() != null) {
+            tasks.use(new Recall(tasks, world.cache(), program, driver::post, this::failForWrongReply));
+        }
         futures.sightings().beforeHearing(tasks::nameAll);
         services = new Services(population, tasks, results);
         stalls = new StallFinder(index, population, this::passOn);
@@ -153,6 +157,11 @@ final class ShardParts {
 
     private void await(Cell future) {
         services.await(future);
+    }
+
+    private void failForWrongReply(String why) {
+        driver.fail(why, new IllegalStateException(why));
+        throw cancellation;
     }
 
     private void awaitTask(OwnTask task) {
