@@ -18,7 +18,7 @@ Ordering recoveries by generation would have needed no clock for the fourth, but
 
 ## What held
 
-- Three servers and four workers with certificates of their own ran on a grid (`directUpTo=1`). They took a submitter's run, a removal, a handover, a recovery with a silent worker and a revocation. Seven commands beyond a worker's role were refused.
+- Three servers and four workers with certificates of their own ran on a grid (`directUpTo=1`). They took a submitter's run, a removal, a handover, a recovery with a silent worker and a revocation. Eight commands beyond a worker's role were refused.
 - A first start with two voters after the permit's end began once that was renewed. With all disks lost and `--found` left on, nothing began after the permit's end. Before it, only a new client was served.
 - A Python client that stayed open through those losses was refused, and went on after another user's recovery.
 - A local cluster of `505b6631` kept its hold, its release and its rule in the upgrade. It ran under a second user's folder for state and then the first again, and noticed a restore of its whole folder with a reboot.
