@@ -250,6 +250,101 @@ final class HiddenWaits {
         }
     }
 
+    /** The inner callback's return must not lift the doubt that the outer one raised. */
+    @Ends(CANNOT_WAIT)
+    public static final class AfterAnInnerCallback extends Scenario {
+        @Override
+        public Object compute() {
+            return IntStream.of(1)
+                    .map(n -> IntStream.of(n, n)
+                                    .map(m -> waitUnseen(Future.of(m)))
+                                    .sum()
+                            + waitUnseen(echo.echo(n)))
+                    .sum();
+        }
+    }
+
+    @Ends(CANNOT_WAIT)
+    public static final class AfterAnInnerCallbackHasThrown extends Scenario {
+        @Override
+        public Object compute() {
+            return IntStream.of(0)
+                    .map(n -> {
+                        try {
+                            return IntStream.of(n)
+                                    .map(m -> waitUnseen(Future.of(m)) / m)
+                                    .sum();
+                        } catch (ArithmeticException _) {
+                            return waitUnseen(echo.echo(n));
+                        }
+                    })
+                    .sum();
+        }
+    }
+
+    /** The program's own calls are found harmless before they return, which must leave no credit for the JDK's call. */
+    @Ends(CANNOT_WAIT)
+    public static final class AfterDirectCalls extends Scenario {
+        @Override
+        public Object compute() {
+            IntSupplier waiting = () -> waitUnseen(echo.echo(1));
+            IntSupplier twice = () -> waiting.getAsInt() + waiting.getAsInt();
+            return twice.getAsInt() + IntStream.generate(waiting).limit(1).sum();
+        }
+    }
+
+    /** Its method is a callback only because an heir implements the JDK's interface. */
+    static class Ancestor {
+        private final Future<Integer> future;
+
+        Ancestor(Future<Integer> future) {
+            this.future = future;
+        }
+
+        public int getAsInt() {
+            return steps(27) + waitUnseen(future);
+        }
+    }
+
+    static final class Heir extends Ancestor implements IntSupplier {
+        Heir(Future<Integer> future) {
+            super(future);
+        }
+
+        int underTheJdk() {
+            return IntStream.generate(this).limit(1).sum();
+        }
+    }
+
+    @Ends(CANNOT_WAIT)
+    public static final class InAnInheritedCallback extends Scenario {
+        @Override
+        public Object compute() {
+            return new Heir(echo.echo(1)).underTheJdk();
+        }
+    }
+
+    @Ends("result.txt = 112")
+    public static final class LoopInAnInheritedCallback extends Scenario {
+        @Override
+        public Object compute() {
+            return new Heir(Future.of(1)).underTheJdk();
+        }
+    }
+
+    /** Suspensions in a callback that the program called come first, and then inner callbacks that return. */
+    @Ends("result.txt = 238")
+    public static final class LoopAfterOtherCallbacks extends Scenario {
+        @Override
+        public Object compute() {
+            IntSupplier direct = () -> steps(27);
+            return direct.getAsInt()
+                    + IntStream.of(6)
+                            .map(n -> IntStream.of(n, n).map(HiddenWaits::steps).sum() + steps(27))
+                            .sum();
+        }
+    }
+
     /** The reference executor runs a reference's default method under frames of its own, which are no barrier. */
     @Ends("result.txt = 42")
     public static final class InADefaultMethodOfAReference extends Scenario {

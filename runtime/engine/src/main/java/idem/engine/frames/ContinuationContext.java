@@ -44,8 +44,8 @@ public final class ContinuationContext {
 
     private BooleanSupplier yieldTest = NEVER;
 
-    /** Whether a frame that cannot save itself may be on the stack. A stale true costs one needless look. */
-    private boolean inDoubt;
+    /** How many {@link idem.verifier.rewrite.Entrances} may be on the stack. While there are none, every frame can save itself. */
+    private long doubts;
 
     private final Continuation saved = new Continuation(32, 32);
 
@@ -80,7 +80,7 @@ public final class ContinuationContext {
         suspending = false;
         pins = 0;
         yieldTest = NEVER;
-        inDoubt = false;
+        doubts = 0;
         saved.clear();
         outer = null;
         calleeResult = null;
@@ -143,10 +143,10 @@ public final class ContinuationContext {
         if (pins > 0) {
             return false;
         }
-        if (inDoubt) {
-            inDoubt = !StackCheck.allFramesCanSuspend();
+        if (doubts > 0 && StackCheck.allFramesCanSuspend()) {
+            doubts = 0;
         }
-        return !inDoubt;
+        return doubts == 0;
     }
 
     /** Called by a leaf that must wait, which then returns any value. Resuming calls the leaf again. */
@@ -241,17 +241,12 @@ public final class ContinuationContext {
     /** {@return whether the caller must now save its frame and return} */
     public boolean poll() {
         // Without SplitIfBlocks, each inlined method that returns a boolean costs the program's loop another test.
-        return (--fuel <= 0 || nudged) && preempt(false);
-    }
-
-    /** As {@link #poll()}, in a method that the JDK or an initializer may have called. */
-    public boolean pollInDoubt() {
-        return isTestDue() && preempt(true);
+        return (--fuel <= 0 || nudged) && preempt();
     }
 
     /** Polls in a method that cannot save its frame, so that it can still be aborted. */
     public void pollInPlace() {
-        if (isTestDue()) {
+        if (--fuel <= 0 || nudged) {
             var _ = refuelAndAsk();
         }
     }
@@ -261,9 +256,16 @@ public final class ContinuationContext {
         return workspace;
     }
 
-    /** Precedes a leaf in a method that the JDK or an initializer may have called. */
+    /** Begins an initializer, or a method that the JDK may have called. The next attempt to suspend looks at the stack. */
     public void doubt() {
-        inDoubt = true;
+        doubts++;
+    }
+
+    /** Precedes each return of a method that began with {@link #doubt}. */
+    public void endDoubt() {
+        if (doubts > 0) {
+            doubts--;
+        }
     }
 
     public void beginFrame(String method, long header) {
@@ -299,21 +301,17 @@ public final class ContinuationContext {
         return result;
     }
 
-    private boolean preempt(boolean doubtful) {
+    private boolean preempt() {
         if (!refuelAndAsk() || pins > 0) {
             return false;
         }
-        if (doubtful && !StackCheck.allFramesCanSuspend()) {
+        if (!canSuspend()) {
             // The JDK's frame may stay for long, and looking is dear. A quantum of one still means every poll.
             fuel = Math.clamp((quantum - 1L) * REFUSAL_BACKOFF, 1, Integer.MAX_VALUE);
             return false;
         }
         suspending = true;
         return true;
-    }
-
-    private boolean isTestDue() {
-        return --fuel <= 0 || nudged;
     }
 
     private boolean refuelAndAsk() {

@@ -8,13 +8,15 @@ import idem.api.Wiring;
 import idem.verifier.ProgramSource;
 import idem.verifier.code.CodeCheck;
 import idem.verifier.suspension.Suspendable;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
 
 class TaskFunctionsTest {
     public static final class Loops implements Program {
@@ -55,19 +57,26 @@ class TaskFunctionsTest {
     }
 
     @Test
-    void aTaskLooksAtTheStackOnlyInMethodsThatTheJdkMayCallToo() {
+    void onlyAFunctionThatTheJdkMayCallRaisesADoubt() {
         var source = ProgramSource.ofClass(Loops.class);
         var checked = CodeCheck.check(source.entryClass(), source::classFile);
         assertThat(checked.refusals()).isEmpty();
-        var tasks = new ClassNode();
-        new ClassReader(Suspendable.transform(checked.classes()).get(Loops.Tasks.class.getName())).accept(tasks, 0);
 
-        Set<String> inDoubt = new TreeSet<>();
-        tasks.methods.forEach(method -> method.instructions.forEach(instruction -> {
-            if (instruction instanceof MethodInsnNode call && call.name.equals("pollInDoubt")) {
-                inDoubt.add(method.name);
-            }
-        }));
-        assertThat(inDoubt).contains("alsoUnderTheJdk").doesNotContain("onlyATask");
+        List<String> calledInDoubt = new ArrayList<>();
+        for (byte[] bytes : Suspendable.transform(checked.classes()).values()) {
+            var type = new ClassNode();
+            new ClassReader(bytes).accept(type, 0);
+            type.methods.stream()
+                    .map(TaskFunctionsTest::callsOf)
+                    .filter(calls -> calls.contains("doubt"))
+                    .forEach(calledInDoubt::addAll);
+        }
+        assertThat(calledInDoubt).containsOnlyOnce("alsoUnderTheJdk").doesNotContain("onlyATask");
+    }
+
+    private static List<String> callsOf(MethodNode method) {
+        return Stream.of(method.instructions.toArray())
+                .flatMap(at -> at instanceof MethodInsnNode call ? Stream.of(call.name) : Stream.empty())
+                .toList();
     }
 }

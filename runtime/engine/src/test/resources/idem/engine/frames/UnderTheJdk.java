@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Each case reaches {@code work} first under a frame that cannot be saved, and then directly. */
 class UnderTheJdk {
@@ -161,6 +162,48 @@ class UnderTheJdk {
             var shared = new Shared(p);
             forInitializer = p;
             Initialized.value++;
+            work(p);
+            return "done";
+        }
+    }
+
+    static class Ancestor {
+        Probe p;
+
+        public Object get() {
+            work(p);
+            return "";
+        }
+    }
+
+    static class Heir extends Ancestor implements Supplier<Object> {}
+
+    static class InAnInheritedMethod implements Case {
+        public Object run(Probe p) throws Exception {
+            var heir = new Heir();
+            heir.p = p;
+            Objects.requireNonNullElseGet(null, heir);
+            heir.get();
+            return "done";
+        }
+    }
+
+    static class Nested implements Consumer<Object> {
+        Probe p;
+
+        public void accept(Object item) {
+            if (item instanceof List<?> inner) {
+                inner.forEach(this);
+                work(p);
+            }
+        }
+    }
+
+    static class AfterInnerCallbacksHaveReturned implements Case {
+        public Object run(Probe p) throws Exception {
+            var nested = new Nested();
+            nested.p = p;
+            List.of(List.of(1, 2)).forEach(nested);
             work(p);
             return "done";
         }

@@ -22,12 +22,14 @@ import org.objectweb.asm.tree.MethodNode;
 /**
  * Adds the calls of {@link idem.verifier.runtime.Waiting}. It knows nothing of what the JDK does, and relies on two rules
  * of the JVM alone: a call enters a method of the same name and descriptor, and code that was compiled without the
- * program can call it only through a method that one of the program's supertypes declares.
+ * program can call it only through a method that one of the receiver's supertypes declares.
  */
 public final class WaitGuards {
+    /** The {@link #key} of each method that a library can call. A class may inherit one from a class that is no callback. */
     private final Set<String> callbacks = new HashSet<>();
-    private final Map<String, Set<MethodNode>> callers = new HashMap<>();
-    private final Map<MethodNode, List<MethodInsnNode>> waits = new HashMap<>();
+
+    private final Map<String, Set<Method>> callers = new HashMap<>();
+    private final Map<Method, List<MethodInsnNode>> waits = new HashMap<>();
 
     private WaitGuards() {}
 
@@ -35,26 +37,30 @@ public final class WaitGuards {
     public static void addTo(Collection<ClassNode> classes, Hierarchy hierarchy) {
         var guards = new WaitGuards();
         classes.forEach(type -> guards.survey(type, hierarchy));
-        Set<MethodNode> doubtful = new HashSet<>();
+        Set<Method> doubtful = new HashSet<>();
         guards.waits.forEach((method, calls) -> {
-            List<MethodNode> entrances = guards.entrancesTo(method);
+            List<Method> entrances = guards.entrancesTo(method);
             if (!entrances.isEmpty()) {
                 doubtful.addAll(entrances);
-                calls.forEach(call -> method.instructions.insertBefore(call, guard(call)));
+                calls.forEach(call -> method.node().instructions.insertBefore(call, guard(call)));
             }
         });
-        doubtful.forEach(method -> method.instructions.insert(Substitutes.runtime("Waiting", "doubt", "()V")));
+        doubtful.forEach(method -> Entrances.bracket(method.node(), () -> tell("doubt"), () -> tell("endDoubt")));
     }
 
     private void survey(ClassNode type, Hierarchy hierarchy) {
+        List<ClassNode> heritage = hierarchy.supertypes(type.name).stream()
+                .filter(ancestor -> !hierarchy.isPlatform(ancestor.name))
+                .toList();
         for (Method inherited : hierarchy.platformMethods(type)) {
             // Only the check calls the wiring, and it refuses any wait there.
             if (!inherited.owner().name.equals("idem/api/Program")) {
-                callbacks.add(signature(inherited.node()));
+                heritage.forEach(owner -> callbacks.add(key(owner, inherited.node())));
             }
         }
-        for (MethodNode method : type.methods) {
-            for (AbstractInsnNode instruction : method.instructions) {
+        for (MethodNode node : type.methods) {
+            var method = new Method(type, node);
+            for (AbstractInsnNode instruction : node.instructions) {
                 if (instruction instanceof MethodInsnNode call && isWait(call)) {
                     waits.computeIfAbsent(method, _ -> new ArrayList<>()).add(call);
                 } else if (instruction instanceof MethodInsnNode call) {
@@ -66,16 +72,16 @@ public final class WaitGuards {
     }
 
     /** {@return the nearest initializers and callbacks that may lead to a method, which may be that method itself} */
-    private List<MethodNode> entrancesTo(MethodNode waiting) {
-        List<MethodNode> entrances = new ArrayList<>();
-        Set<MethodNode> seen = new HashSet<>(Set.of(waiting));
-        Deque<MethodNode> pending = new ArrayDeque<>(seen);
+    private List<Method> entrancesTo(Method waiting) {
+        List<Method> entrances = new ArrayList<>();
+        Set<Method> seen = new HashSet<>(Set.of(waiting));
+        Deque<Method> pending = new ArrayDeque<>(seen);
         while (!pending.isEmpty()) {
-            MethodNode method = pending.remove();
-            if (method.name.startsWith("<") || callbacks.contains(signature(method))) {
+            Method method = pending.remove();
+            if (method.node().name.startsWith("<") || callbacks.contains(key(method.owner(), method.node()))) {
                 entrances.add(method);
             } else {
-                callers.getOrDefault(signature(method), Set.of()).stream()
+                callers.getOrDefault(signature(method.node()), Set.of()).stream()
                         .filter(seen::add)
                         .forEach(pending::add);
             }
@@ -89,14 +95,23 @@ public final class WaitGuards {
     }
 
     private static InsnList guard(MethodInsnNode wait) {
-        var code = new InsnList();
         if (wait.getOpcode() == Opcodes.INVOKESTATIC) {
-            code.add(Substitutes.runtime("Waiting", "beforeWait", "()V"));
-        } else {
-            code.add(new InsnNode(Opcodes.DUP));
-            code.add(Substitutes.runtime("Waiting", "beforeGet", "(Ljava/lang/Object;)V"));
+            return tell("beforeWait");
         }
+        var code = new InsnList();
+        code.add(new InsnNode(Opcodes.DUP));
+        code.add(Substitutes.runtime("Waiting", "beforeGet", "(Ljava/lang/Object;)V"));
         return code;
+    }
+
+    private static InsnList tell(String method) {
+        var code = new InsnList();
+        code.add(Substitutes.runtime("Waiting", method, "()V"));
+        return code;
+    }
+
+    private static String key(ClassNode owner, MethodNode method) {
+        return owner.name + '.' + signature(method);
     }
 
     private static String signature(MethodNode method) {

@@ -5,7 +5,6 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.LabelNode;
-import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
 
@@ -13,12 +12,12 @@ import org.objectweb.asm.tree.TryCatchBlockNode;
 final class FixedMethod {
     private FixedMethod() {}
 
-    /** Keeps it open to being aborted and its leaves from suspending, and returns whether that changed it. */
+    /** Keeps it open to being aborted, and returns whether that changed it. */
     static boolean guard(ProgramMethod method, Plan plan) {
         InsnList code = method.code.instructions;
         int size = code.size();
         for (AbstractInsnNode at : plan.polls(method)) {
-            InsnList poll = tell("pollInPlace");
+            InsnList poll = Instructions.tell("pollInPlace");
             Loops.Counter counter = plan.counterOf(method, at);
             if (counter != null) {
                 var skip = new LabelNode();
@@ -26,11 +25,6 @@ final class FixedMethod {
                 poll.add(skip);
             }
             code.insertBefore(at, poll);
-        }
-        for (MethodInsnNode call : method.calls) {
-            if (Instructions.isLeaf(call)) {
-                code.insertBefore(call, tell("doubt"));
-            }
         }
         return code.size() != size;
     }
@@ -40,23 +34,16 @@ final class FixedMethod {
         InsnList code = method.instructions;
         for (AbstractInsnNode instruction : code.toArray()) {
             if (Instructions.isReturn(instruction)) {
-                code.insertBefore(instruction, tell("unpin"));
+                code.insertBefore(instruction, Instructions.tell("unpin"));
             }
         }
         var start = new LabelNode();
         var handler = new LabelNode();
         code.insert(start);
-        code.insert(tell("pin"));
+        code.insert(Instructions.tell("pin"));
         code.add(handler);
-        code.add(tell("unpin"));
+        code.add(Instructions.tell("unpin"));
         code.add(new InsnNode(Opcodes.ATHROW));
         method.tryCatchBlocks.add(new TryCatchBlockNode(start, handler, handler, null));
-    }
-
-    private static InsnList tell(String method) {
-        var code = new InsnList();
-        code.add(Instructions.currentContext());
-        code.add(Instructions.onContext(method, "()V"));
-        return code;
     }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.LookupSwitchInsnNode;
@@ -59,6 +60,14 @@ final class Instructions {
 
     static MethodInsnNode onContext(String method, String descriptor) {
         return new MethodInsnNode(Opcodes.INVOKEVIRTUAL, CONTEXT, method, descriptor);
+    }
+
+    /** {@return a call of one of the current context's methods that take and return nothing} */
+    static InsnList tell(String method) {
+        var code = new InsnList();
+        code.add(currentContext());
+        code.add(onContext(method, "()V"));
+        return code;
     }
 
     private static List<LabelNode> cases(List<LabelNode> labels, LabelNode otherwise) {

@@ -30,14 +30,12 @@ final class SiteWriter {
     private final MethodNode method;
     private final AbstractInsnNode[] original;
     private final Slots slots;
-    private final boolean doubtful;
 
     /** @param method a copy that is still as the survey saw it */
-    SiteWriter(MethodNode method, Slots slots, boolean doubtful) {
+    SiteWriter(MethodNode method, Slots slots) {
         this.method = method;
         this.original = method.instructions.toArray();
         this.slots = slots;
-        this.doubtful = doubtful;
     }
 
     /** Writes a site's test and the code that saves it, and returns where a poll or leaf resumes. */
@@ -54,7 +52,7 @@ final class SiteWriter {
                 before.add(site.counter().skipUnlessDue(nextTurn(site, (JumpInsnNode) at, poll, resume)));
             }
             before.add(poll);
-            before.add(test(doubtful ? "pollInDoubt" : "poll", save));
+            before.add(test("poll", save));
         } else {
             method.instructions.insert(at, test("suspending", save));
             int resultSlots = resultOf(site).getSize();
@@ -143,9 +141,6 @@ final class SiteWriter {
     private void keepOperand(InsnList code) {
         code.add(new InsnNode(Opcodes.DUP));
         code.add(new VarInsnNode(Opcodes.ASTORE, slots.leafOperand()));
-        if (doubtful) {
-            code.add(onContext("doubt", "()V"));
-        }
     }
 
     private Type resultOf(Site call) {

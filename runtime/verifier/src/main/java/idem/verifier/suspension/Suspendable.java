@@ -4,6 +4,7 @@ import idem.verifier.classes.ClassFiles;
 import idem.verifier.refusal.Refusal;
 import idem.verifier.refusal.RefusalCode;
 import idem.verifier.refusal.RefusedException;
+import idem.verifier.rewrite.Entrances;
 import idem.verifier.runtime.kernel.ScalarFunctions;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -103,6 +104,7 @@ public final class Suspendable {
     private SortedMap<String, byte[]> rewrite() {
         plan.methods().forEach(method -> method.calls.forEach(Suspendable::useScalarFunctions));
         plan.methods().forEach(this::rewrite);
+        plan.methods().stream().filter(plan::isEntrance).forEach(this::countEntries);
         SortedMap<String, byte[]> result = new TreeMap<>();
         classes.forEach((name, node) -> result.put(name, write(node)));
         return result;
@@ -130,6 +132,12 @@ public final class Suspendable {
             change(method);
             FixedMethod.pin(method.code);
         }
+    }
+
+    /** A resume copy needs no count, since it is the outermost frame. */
+    private void countEntries(ProgramMethod entrance) {
+        change(entrance);
+        Entrances.bracket(entrance.code, () -> Instructions.tell("doubt"), () -> Instructions.tell("endDoubt"));
     }
 
     private void change(ProgramMethod method) {

@@ -24,7 +24,6 @@ final class SuspendableMethod {
     private final Hierarchy hierarchy;
     private final Survey survey;
     private final SiteWriter.Slots slots;
-    private final boolean doubtful;
 
     SuspendableMethod(ProgramMethod method, Plan plan, Hierarchy hierarchy) {
         this.method = method;
@@ -32,7 +31,6 @@ final class SuspendableMethod {
         this.survey = new Survey(method, plan);
         this.slots =
                 new SiteWriter.Slots(Math.max(method.code.maxLocals, Type.getArgumentCount(ResumeCopy.DESCRIPTOR)));
-        this.doubtful = plan.isDoubtful(method);
     }
 
     /** Rewrites the method in its class, and returns the methods that now hold its code. */
@@ -51,7 +49,7 @@ final class SuspendableMethod {
     }
 
     private void writeNormal(List<FrameCode> frames) {
-        var writer = new SiteWriter(method.code, slots, doubtful);
+        var writer = new SiteWriter(method.code, slots);
         frames.forEach(writer::write);
         writer.removeUnsavable(survey);
         var entry = new InsnList();
@@ -61,7 +59,7 @@ final class SuspendableMethod {
     }
 
     private void writeResuming(MethodNode copy, List<FrameCode> frames) {
-        var writer = new SiteWriter(copy, slots, doubtful);
+        var writer = new SiteWriter(copy, slots);
         var loaders = new InsnList();
         var cases = new LabelNode[frames.size()];
         for (FrameCode frame : frames) {
