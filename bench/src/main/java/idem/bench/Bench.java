@@ -147,8 +147,11 @@ public final class Bench implements Callable<Integer> {
         }
         Printout printout = new Printout(report);
         printout.faults(usualWaitSeconds);
-        printout.counters();
+        if (counters) {
+            printout.counters();
+        }
         printout.sickness();
+        printout.stackWalks();
         printout.details();
     }
 

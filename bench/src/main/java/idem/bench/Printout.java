@@ -6,6 +6,7 @@ import idem.bench.history.History;
 import idem.bench.history.Waits;
 import idem.bench.trial.Cost;
 import idem.bench.trial.Report;
+import idem.engine.frames.StackCheck;
 import idem.testkit.simulation.Pace;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
@@ -33,6 +34,13 @@ record Printout(Report report) {
 
     void counters() {
         report.counters().forEach((node, counts) -> line("node %d: %s", node, counts));
+    }
+
+    /** A node that was restarted counts from then. */
+    void stackWalks() {
+        line(
+                "stack walks: %d needless, and %d that found a frame in the way",
+                total(StackCheck.NEEDLESS_WALKS), total(StackCheck.BARRED_WALKS));
     }
 
     /** Prints how fast each sick node really was, which is more than was meant if the harness was itself short of cores. */
@@ -85,6 +93,12 @@ record Printout(Report report) {
 
     static String format(String format, Object... values) {
         return String.format(Locale.ROOT, format, values);
+    }
+
+    private long total(String counter) {
+        return report.counters().values().stream()
+                .mapToLong(counts -> counts.getOrDefault(counter, 0L))
+                .sum();
     }
 
     private double[] secondsOf(Class<? extends Event> kind) {

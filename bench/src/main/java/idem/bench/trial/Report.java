@@ -12,7 +12,7 @@ import java.util.SortedMap;
  *
  * @param seconds from the start of submission, the check included, to the last saved result
  * @param status the last that the cluster gave
- * @param counters the last that each node gave while the run was going, by its number, if they were asked for
+ * @param counters the last that each node gave, by its number; those of the run itself only if they were asked for as it went
  * @param sick the nodes that were sick at some time
  */
 public record Report(

@@ -31,7 +31,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
  * @param links what the nodes were started with
  * @param folder for the submitters' logs and results
  * @param patience how long a run may go without saving a result before it counts as stuck
- * @param counting whether to ask the nodes for their counters as the run goes
+ * @param counting whether to ask the nodes for their counters as the run goes, and not only after it
  */
 public record Trial(LocalCluster cluster, Faults links, Path folder, Duration patience, boolean counting) {
     private static final Duration WATCH = Duration.ofMillis(500);
@@ -80,6 +80,7 @@ public record Trial(LocalCluster cluster, Faults links, Path folder, Duration pa
                     history.add(submitter.awaitExit());
                 }
                 audit(run, earlierRuns, history);
+                count(second, run, counters);
                 return new Report(history, submitter.seconds(), cost, status, counters, sick.suffered());
             }
         }
