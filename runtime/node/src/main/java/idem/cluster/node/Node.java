@@ -42,6 +42,7 @@ import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.LinkListener;
 import idem.cluster.transport.Transport;
+import idem.engine.frames.StackCheck;
 import idem.engine.host.HostSettings;
 import idem.engine.host.RunHost;
 import idem.engine.host.UncommittedBudget;
@@ -342,6 +343,7 @@ public final class Node implements AutoCloseable {
     private Map<String, Long> counters(long run) {
         Map<String, Long> counters = new TreeMap<>(transport.counters());
         counters.putAll(input.counters());
+        counters.putAll(StackCheck.counters());
         member.hosts().ifPresent(hosts -> counters.putAll(hosts.counters(run)));
         return counters;
     }
