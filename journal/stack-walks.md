@@ -32,7 +32,11 @@ We did not time `million`, whose profile had only 2 to 5 ns a request in walks.
 ## Keeping it so
 
 A node counts its walks, and `bench/run` prints the sums. A *needless* walk finds nothing in the way. A *barred* one stops a forbidden wait, or puts off a pre-emption that fell inside a real callback, and then
-rests for 16 quanta. `StackWalksTest` suspends the bundled programs and three programs of parallel collections at every poll, and allows no needless walk. It leaves out `tangle` and `braid`, whose random programs are no benchmarks of this.
+rests for 16 quanta. `StackWalksTest` suspends the bundled programs and three programs of parallel collections at every poll, and allows no needless walk.
+Before the change, its tiny `catloss` made 2,511, `oasis` 88, and the collections from 1,682 to 15,434, since an `Fn`'s `apply` has the name of a `Function`'s.
+
+We also weakened the code on purpose, so that a return cleared the count and an inherited method was no callback. The new cases of `HiddenWaits` and `UnderTheJdk` caught both. At first the corpus's loops did not:
+their `int` counter had made them counted loops, which hardly poll, so its older cases of pre-emption under a callback had proved little too. They now count with a `long`.
 
 ## What is left
 

@@ -181,11 +181,12 @@ final class HiddenWaits {
 
     /** Counts Collatz steps, in a loop that the engine would like to pre-empt. */
     static int steps(long from) {
-        int steps = 0;
+        // With an int, it would be a counted loop, which polls in few of its turns.
+        long steps = 0;
         for (long n = from; n != 1; steps++) {
             n = n % 2 == 0 ? n / 2 : 3 * n + 1;
         }
-        return steps;
+        return (int) steps;
     }
 
     @Ends("result.txt = 8")

@@ -7,7 +7,6 @@ import idem.api.Program;
 import idem.api.Wiring;
 import idem.corpus.Scenario;
 import idem.engine.frames.StackCheck;
-import idem.engine.shard.Tuning;
 import idem.examples.auction.Auction;
 import idem.examples.rollup.Rollup;
 import idem.examples.turnover.Turnover;
@@ -102,11 +101,12 @@ class StackWalksTest {
     }
 
     static int steps(long from) {
-        int steps = 0;
+        // With an int, it would be a counted loop, which polls in few of its turns.
+        long steps = 0;
         for (long n = from; n != 1; steps++) {
             n = n % 2 == 0 ? n / 2 : 3 * n + 1;
         }
-        return steps;
+        return (int) steps;
     }
 
     static Stream<Workload> bundled() {
@@ -118,6 +118,8 @@ class StackWalksTest {
                         Workload.sized(Arbiter.class, "rounds=40"),
                         Workload.sized(Rally.class, "rounds=40"),
                         Workload.sized(Ring.class, "rounds=40"),
+                        Workload.tangle(1),
+                        Workload.braid(1),
                         new Workload(Rollup.class, new FolderInput(Path.of("src/test/inputs/rollup")), "")));
     }
 
@@ -142,15 +144,16 @@ class StackWalksTest {
 
     @Test
     void aCallbackThatTheProgramCallsItselfCostsOneWalkForEachCall() {
-        assertThat(needlessWalks(Workload.sized(CallsItsOwnCallback.class))).isOne();
+        assertThat(needlessWalks(Workload.sized(CallsItsOwnCallback.class)))
+                .as("the run's, and its replay's")
+                .isEqualTo(2);
     }
 
     private static long needlessWalks(Workload workload) {
         long before = needlessWalks();
-        var everyPoll = Conditions.calm(3, 3, new Tuning(0, 1, 1 << 20, false));
         Subject subject = workload.subject();
         assertThat(subject.outcome().requests()).isPositive();
-        assertThat(Simulation.run(subject, everyPoll, 1).violations()).isEmpty();
+        assertThat(Simulation.runWithRoundTrips(subject).violations()).isEmpty();
         return needlessWalks() - before;
     }
 

@@ -50,7 +50,7 @@ public final class WaitGuards {
 
     private void survey(ClassNode type, Hierarchy hierarchy) {
         List<ClassNode> heritage = hierarchy.supertypes(type.name).stream()
-                .filter(ancestor -> !hierarchy.isPlatform(ancestor.name))
+                .filter(ancestor -> !Hierarchy.isPlatform(ancestor.name))
                 .toList();
         for (Method inherited : hierarchy.platformMethods(type)) {
             // Only the check calls the wiring, and it refuses any wait there.
