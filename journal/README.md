@@ -43,6 +43,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [locating-a-difference](locating-a-difference.md): naming the object and request at which two runs part.
 
 ## The engine
+- [remembered-tasks](remembered-tasks.md): what a task's key must cover, where replies are kept, and what reuse saves.
 - [untangling-shard](untangling-shard.md): the six classes behind `Shard`, and one list of what a checkpoint holds.
 - [untangling-hosts](untangling-hosts.md): the parts of `Coordinator`, `RunHost` and `ShardRunner`, and the orderings between threads that they keep.
 - [requests-as-words](requests-as-words.md): generated stubs that encode a call without allocating.
@@ -189,6 +190,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [kernels-that-do-not-pay](kernels-that-do-not-pay.md): how kernels count the work that they waste, and where 34 ordinary models stand against stock Java.
 - [faults-on-real-processes](faults-on-real-processes.md): the harness that times a run and breaks its nodes.
 - [review-of-wrong-answers](review-of-wrong-answers.md): what an independent review tried against the fixes of wrong answers and losses, and its verdict on the changed tests.
+- [review-of-collections-and-wasted-work](review-of-collections-and-wasted-work.md): what an independent review tried against parallel collections, and against kernels that count their waste.
 - [exceeding-the-roles](exceeding-the-roles.md): what an independent review got each role to do.
 - [review-of-upgrades-and-shared-tasks](review-of-upgrades-and-shared-tasks.md): what an independent review staged, and its verdict on the changed tests.
 - [auditing-the-promises](auditing-the-promises.md): the independent audit's design, and its review of changed tests.
