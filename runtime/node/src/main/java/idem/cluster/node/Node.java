@@ -43,6 +43,7 @@ import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.LinkListener;
 import idem.cluster.transport.Transport;
+import idem.engine.frames.StackCheck;
 import idem.engine.host.HostSettings;
 import idem.engine.host.RunHost;
 import idem.engine.host.UncommittedBudget;
@@ -354,6 +355,7 @@ public final class Node implements AutoCloseable {
     private Map<String, Long> counters(long run) {
         Map<String, Long> counters = new TreeMap<>(transport.counters());
         counters.putAll(input.counters());
+        counters.putAll(StackCheck.counters());
         counters.putAll(remembered.counters(run));
         member.hosts().ifPresent(hosts -> counters.putAll(hosts.counters(run)));
         return counters;
