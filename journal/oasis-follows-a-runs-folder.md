@@ -7,7 +7,7 @@ The guards looked for `oasislmf.json` and the model's settings, and a run's fold
 
 | option | Oasis | `oasis` before | now, in a run's folder |
 | --- | --- | --- | --- |
-| samples | the model's default, or an error | 0 | taken; an error in any folder if nothing gives it |
+| samples | the model's default, or an error | 0 | taken, or asked for; see [the review](review-of-values-tables-and-s3.md) for other folders |
 | rule for perils | 0 | 1 | taken, or asked for |
 | generator, folding, the two other rules | 2, off, 2 and 3 | the same, whatever the run had used | taken, or asked for |
 | threshold | 0 | the same | taken |

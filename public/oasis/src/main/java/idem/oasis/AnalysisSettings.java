@@ -57,6 +57,11 @@ record AnalysisSettings(String file, Map<String, String> variants, List<Request>
         return new AnalysisSettings(file, variants, requests);
     }
 
+    /** {@return whether a table is wanted for what only samples give, unlike the moments and the average loss} */
+    boolean needsSamples() {
+        return requests.stream().anyMatch(request -> request.wants("[ep]lt_(sample|quantile)|(ps)?ept_.*"));
+    }
+
     /** {@return the name of the model's table of this kind that is to be used} */
     String variantOf(String table) {
         return table + variants.getOrDefault(table, "");

@@ -3,6 +3,7 @@ package idem.oasis;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import idem.api.InvalidInputException;
+import idem.oasis.tables.Folder;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -10,7 +11,7 @@ import java.util.regex.Pattern;
 
 /** The shell script in which Oasis ran its kernel. Its command lines are the only record of most of a run's options. */
 final class KernelScript {
-    static final String NAMES = "run_(kernel|ktools)\\.sh|(\\d+\\.)?run_analysis\\.sh";
+    private static final String NAMES = "run_(kernel|ktools)\\.sh|(\\d+\\.)?run_analysis\\.sh";
 
     private static final String REMEDY = "; remove this file to go without";
     private static final Pattern OPTION = Pattern.compile("(?<=\\s)(--[\\w-]+|-[a-zA-Z])[=\\s]*+([^-\\s]\\S*)?");
@@ -39,12 +40,26 @@ final class KernelScript {
         this.shown = shown;
     }
 
+    /** A user's own script may be called {@code run_analysis.sh} too, but has none of the kernel's pipes. */
+    static boolean isOne(String file, Folder folder) {
+        return file.matches("(?i)" + NAMES)
+                && (!file.equalsIgnoreCase("run_analysis.sh")
+                        || new String(folder.bytes(file), UTF_8).matches("(?s).*(fifo|gulmc).*"));
+    }
+
     /** Notes the options that a script shows, and refuses one that computed what this program does not. */
     static void read(String file, byte[] content, ShownOptions shown) {
         KernelScript script = new KernelScript(file, shown);
-        for (String text : new String(content, UTF_8).lines().toList()) {
+        String begun = "";
+        for (String text : (new String(content, UTF_8) + "\n\n").lines().toList()) {
             script.line++;
-            for (String command : text.replaceFirst("(^|\\s)#.*", "").split("[|()&;]", -1)) {
+            String commands = begun + text.replaceFirst("(^|\\s)#.*", "");
+            if (commands.endsWith("\\")) {
+                begun = commands.substring(0, commands.length() - 1);
+                continue;
+            }
+            begun = "";
+            for (String command : commands.split("[|()&;]", -1)) {
                 script.readCommand(command.strip());
             }
         }

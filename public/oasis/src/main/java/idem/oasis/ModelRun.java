@@ -74,7 +74,7 @@ final class ModelRun {
         if (!streamed && !folder.hasFile(ShownOptions.APPLIED_SETTINGS)) {
             OtherSettings.refuseDefaults(folder, wiring.input().files(), analysis, options.has(Options.SAMPLES));
         }
-        if (!options.has(Options.SAMPLES) && (!streamed || isOfARun)) {
+        if (!options.has(Options.SAMPLES) && (settings.needsSamples() || isOfARun)) {
             throw new InvalidInputException(
                     file,
                     "does not say how many samples to draw; set number_of_samples there, or give --set samples=N");

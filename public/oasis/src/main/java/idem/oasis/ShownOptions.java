@@ -13,8 +13,8 @@ final class ShownOptions {
     /** Where Oasis stores the analysis settings, once it has added the model's defaults. */
     static final String APPLIED_SETTINGS = "output/analysis_settings.json";
 
-    private static final String OF_A_RUN = KernelScript.NAMES
-            + "|output/analysis_settings\\.json|log/(.*/)?(stderror\\.err|(gulmc|evepy|fmpy)_.*\\.log)";
+    private static final String OF_A_RUN =
+            "output/analysis_settings\\.json|log/(.*/)?(stderror\\.err|(gulmc|evepy|fmpy)_.*\\.log)";
 
     /** A value, and the file that shows it. */
     record Shown(double value, String file) {}
@@ -28,11 +28,11 @@ final class ShownOptions {
     /** Reads what a run of Oasis's has left in a folder, if anything. */
     ShownOptions(Folder folder, List<String> files) {
         for (String file : files) {
-            if (file.matches("(?i)" + OF_A_RUN)) {
+            if (KernelScript.isOne(file, folder)) {
                 ofARun.add(file);
-            }
-            if (file.matches("(?i)" + KernelScript.NAMES)) {
                 KernelScript.read(file, folder.bytes(file), this);
+            } else if (file.matches("(?i)" + OF_A_RUN)) {
+                ofARun.add(file);
             }
         }
         addAnalysis(APPLIED_SETTINGS, JsonObject.read(folder, APPLIED_SETTINGS));

@@ -86,6 +86,33 @@ class RunFolderTest {
     }
 
     @Test
+    void exceptWhereOasisHasNotRunAndNoTableNeedsSamples() throws Exception {
+        folder.text(GIVEN, "{" + REQUESTS.replace("elt_sample\": true, \"", "").replace("elt_sample", "elt_moment"));
+        assertThat(folder.run().rows("gul_S1_melt")).matches("1,1,1,\\S+");
+        assertThat(folder.printed()).contains("samples is 0, by default");
+
+        folder.text("log/stderror.err", "");
+        folder.assertRefused(GIVEN + ": does not say how many samples to draw");
+    }
+
+    @Test
+    void aUsersOwnScriptIsNoSignOfARun() throws Exception {
+        folder.table("settings", "key,value samples,2");
+        OasisFolder.Results without = folder.run();
+        folder.text("run_analysis.sh", "idem run oasis --input . --out ../results");
+        assertThat(folder.run().files()).containsExactlyInAnyOrderEntriesOf(without.files());
+
+        folder.text("run_analysis.sh", "( supplier_gulcalc -e 1 2 > fifo/gul_P1 ) &");
+        folder.assertRefused("run_analysis.sh: does not run gulmc");
+    }
+
+    @Test
+    void aCommandMayGoOnInTheNextLine() throws Exception {
+        ran("--random-generator=2 -S4 -L0 -a0 \\\n --effective-damageability", "fmpy -a2");
+        assertThat(folder.printed()).contains("effective_damageability is 1, from run_kernel.sh");
+    }
+
+    @Test
     void theAppliedSettingsGiveTheModelsDefaults() throws Exception {
         folder.table("static/footprint_calm", "event_id,areaperil_id,intensity_bin_id,probability 1,2,1,1");
         folder.text(
