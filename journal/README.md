@@ -43,6 +43,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [locating-a-difference](locating-a-difference.md): naming the object and request at which two runs part.
 
 ## The engine
+- [remembered-tasks](remembered-tasks.md): what a task's key must cover, where replies are kept, and what reuse saves.
 - [untangling-shard](untangling-shard.md): the six classes behind `Shard`, and one list of what a checkpoint holds.
 - [untangling-hosts](untangling-hosts.md): the parts of `Coordinator`, `RunHost` and `ShardRunner`, and the orderings between threads that they keep.
 - [requests-as-words](requests-as-words.md): generated stubs that encode a call without allocating.
@@ -104,6 +105,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [deleting-runs](deleting-runs.md): tombstones that are exact and do not grow, and a retention rule that trusts no date.
 - [roles](roles.md): who may send what, and why revocations and the log of changes stay out of the ledger.
 - [restores-and-fences](restores-and-fences.md): why a recovery must fence the old group, suspends deletions, and takes holds and cancels from the witness.
+- [review-of-restores-and-fences](review-of-restores-and-fences.md): five gaps that an independent review found in those guards, and what held.
 - [workers-certificates](workers-certificates.md): six ways round a role for workers, and what a worker's key can still do.
 - [clients-remember](clients-remember.md): how a client notices that a whole cluster has gone back, and how a recovery tells it to go on.
 - [founding-permit](founding-permit.md): why `--found` counts for an hour.
@@ -189,6 +191,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [kernels-that-do-not-pay](kernels-that-do-not-pay.md): how kernels count the work that they waste, and where 34 ordinary models stand against stock Java.
 - [faults-on-real-processes](faults-on-real-processes.md): the harness that times a run and breaks its nodes.
 - [review-of-wrong-answers](review-of-wrong-answers.md): what an independent review tried against the fixes of wrong answers and losses, and its verdict on the changed tests.
+- [review-of-collections-and-wasted-work](review-of-collections-and-wasted-work.md): what an independent review tried against parallel collections, and against kernels that count their waste.
 - [exceeding-the-roles](exceeding-the-roles.md): what an independent review got each role to do.
 - [review-of-upgrades-and-shared-tasks](review-of-upgrades-and-shared-tasks.md): what an independent review staged, and its verdict on the changed tests.
 - [auditing-the-promises](auditing-the-promises.md): the independent audit's design, and its review of changed tests.

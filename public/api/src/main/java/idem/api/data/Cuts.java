@@ -11,13 +11,18 @@ final class Cuts {
     /** A task's rows on each side. */
     record Cut(int from, int to, int rightFrom, int rightTo) {}
 
+    /** The most rows that a task has as a rule, and the length of a join's segments. */
+    static final int MANY_ROWS = 1 << 16;
+
     private static final int FEW_KEYS = 8;
     private static final int MOST_HALVINGS_IN_ORDER = 3;
-    private static final int MANY_ROWS = 1 << 16;
     private static final int BYTES_PER_ROW = 64;
 
     /** Tasks are made small, to be shared out and remembered, until a stage's tasks copy this much beside their rows. */
     private static final long STAGE_BYTES = 2L << 30;
+
+    /** The work on whole groups is what is most often long, and so worth remembering in small parts. */
+    private static final int MORE_COPIES_FOR_GROUPS = 8;
 
     /** Starting a task takes as long as copying this much. */
     private static final long TASK_BYTES = 1 << 17;
@@ -41,12 +46,15 @@ final class Cuts {
      * @param copiedBytes what each task is given and returns, whatever its rows
      */
     static List<Cut> of(Shape stage, Rows left, Rows right, long copiedBytes) {
-        long tasks = STAGE_BYTES / (TASK_BYTES + copiedBytes) / stage.blocks();
+        long tasks = STAGE_BYTES
+                / (TASK_BYTES + (stage.head() == Head.GROUP ? copiedBytes / MORE_COPIES_FOR_GROUPS : copiedBytes))
+                / stage.blocks();
         int halvings = Long.SIZE - 1 - Long.numberOfLeadingZeros(Math.max(1, tasks));
         var cuts = new Cuts(stage.head(), left, right, copiedBytes);
         var all = new Cut(0, left.count(), 0, right.count());
         if (stage.head().isHashed()) {
-            cuts.halve(all, stage.shift() - 1, halvings);
+            // A bucket of many segments has tasks enough.
+            cuts.halve(all, stage.shift() - 1, stage.head().isJoin() && left.count() >= MANY_ROWS ? 0 : halvings);
         } else {
             int parts = stage.head().isSort() ? 1 : 1 << Math.min(halvings, MOST_HALVINGS_IN_ORDER);
             cuts.chop(all, Math.ceilDiv(left.count(), parts));
@@ -62,8 +70,8 @@ final class Cuts {
             int place = Math.min(
                     at < cut.to ? left.places()[at] : Integer.MAX_VALUE,
                     rightAt < cut.rightTo ? right.places()[rightAt] : Integer.MAX_VALUE);
-            int end = after(left, at, cut.to, place);
-            int rightEnd = after(right, rightAt, cut.rightTo, place);
+            int end = left.after(at, cut.to, place);
+            int rightEnd = right.after(rightAt, cut.rightTo, place);
             pairs += head.isJoin() ? (long) (end - at) * (rightEnd - rightAt) : 0;
             lowest = keys == 0 ? place : lowest;
             at = end;
@@ -73,8 +81,8 @@ final class Cuts {
         boolean isLarge = Math.max(pairs, (long) cut.to - cut.from + rights) > manyRows;
         if (keys > 1 && (isLarge || (keys > FEW_KEYS && halvings > 0))) {
             int lastOfLowerHalf = (lowest & -(2 << bit)) | ((1 << bit) - 1);
-            int middle = after(left, cut.from, cut.to, lastOfLowerHalf);
-            int rightMiddle = after(right, cut.rightFrom, cut.rightTo, lastOfLowerHalf);
+            int middle = left.after(cut.from, cut.to, lastOfLowerHalf);
+            int rightMiddle = right.after(cut.rightFrom, cut.rightTo, lastOfLowerHalf);
             halve(new Cut(cut.from, middle, cut.rightFrom, rightMiddle), bit - 1, halvings - 1);
             halve(new Cut(middle, cut.to, rightMiddle, cut.rightTo), bit - 1, halvings - 1);
         } else if (head.isJoin()) {
@@ -89,15 +97,5 @@ final class Cuts {
         for (int from = cut.from; from < cut.to; from += rows) {
             cuts.add(new Cut(from, Math.min(cut.to, from + rows), cut.rightFrom, cut.rightTo));
         }
-    }
-
-    /** Returns the first row from {@code from} on whose place is above {@code place}, or {@code to}. */
-    private static int after(Rows rows, int from, int to, int place) {
-        int[] places = rows.places();
-        int at = from;
-        while (at < to && places[at] <= place) {
-            at++;
-        }
-        return at;
     }
 }

@@ -3,7 +3,6 @@ package idem.examples.rollup;
 import idem.api.Column;
 import idem.api.Future;
 import idem.api.InputFile;
-import idem.api.InvalidInputException;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Split;
@@ -15,7 +14,6 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -25,9 +23,6 @@ import java.util.TreeMap;
  */
 public final class Rollup implements Program {
     private static final String RESULT = "totals.parquet";
-
-    /** Checksums, and what Spark, Hadoop and Dask leave among the parts. Any other file may hold claims, and so is read or refused. */
-    private static final String NO_TABLE = ".*/((?i:SHA256SUMS(\\.txt)?)|_SUCCESS|_(common_)?metadata|\\.[^/]+\\.crc)";
 
     public record Key(String region, int year) {}
 
@@ -57,14 +52,8 @@ public final class Rollup implements Program {
         }
         Report report = wiring.create("report", Report.class, new ParquetReport(wiring.publisher(RESULT)));
 
-        List<String> names = wiring.input().files().stream()
-                .filter(name -> name.startsWith("claims") && !name.matches(NO_TABLE))
-                .toList();
-        if (names.isEmpty()) {
-            throw new InvalidInputException("claims.parquet", "no such file in the input");
-        }
         int next = 0;
-        for (String name : names) {
+        for (String name : Table.files(wiring.input(), "claims*")) {
             InputFile file = wiring.input().file(name);
             for (Split split :
                     Table.splits(file, 1024L * sizes.get("split_kib", 1, 16_384), "region", "date", "loss")) {

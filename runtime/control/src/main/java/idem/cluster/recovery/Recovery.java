@@ -86,6 +86,9 @@ public final class Recovery implements AutoCloseable {
     /** Whether the group, though it may work, is known to lack changes that other voters may have gone on from. */
     private boolean lossIsKnown;
 
+    /** When the latest recovery that the caller has seen ended. That may be ahead of the next leader's clock. */
+    private long seenRecoveryAtMs;
+
     private @Nullable Leader workingLeader;
 
     /** Whether the group will work once it has been told to go on from older data folders. */
@@ -228,17 +231,27 @@ public final class Recovery implements AutoCloseable {
         destroyed.addAll(servers);
     }
 
+    /** Takes the cluster's witness, and compares the group with it as with {@link #compareWith the caller}. */
     public void consult(RecoveryWitness outside) {
         witness = outside;
+        if (mayHaveALaterGroup()) {
+            lossIsKnown = witness.hasSeenMoreThan(() -> status(survivors.nodes()));
+        }
     }
 
     /** Takes the states that the caller has seen. A group that lacks one may work, while later voters of it serve elsewhere. */
     public void compareWith(List<LedgerPosition> seen) throws InterruptedException {
-        if (!givesUpAHistory() && !seen.isEmpty() && !survivors.silentServers().isEmpty()) {
+        seenRecoveryAtMs =
+                seen.stream().mapToLong(LedgerPosition::recoveredAtMs).max().orElse(0);
+        if (!seen.isEmpty() && mayHaveALaterGroup()) {
             lossIsKnown = poll(TIMEOUT, () -> status(survivors.nodes()))
                     .filter(now -> seen.stream().allMatch(state -> state.isReachedBy(now.lineage(), now.version())))
                     .isEmpty();
         }
+    }
+
+    private boolean mayHaveALaterGroup() {
+        return !givesUpAHistory() && !survivors.silentServers().isEmpty();
     }
 
     /** Fails if the old group may be running where the recovery can't stop it. It changes nothing. */
@@ -394,7 +407,10 @@ public final class Recovery implements AutoCloseable {
 
             announceDisputed(nodes, found.nodes(), run);
         }
-        commit(nodes, new Request.EndRecovery());
+        commit(
+                nodes,
+                new Request.EndRecovery(
+                        Math.max(seenRecoveryAtMs, Math.max(survivors.recoveredAtMs(), found.recoveredAtMs()))));
         // This comes before the listings, so that a run which stops meanwhile is listed with its end.
         Predicate<FoundRun> goesOn =
                 isRunningIn(poll(PATIENCE, () -> status(nodes)).orElseThrow(() -> unanswered()));

@@ -7,6 +7,7 @@ import idem.api.spi.Misuse;
 import idem.api.spi.NamedFuture;
 import idem.api.spi.Ready;
 import idem.api.spi.TableValues;
+import idem.engine.frames.ContinuationContext;
 import idem.verifier.outcome.Route;
 import idem.verifier.runtime.KeyOrder;
 import idem.verifier.runtime.StableMap;
@@ -103,6 +104,22 @@ public final class Values {
         write(value, out, 0);
     }
 
+    /** Implements {@link idem.api.spi.Activity#copy}. */
+    public @Nullable Object copy(@Nullable Object value) {
+        ContinuationContext context = ContinuationContext.current();
+        context.pin();
+        try {
+            WordList words = new WordList();
+            write(value, words);
+            if (!words.futures().isEmpty()) {
+                throw Misuse.futureForTask();
+            }
+            return read(new PlainReader(words.take(), 0));
+        } finally {
+            context.unpin();
+        }
+    }
+
     /** Does what {@link #write} does, and is small enough to be inlined where a named future is likely. */
     public void writeFuture(@Nullable Object future, WordWriter out) {
         if (future instanceof NamedFuture<?> named) {
@@ -150,6 +167,11 @@ public final class Values {
 
     static boolean isSetOrMap(int tag) {
         return tag == SET || tag == MAP || tag == ORDERED_SET || tag == ORDERED_MAP;
+    }
+
+    /** Says whether a value holds no other, and names no class. */
+    static boolean isPlain(int tag) {
+        return (tag >= NULL && tag <= BIG_DECIMAL) || isPrimitiveArray(tag) || (tag >= LOCAL_DATE && tag <= UNIQUE_ID);
     }
 
     static boolean isPrimitiveArray(int tag) {
@@ -347,7 +369,7 @@ public final class Values {
                 .type();
     }
 
-    private ValueClass readClass(WordReader in) {
+    ValueClass readClass(WordReader in) {
         long hash = in.getLong();
         int slot = (int) hash & (RECENT_CLASSES - 1);
         ValueClass known = recentByHash[slot];

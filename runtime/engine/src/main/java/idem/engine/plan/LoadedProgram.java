@@ -6,6 +6,7 @@ import idem.engine.calls.Values;
 import idem.engine.frames.ContinuationContext;
 import idem.engine.frames.ResumePoints;
 import idem.engine.ports.BlobRef;
+import idem.engine.reuse.ProgramCode;
 import idem.engine.trace.Naming;
 import idem.verifier.heap.StaticObjects;
 import idem.verifier.logs.LogMessage;
@@ -31,6 +32,7 @@ public final class LoadedProgram implements Naming {
     private final GraphRules rules;
     private final Consumer<LogMessage> log;
     private final InputReader input;
+    private final Map<String, List<BlobRef>> inputChunks;
     private final boolean isAudited;
 
     /** The hash of each wired object's name above its id, sorted. Few runs ever need it. */
@@ -67,6 +69,7 @@ public final class LoadedProgram implements Naming {
         lastPack = plan.lastPack();
         rules = new GraphRules(plan);
         isAudited = plan.isAudited();
+        inputChunks = plan.input();
         input = openInput.apply(plan.input());
     }
 
@@ -158,6 +161,15 @@ public final class LoadedProgram implements Naming {
 
     public InputReader input() {
         return input;
+    }
+
+    /** Returns {@link Plan#input}. */
+    public Map<String, List<BlobRef>> inputChunks() {
+        return inputChunks;
+    }
+
+    public ProgramCode code() {
+        return classes.code;
     }
 
     /** Keeps its classes from later runs. After an error, the JVM may remember for good that it failed to link one. */

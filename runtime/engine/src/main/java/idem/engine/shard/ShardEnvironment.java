@@ -8,13 +8,15 @@ import idem.engine.links.WriteCoalescer;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
+import idem.engine.reuse.TaskCache;
 import idem.engine.tasks.TaskRunner;
 import idem.engine.tasks.TaskSource;
 import idem.engine.trace.NodeTrace;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** All that a shard is handed. It touches nothing else, so a simulator can stand in for the world. */
+/** All that a shard is handed. It touches nothing else, so a simulator can stand in for the world. It has a cache if the run remembers or reuses tasks. */
 public record ShardEnvironment(
         LoadedProgram program,
         Network network,
@@ -26,7 +28,8 @@ public record ShardEnvironment(
         Pages pages,
         NodeTrace trace,
         LongSupplier nanoClock,
-        Tuning tuning) {
+        Tuning tuning,
+        @Nullable TaskCache cache) {
 
     public TaskRunner newTaskRunner(TaskSource tasks, BooleanSupplier sliceOver) {
         return new TaskRunner(
