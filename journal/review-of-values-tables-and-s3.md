@@ -7,7 +7,7 @@ Each fix has a test.
 
 | fault | how it showed | now |
 | --- | --- | --- |
-| A tree behind `unmodifiableSequencedSet` arrived as a hash table, and so did the `keySet()` of `unmodifiableSortedMap(tree).reversed()`. | A case-insensitive set missed its keys. The JDK's class for the first does not extend its unmodifiable set, and the second is an anonymous class. | Both keep the comparator. The other classes of sets and maps in `java.util` were listed, and none that a program can send is left. |
+| A tree behind `unmodifiableSequencedSet` arrived as a hash table, and so did the `keySet()` of `unmodifiableSortedMap(tree).reversed()`. | A case-insensitive set missed its keys. The JDK's class for the first does not extend its unmodifiable set, and the second is an anonymous class. | Both keep the comparator. `KeyOrderTest` now lists every set and map in `java.util`, and fails for one that is neither known nor excused. |
 | A `SequencedSet` in access order arrived as a plain `Set`. | A cast failed. | It stays sequenced. |
 | `--input s3://` trusted the listing. | With a size that lagged behind the object, a CSV file was cut short, and the exit code was 0. Listing twice can't tell, since both listings lag. | Each read is compared with the listed size and version. |
 | A server's message was printed as it came. | A mock quoted the access key and the session token. | Both are replaced by their variables' names. |

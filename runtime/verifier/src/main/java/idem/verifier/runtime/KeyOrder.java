@@ -107,6 +107,13 @@ public final class KeyOrder {
         return of(table, true);
     }
 
+    /** Says whether a class of the JDK's is asked for its order, rather than taken for a hash table in insertion order. */
+    static boolean knows(Class<?> type) {
+        return VIEW_OF_CLASS.get(type).isPresent()
+                || Stream.of(SortedMap.class, SortedSet.class, EnumMap.class, EnumSet.class)
+                        .anyMatch(kind -> kind.isAssignableFrom(type));
+    }
+
     /** {@code takesKeys} says whether a key can be added through the views that have led here. */
     private static List<?> of(Object table, boolean takesKeys) {
         if (table instanceof Identified && (takesKeys || HAS_OWN_LOOKUPS.get(table.getClass()))) {
@@ -137,6 +144,7 @@ public final class KeyOrder {
             }
             case SortedMap<?, ?> map -> sorted(map.comparator());
             case SortedSet<?> set -> sorted(set.comparator());
+            // KeyOrderTest lists the classes of the JDK that get here.
             default -> List.of();
         };
     }
