@@ -23,6 +23,8 @@ Ordering recoveries by generation would have needed no clock for the fourth, but
 - A Python client that stayed open through those losses was refused, and went on after another user's recovery.
 - A local cluster of `505b6631` kept its hold, its release and its rule in the upgrade. It ran under a second user's folder for state and then the first again, and noticed a restore of its whole folder with a reboot.
   After the upgrade was called off and made again, its client refused until a recovery, which the manual now says.
+- With the fixes, the audits `interrupted_recovery` and `recovered_apart` broke no promise, with one seed each. A first try of the second broke D7, since it lacked the `--own-folders` that `all` gives it.
+  The recovered nodes then wrote their generation into the folder from which the other side's client was made, and that client was rightly turned away.
 
 The Java client, which shares the Python client's process, and the Helm chart were not tried.
 
