@@ -32,6 +32,12 @@ class AmbiguousCsvTest {
         assertReadOrRefused("zone;value\nnorth;250.000\nsouth;4.10\n", "250.000", 250_000);
     }
 
+    @Test
+    @OpenBug(name = "csv-decimal-comma-shows-late", symptom = "the amount")
+    void soIsOneBetweenCommasIfOnlyALateRowShowsADecimalComma() {
+        assertReadOrRefused("rate,value\n" + "12,250.000\n".repeat(1_000) + "\"12,5\",250.000\n", "250.000", 250_000);
+    }
+
     /** Its spreadsheet writes decimal commas, and quotes them. */
     @Test
     void soIsOneWithThreeDecimalsBetweenCommasBesideAColumnOfCodes() {
