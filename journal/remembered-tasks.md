@@ -31,6 +31,9 @@ Each of these has an edit in `ReuseKeysTest`, or is a reason for one.
 - **The argument's classes come from its words.** The prototype guessed them from a cast. A `List<Object>`, a sorted map's comparator and the collections' functions all bring classes that no cast names. `ValueContents` walks the
   words without running the program's code, and finds the files too. An unknown tag makes a task unrememberable, so a new kind of value is safe by default.
 - **A class without an initializer can reorder the initializers.** They run by name, supertypes first. So `Alpha extends Zulu` runs `Zulu`'s before `Meddler`'s, though no task names `Alpha`.
+- **So can a method that nobody calls.** An independent review got a stale answer on real nodes by adding a default method to an interface with an initializer. The JVM then initializes that interface before its implementors.
+  I had assumed that only the code that runs, and the hierarchy, could matter. A search for other effects of a method's mere presence found one: `KeyOrder` looks at the names of a map's or set's public methods, even static ones.
+  A class's hash now covers both.
 - **The collections call a record's constructor by reflection.** That arrived while this was being written, and would have given a stale answer. Any record that is named now brings its constructors.
 - **Methods and fields count one by one.** Hashing whole classes would have made an edit of a record's `describe`, or of a constant beside a task's lambda, spoil everything.
 
@@ -47,7 +50,25 @@ at 30 µs each, have cost as much as all the known replies did.
 
 ## Measurements
 
-On `small` with 10,000 samples, an edit of one policy reused 18,906 of 19,000 tasks, and gave the receipt of a run from scratch. `night` has yet to be measured, so `--remember` is a switch.
+`bench/reuse evening 8 plain` and `bench/reuse evening 8 remember edit` ran alternately at 22a77db16, with `SEED=4711`, each on a cold cluster of eight nodes. The machine had 32 cores of an AMD EPYC with SHA
+instructions and **without AVX-512**. `evening` is a tenth of `night`, which would have taken ten minutes a run there. These are the nodes' core-seconds, and the seconds to the last result.
+
+| round | from scratch | remembering | one policy edited, reusing | share of that round's run from scratch |
+| --- | --- | --- | --- | --- |
+| 1 | 1,908 (66.7 s) | 1,722 (58.5 s) | 110 (6.2 s) | 5.8% |
+| 2 | 1,615 (54.7 s) | 1,565 (52.7 s) | 97 (5.3 s) | 6.0% |
+| 3 | 1,530 (51.1 s) | 1,677 (56.2 s) | 110 (6.0 s) | 7.2% |
+
+The edit ran on nodes that the base had warmed, and the others on cold ones. It reused over 99.5% of 1.56 million tasks, and nearly all the rest were spot checks. The replies took 1,244 MB.
+The edit's receipt was the same each time, but was compared with a run from scratch only on `small`.
+
+With AVX-512 a run from scratch takes about a quarter as long, and the objects' work does not shrink. So the share may be near or over the goal of 20% there. That was not measured.
+
+**Remembering stays a switch.** Its median cost 3.8% more, but equal runs differed by 25%, so this shows nothing either way. A profile of one node on a crowded Xeon with AVX-512 had 1.7% of its Java samples in recording,
+a third of them in SHA-256. That leaves out the kernel's writing, and `night` writes 12 GB. To decide, alternate `plain` and `remember` on one warm cluster on a quiet machine with AVX-512.
+
+Eleven mistakes were planted one at a time, and the tests caught each: a key without each of its four parts, without the argument's classes, the initializers, their order, records' constructors or `toString` and `hashCode`; an unchecked seal; and a remembered task that logs.
+With `-Didem.reuses=1000`, `ReuseTest` ran 3,900 schedules under faults, of which 2,600 reused, half of them from damaged disks. All gave the reference's bytes and receipts.
 
 ## What is left
 

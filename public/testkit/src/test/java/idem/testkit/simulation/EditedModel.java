@@ -61,6 +61,11 @@ record EditedModel(String source, Map<String, String> input) {
                     for (Future<?> each : all) {
                         text.append(" ").append(each.get());
                     }
+                    try {
+                        text.append(Idem.task(Model::view, seed).get());
+                    } catch (RequestFailedException e) {
+                        text.append("no value");
+                    }
                     results.publish("answer.txt", text + new Deal(0, Peril.FIRE, null).describe());
                 }
             }
@@ -131,6 +136,17 @@ record EditedModel(String source, Map<String, String> input) {
                 static void touch() {}
             }
 
+            interface Zoned { boolean NOTED = Tables.ORDER.add("zoned"); }
+
+            class Auto implements Zoned {
+                static { Tables.ORDER.add("auto"); }
+                static void touch() { String.valueOf(NOTED); }
+            }
+
+            class Own extends AbstractMap<Long, Long> {
+                public Set<Entry<Long, Long>> entrySet() { return Set.of(); }
+            }
+
             class Alpha {
                 static void greet() {}
             }
@@ -176,9 +192,11 @@ record EditedModel(String source, Map<String, String> input) {
                     return map.firstKey();
                 }
 
+                static Map<Long, Long> view(Long seed) { return Collections.unmodifiableMap(new Own()); }
+
                 static Pair result(Long seed) { return new Pair(seed, 53); }
 
-                static void forTheReport() { Meddler.touch(); Zulu.touch(); Alpha.greet(); }
+                static void forTheReport() { Meddler.touch(); Zulu.touch(); Alpha.greet(); Auto.touch(); }
             }
             """,
             Map.of(

@@ -95,8 +95,9 @@ public record Patch(String owner, String method, Consumer<MethodNode> change) {
     }
 
     void applyTo(ClassNode type) {
-        List<MethodNode> methods =
-                type.methods.stream().filter(node -> node.name.equals(method)).toList();
+        List<MethodNode> methods = type.methods.stream()
+                .filter(node -> node.name.equals(method) && (node.access & Opcodes.ACC_BRIDGE) == 0)
+                .toList();
         assertThat(methods).as("%s.%s, to be patched", owner, method).hasSize(1);
         change.accept(methods.getFirst());
     }

@@ -53,6 +53,13 @@ class ReuseKeysTest {
                 argumentSet("its own initializer", BASE.code("{23}", "{24}")),
                 argumentSet("another class's initializer", BASE.code("+= 31", "+= 32")),
                 argumentSet("the order of initializers", BASE.code("class Alpha {", "class Alpha extends Zulu {")),
+                argumentSet(
+                        "a default method, which has its interface initialized earlier",
+                        BASE.code("interface Zoned {", "interface Zoned { default void unused() {}")),
+                argumentSet(
+                        "a method whose name keeps a map from being sent",
+                        BASE.code("AbstractMap<Long, Long> {", "AbstractMap<Long, Long> { public static void get() {}")
+                                .code("Alpha.greet();", "Alpha.greet(); Own.get();")),
                 argumentSet("a lambda in a constant", BASE.code("29L", "30L")),
                 argumentSet("an enum's field", BASE.code("WIND(7)", "WIND(6)")),
                 argumentSet("a constant's own method", BASE.code("return 11", "return 12")),

@@ -44,7 +44,6 @@ import org.objectweb.asm.tree.TypeInsnNode;
  */
 final class CodeClosure {
     private static final Pattern CLASS_IN_SIGNATURE = Pattern.compile("L([^;<]+)[;<]");
-    private static final String INITIALIZER = "<clinit>";
     private static final String CONSTRUCTOR = "<init>";
     private static final String RECORD = "java/lang/Record";
     private static final String ENUM = "java/lang/Enum";
@@ -63,6 +62,9 @@ final class CodeClosure {
 
     /** The instantiated classes and their supertypes. */
     private final Set<ClassNode> inInstances = new HashSet<>();
+
+    /** Those of them that the platform may call. It also looks at a map's or a set's methods, to decide whether that can be sent. */
+    private final Set<ClassNode> openToPlatform = new HashSet<>();
 
     private final Set<ClassNode> foreseen = new HashSet<>();
     private final Set<String> calledVirtually = new HashSet<>();
@@ -98,7 +100,7 @@ final class CodeClosure {
     private void addInitializer(ClassNode type) {
         for (ClassNode ancestor : classes.ancestryOf(type.name)) {
             for (MethodNode method : ancestor.methods) {
-                if (method.name.equals(INITIALIZER)) {
+                if (method.name.equals(ParsedClasses.INITIALIZER)) {
                     name(type.name);
                     reach(new Member(ancestor, method));
                 }
@@ -154,6 +156,9 @@ final class CodeClosure {
         boolean isOpenToPlatform = ancestry.stream()
                 .flatMap(ancestor -> ParsedClasses.parentsOf(ancestor).stream())
                 .anyMatch(parent -> classes.find(parent) == null && !CLOSED_TYPES.contains(parent));
+        if (isOpenToPlatform) {
+            openToPlatform.addAll(ancestry);
+        }
         for (ClassNode owner : ancestry) {
             for (MethodNode method : owner.methods) {
                 if (!isStatic(method.access) && !method.name.equals(CONSTRUCTOR)) {
@@ -280,7 +285,8 @@ final class CodeClosure {
     private TaskCode describe(String function) {
         noteFieldsThatMatter();
         SortedMap<String, byte[]> parts = new TreeMap<>();
-        named.forEach(type -> parts.put(binaryName(type), classes.hashOf(type, field -> matters(type, field))));
+        named.forEach(type -> parts.put(
+                binaryName(type), classes.hashOf(type, field -> matters(type, field), openToPlatform.contains(type))));
         reached.forEach(member -> parts.put(
                 binaryName(member.owner) + "." + member.method.name + member.method.desc,
                 classes.hashOf(member.method)));

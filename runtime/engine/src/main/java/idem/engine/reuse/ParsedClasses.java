@@ -22,6 +22,8 @@ import org.objectweb.asm.tree.MethodNode;
  * in logs and failures, and no task with either is remembered.
  */
 final class ParsedClasses {
+    static final String INITIALIZER = "<clinit>";
+
     private final Map<String, ClassNode> byName = new HashMap<>();
     private final IdentityHashMap<MethodNode, byte[]> hashes = new IdentityHashMap<>();
     private final Hashing hashing = new Hashing();
@@ -67,8 +69,12 @@ final class ParsedClasses {
         });
     }
 
-    /** Covers what {@code Class} can tell a program, and some of the fields. */
-    byte[] hashOf(ClassNode type, Predicate<FieldNode> matters) {
+    /**
+     * Covers what {@code Class} can tell a program, some of the fields, and what follows from the mere presence of methods.
+     *
+     * @param listsMethods whether the platform may look at the names of all its methods
+     */
+    byte[] hashOf(ClassNode type, Predicate<FieldNode> matters, boolean listsMethods) {
         var out = new ClassWriter(0);
         out.visit(type.version, type.access, type.name, null, type.superName, type.interfaces.toArray(String[]::new));
         if (type.outerClass != null) {
@@ -79,7 +85,20 @@ final class ParsedClasses {
             type.recordComponents.forEach(component -> component.accept(out));
         }
         type.fields.stream().filter(matters).forEach(field -> field.accept(out));
-        return hashing.add(out.toByteArray()).finish();
+        if (listsMethods) {
+            type.methods.forEach(method -> out.visitMethod(method.access, method.name, method.desc, null, null));
+        }
+        return hashing.add(out.toByteArray())
+                .add(Boolean.toString(isInitializedWithImplementors(type)))
+                .finish();
+    }
+
+    /** The JVM initializes an interface before a class that implements it only if it has an instance method with a body (JVMS 5.5). */
+    private static boolean isInitializedWithImplementors(ClassNode type) {
+        return (type.access & Opcodes.ACC_INTERFACE) != 0
+                && type.methods.stream().anyMatch(method -> method.name.equals(INITIALIZER))
+                && type.methods.stream()
+                        .anyMatch(method -> (method.access & (Opcodes.ACC_ABSTRACT | Opcodes.ACC_STATIC)) == 0);
     }
 
     private void addAncestry(String internalName, Set<ClassNode> ancestry) {
