@@ -68,7 +68,7 @@ With AVX-512 a run from scratch takes about a quarter as long, and the objects' 
 a third of them in SHA-256. That leaves out the kernel's writing, and `night` writes 12 GB. To decide, alternate `plain` and `remember` on one warm cluster on a quiet machine with AVX-512.
 
 Eleven mistakes were planted one at a time, and the tests caught each: a key without each of its four parts, without the argument's classes, the initializers, their order, records' constructors or `toString` and `hashCode`; an unchecked seal; and a remembered task that logs.
-With `-Didem.reuses=1000`, `ReuseTest` ran 3,900 schedules under faults, of which 2,600 reused, half of them from damaged disks. All gave the reference's bytes and receipts.
+With `-Didem.reuses=1000`, `ReuseTest` ran 3,900 schedules under faults, of which 2,600 reused, about half of them from damaged disks. All gave the reference's bytes and receipts.
 
 ## What is left
 
