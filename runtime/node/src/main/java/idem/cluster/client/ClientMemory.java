@@ -8,6 +8,7 @@ import idem.cluster.transport.Secrets;
 import idem.cluster.transport.UserState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -95,6 +96,8 @@ public final class ClientMemory {
                     Files.deleteIfExists(folder.resolve(nameOf(old)));
                 }
             }
+        } catch (ClosedByInterruptException _) {
+            // The command is giving this request up, and nothing is wrong with the folder.
         } catch (IOException e) {
             warnOnce(folder + " can't be written");
         }

@@ -219,8 +219,13 @@ final class LeaderClient {
                 Duration.ofMillis(Calls.unwrap(request) instanceof Request.Watch watch ? watch.waitMillis() : 0);
         AwakeDeadline nextHints = new AwakeDeadline(HINTS_EVERY);
         var answer = new CompletableFuture<Reply>();
-        while (true) {
+        for (boolean isRepeat = false; ; isRepeat = true) {
             Reply reply = attempt(request, held, deadline, expected, answer);
+            ClientMemory own = memory;
+            if (reply instanceof Reply.Behind && isRepeat && isChange(request) && own != null) {
+                // An earlier attempt may have reached the leader of the later history.
+                throw new ClusterException(own.objection());
+            }
             if (isA(expected, reply)) {
                 search.succeeded();
                 return reply;
@@ -248,6 +253,11 @@ final class LeaderClient {
             }
             pause(PAUSE);
         }
+    }
+
+    private static boolean isChange(Request request) {
+        return Calls.unwrap(request) instanceof Request.ForLeader asked
+                && Change.actionOf(asked).isPresent();
     }
 
     private static boolean isA(Class<? extends Reply> kind, Reply reply) {

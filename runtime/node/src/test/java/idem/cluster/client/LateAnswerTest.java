@@ -12,6 +12,7 @@ import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.FreePorts;
 import idem.cluster.transport.Transport;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class LateAnswerTest {
     /** This leader answers only the first attempt, and only once the client has given that up and asked again. */
@@ -67,6 +69,33 @@ class LateAnswerTest {
             var line = new LeaderClient(config, new Calls(client), client.loop(), patience);
 
             assertThat(line.ask(new Request.SkipRuns(0), Reply.Done.class)).isNotNull();
+        }
+    }
+
+    /** The first leader takes the change and falls silent. The client's next attempt meets a group that a recovery has left behind. */
+    @Test
+    void aChangeThatIsRefusedOnlyWhenRepeatedMayHaveBeenMade(@TempDir Path home) throws IOException {
+        Address address = FreePorts.onLoopback(1).getFirst();
+        ClusterConfig config = ClusterConfig.onLoopback(List.of(address));
+        var attempts = new AtomicInteger();
+        try (Transport leader = Transport.listen(config, address, 1, false);
+                Transport client = Transport.client(config)) {
+            new Calls(leader).serve(request -> {
+                if (request instanceof Request.WhoLeads) {
+                    return CompletableFuture.completedFuture(new Reply.Redirect(new Leader(1, address)));
+                }
+                return attempts.incrementAndGet() == 1
+                        ? new CompletableFuture<>()
+                        : CompletableFuture.completedFuture(new Reply.Behind());
+            });
+            var line = new LeaderClient(config, new Calls(client), client.loop(), Duration.ofSeconds(30));
+            line.rememberIn(new ClientMemory(home, _ -> {}));
+            var change = new Request.Hold("a run", "audit");
+
+            assertThat(catchThrowable(() -> line.ask(change, Reply.Done.class)))
+                    .hasMessageContainingAll("may have been made", "is behind");
+            assertThat(catchThrowable(() -> line.ask(change, Reply.Done.class)))
+                    .hasMessageStartingWith("the cluster is behind");
         }
     }
 
