@@ -52,3 +52,13 @@ The build has the SDK's jars last and Idem's first, and the launcher starts thre
 With trained caches, where the order gains nothing, four series gave 570 and 583, 546 and 555, 597 and 617, and 904 and 906; the first two were before the launcher's change. The fastest run of each series was the new build's.
 That is up to 3%, on a machine whose load was up to four times its cores, and between builds that differ in more than this. A class loader of the SDK's own would end it. It was not built,
 since tests would then load the SDK otherwise than users do, and nodes will need it too.
+
+On a 32-core EPYC that ran nothing else, `505b6631` and `053201a6` then took three turns each, through the launcher and without sources beside it. Each figure is the median in ms of 11 starts.
+
+| | before | after |
+| --- | --- | --- |
+| `check hello` | 931, 922, 834 | 922, 871, 923 |
+| `check hello`, with trained caches | 752, 714, 675 | 799, 713, 724 |
+| `--version`, which uses no such cache | 646, 655, 588 | 690, 667, 601 |
+
+The means are 1%, 4% and 4% higher, but one build's turns differ by up to 11%, since they were over a minute apart. So this does not show that the start is as quick as before, and it may be 20 to 30 ms slower.

@@ -75,7 +75,18 @@ On a 32-core EPYC without AVX-512, `bench/run small --nodes 1 --seed 1` took the
 | the same with `--eager` | 91.3, 87.4, 87.7, 90.2 | 90.8, 89.8, 89.5, 86.6 |
 
 The second row is 3 core-seconds worse, with the same wall time of 4.7 s. Its kernel never rested when we counted, with 5,000 samples on four cores. The sampling loop alone, with both builds in one JVM, took 1.00 to 1.02 times as long with 10,000 samples,
-0.99 to 1.03 with 100, and 1.04 to 1.08 with 4, over both widths. A cold JVM's first kernel takes about 45 ms longer to compile, 268 against 222, during which all 32 threads run scalar code. We think that this is the cause, and so a fixed cost, but have not shown it.
+0.99 to 1.03 with 100, and 1.04 to 1.08 with 4, over both widths. A cold JVM's first kernel takes about 45 ms longer to compile, 268 against 222, during which all 32 threads run scalar code. We think that this is the cause.
+
+**It is a fixed cost.** With 120,000 samples, a cost for each sample would have grown to 12 core-seconds. On the same kind of machine, across the same merge, with the right bytes:
+
+| | before | after |
+| --- | --- | --- |
+| the node's core-seconds | 174.4, 177.3, 176.5, 175.3, 168.2, 173.7 | 175.4, 174.5, 176.2, 180.6, 176.3, 179.7 |
+| seconds | 7.89, 8.23, 7.86, 7.91, 7.46, 7.70 | 7.85, 7.94, 8.06, 8.14, 7.93, 8.32 |
+
+The builds took three turns, of two runs each. The means still differ by 2.9 core-seconds, and the medians by 1.4, so we changed nothing. We have no such comparison with AVX-512.
+
+Nor did `flood` on one node slow down between `505b6631` and `053201a6`, which has this change and that to `BlockPool`. It took 513, 462 and 474 core-seconds before, and 455, 442 and 462 after.
 
 ## The 34 models against stock Java
 
