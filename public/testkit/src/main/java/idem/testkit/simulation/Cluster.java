@@ -24,6 +24,9 @@ final class Cluster {
     @Nullable
     StretchReplays replays;
 
+    /** Null unless the run remembers and reuses tasks. */
+    final @Nullable Caches caches;
+
     final Wires wires;
 
     /** The packets for hosts that a test wants lost. */
@@ -58,9 +61,14 @@ final class Cluster {
     @Nullable
     Consumer<Node> midSlice;
 
+    /** Null if every machine is well. */
+    @Nullable
+    Sickness sickness;
+
     private int disks;
 
-    Cluster(Subject subject, Conditions conditions, Dice dice) {
+    Cluster(Subject subject, Conditions conditions, Dice dice, @Nullable Caches caches) {
+        this.caches = caches;
         this.dice = dice;
         this.conditions = conditions;
         layout = subject.inShards(conditions.shards());
@@ -78,6 +86,11 @@ final class Cluster {
     Machine addMachine() {
         machines.add(new Machine(machines.size(), new Disk(disks++)));
         return machines.getLast();
+    }
+
+    /** Returns how many times as long as usual everything takes on a machine just now. */
+    int slowdownOf(Machine machine) {
+        return sickness == null ? 1 : sickness.slowdown(machine.index);
     }
 
     List<Node> running() {

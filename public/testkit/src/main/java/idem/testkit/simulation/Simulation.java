@@ -40,8 +40,12 @@ public final class Simulation {
     private RunState seen;
 
     Simulation(Subject subject, Conditions conditions, long seed) {
+        this(subject, conditions, seed, null);
+    }
+
+    Simulation(Subject subject, Conditions conditions, long seed, @Nullable Caches caches) {
         this.seed = seed;
-        cluster = new Cluster(subject, conditions, new Dice(~seed));
+        cluster = new Cluster(subject, conditions, new Dice(~seed), caches);
         faults = new Faults(cluster);
         watchdog = new Watchdog(cluster, faults, subject.outcome().requests());
         checkers.put(Promise.P1, new SameAnswer(subject));
@@ -71,6 +75,17 @@ public final class Simulation {
         });
     }
 
+    /** As {@link #run}, with {@link SickMachines} besides, and so on enough machines for those. */
+    public static Verdict runSick(Subject subject, long seed) {
+        return onOwnThread(() -> {
+            Conditions drawn = Conditions.draw(new Dice(seed));
+            var simulation =
+                    new Simulation(subject, drawn.on(drawn.machines() + SickMachines.LEAST_MACHINES - 1), seed);
+            simulation.sicken();
+            return simulation.finish();
+        });
+    }
+
     /** Runs without faults, but suspends objects at every poll, and each time replaces them with a restored snapshot. */
     public static Verdict runWithRoundTrips(Subject subject) {
         return runAndReplay(subject, Conditions.calm(3, 3, new Tuning(0, 1, 1 << 20, true)), 1);
@@ -89,9 +104,21 @@ public final class Simulation {
         return onOwnThread(() -> new Simulation(subject, conditions, seed).finish());
     }
 
+    /** As {@link #run}, with the tasks that earlier runs have left in {@code caches}, to which it adds its own. */
+    static Verdict run(Subject subject, Conditions conditions, long seed, Caches caches) {
+        return onOwnThread(() -> new Simulation(subject, conditions, seed, caches).finish());
+    }
+
     private static Verdict onOwnThread(Supplier<Verdict> schedule) {
         return CompletableFuture.supplyAsync(schedule, task -> new ProgramThread(task, "schedule").start())
                 .join();
+    }
+
+    /** Makes the seed's {@link SickMachines} sick for good. The run has been submitted, so the first spell begins. */
+    void sicken() {
+        var sickness = new Sickness(new SickMachines(cluster.machines.size(), seed), cluster.timeline);
+        sickness.submitted();
+        cluster.sickness = sickness;
     }
 
     /** Runs until {@code condition} holds, and says whether it did so before the run stopped or was stuck. */
@@ -123,6 +150,9 @@ public final class Simulation {
         for (Node node : cluster.nodes) {
             Map<String, Long> counters = node.host.counters();
             HOST_COVERAGE.forEach((counter, what) -> coverage.add(what, counters.getOrDefault(counter, 0L)));
+        }
+        if (cluster.caches != null) {
+            cluster.running().forEach(node -> node.host.close());
         }
         return new Verdict(seed, List.copyOf(violations), coverage, cluster.timeline.trace());
     }
