@@ -1,6 +1,6 @@
-# A review of parallel collections, and of kernels that count their waste
+# A review of parallel collections, of kernels that count their waste, and of remembered tasks
 
-An independent review, by a model that wrote neither, tried both as they were at 053201a62. It wrote its first models from the docs alone, and read the source afterwards. All runs were on four cores of a crowded machine.
+An independent review, by a model that wrote none of them, tried the first two as they were at 053201a62. It wrote its first models from the docs alone, and read the source afterwards. All runs were on four cores of a crowded machine.
 The claims table had 200,000 rows, two fifths of them for one policy.
 
 ## Parallel collections
@@ -58,3 +58,23 @@ So the loop compiler can still make a program slower. The short search took 1.9 
 
 Five more loops change between short and long runs while they store into arrays and fields, draw from a shared generator, and throw for a bad index or a division by zero. With AVX2 and with AVX-512, their sums, arrays and
 generator were those of the reference. Nothing hung.
+
+## Remembered tasks
+
+These were tried at bbe6e97e8, on three node processes. The review read how keys are made, and then edited a program. Each edit was submitted with `--reuse`, and its results and receipt were compared with the reference's.
+
+**One edit gave a stale answer,** with exit code 0. The JVM initializes an interface before a class that implements it only if the interface has an instance method with a body. An interface and its implementor each took a number from a static
+registry. Adding a default method that only the report called swapped their numbers, but no task could reach that method, so the keys stayed. Since c9d8df0d8 the key covers this, and the same edit gives the right answer.
+
+What held:
+
+| part | what was tried |
+| --- | --- |
+| Code | An enum's order, a sealed interface's record, the order of a reply's components, a new override, a hidden static method, a hidden field, `compareTo`, a constant comparator, a new `hashCode` or `toString`, an initializer that takes an identity hash, another package's method and table, and swapped or renumbered lambdas. Each changed a result, and each run was right. Moved lines kept every hit. |
+| Collections and files | A row's constructor and `toString`, a broadcast, a captured number, a table and a named file edited at the same size, and a declared decimal mark. |
+| Refusals | A stack trace can't be read, and the wiring can't set a static field, so neither reaches a task. |
+| Logs | Forty tasks that log were computed again, and the reusing run's log had their forty lines. |
+| Faults | A job of 4,800 tasks, half of which depend on a setting, had the bytes and receipt of a run from scratch in each case. A node was killed or paused as it reused, and one was killed as a base was submitted. Cache files had bits flipped, were cut short or were replaced by others. The caches were removed, and a base was deleted, seconds after a submission. |
+| Options | `--audit`, `--confirm`, an unknown base and another submitter's base reused nothing, and said why. `--key` refused other settings. `verify` agreed with a run that had reused. A sweep gave the same bytes and receipts with and without reuse. |
+
+The faults were timed by the clock on a crowded machine, so some may have come before the run's first task. Only the kill during reuse is known to have caused a recovery. Disputes, S3 input and two releases of a real library were not tried.
