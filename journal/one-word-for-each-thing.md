@@ -85,6 +85,7 @@ The new page follows the code in each case. None of these looked like a fault in
 | The file `growth-…` has a watermark. | It has a log position and a list of voters, with no nonce. |
 | A restart within 15 s reopens by the lease. | A lone voter's does not, which only a blank cell in a table showed. |
 | A replica is lost if it fails a checksum, or is a first voter's and empty. | So is one that fails to open for any other cause but a lock that is still held, and a lone voter's that a survey shows to be behind. |
-| A roll call goes to every server in the ledger. | It passes over those that were removed. |
+| A roll call goes to every server in the ledger. | It passes over those that were removed or replaced. |
+| A node that joins with an empty replica records it as unused. | It does so only if that replica is still closed. |
 | A tombstone wins over any record of its run. | A hold wins over the tombstone. |
 | Nothing. | The permit, the founding note, the clients' memory and the order of recoveries were missing. |
