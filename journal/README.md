@@ -220,6 +220,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [figures-that-left-the-manual](figures-that-left-the-manual.md): the peers' first timings, and early runs on rented machines.
 - [a-first-reading](a-first-reading.md): what tripped a reader who followed a request and a recovery from the overview alone.
 - [renames](renames.md): the classes that took the field's words, with their old names.
+- [one-word-for-each-thing](one-word-for-each-thing.md): the control group's terms, and the renames that the code still needs.
 
 ## Bugs
 Each bug has a page in [a folder of its own](bugs/README.md).
