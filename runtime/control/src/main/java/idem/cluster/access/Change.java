@@ -110,8 +110,9 @@ public record Change(
                 .toList();
     }
 
-    public Change ended(long nowMs, String how) {
-        return new Change(draw, number + 1, nowMs, name, role, serial, action, shortened(how));
+    /** Keeps the time at which it was asked for, so that its line stays where it was in the listing. */
+    public Change ended(String how) {
+        return new Change(draw, number + 1, atMs, name, role, serial, action, shortened(how));
     }
 
     private static String shortened(String text) {

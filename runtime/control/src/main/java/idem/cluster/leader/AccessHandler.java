@@ -114,7 +114,7 @@ final class AccessHandler {
     private void conclude(Asked asked, Attempt attempt, @Nullable Reply reply) {
         Optional<String> outcome = Optional.ofNullable(reply).flatMap(AccessHandler::outcomeOf);
         if (outcome.isPresent()) {
-            var _ = log(attempt.change().ended(wallClockMs.getAsLong(), outcome.get()));
+            var _ = log(attempt.change().ended(outcome.get()));
         } else {
             undecided.put(asked, attempt);
             if (undecided.size() > MOST_UNDECIDED) {

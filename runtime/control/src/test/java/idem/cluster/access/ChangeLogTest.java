@@ -64,10 +64,11 @@ class ChangeLogTest {
     @Test
     void aChangeIsListedOnceWhetherOrNotItsOutcomeIsKnown() {
         List<Change> asked = changes(2);
-        Change ended = asked.getFirst().ended(9, "done");
+        Change ended = asked.getFirst().ended("done");
 
         assertThat(Change.latestOfEach(List.of(ended, asked.getFirst(), asked.getLast())))
-                .containsExactly(asked.getLast(), ended);
+                .containsExactly(ended, asked.getLast());
+        assertThat(ended.atMs()).isEqualTo(asked.getFirst().atMs());
     }
 
     private ChangeLog open(String name) {
