@@ -125,6 +125,7 @@ class ModuleRulesTest {
                         "EagerCompilation",
                         "WarmUp",
                         "WarmUpRun",
+                        "TimedDeflation",
                         "Workers",
                         "NodeRunner",
                         "MemoryGuard",

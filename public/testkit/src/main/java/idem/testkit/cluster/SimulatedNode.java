@@ -12,6 +12,7 @@ import idem.cluster.node.Machine.Hosted;
 import idem.cluster.protocol.Load;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.speed.FixedWork;
 import idem.cluster.store.BlobClient;
 import idem.cluster.store.Volume;
 import idem.cluster.time.Loop;
@@ -47,7 +48,6 @@ final class SimulatedNode implements Machine {
     final ModelLinks links;
     final Worker worker;
     final ClusterMember member;
-    final ModelWarmUp warmUp;
     private final UncommittedBudget uncommittedBudget = new UncommittedBudget();
     private final Map<Long, RunHost> hosts = new HashMap<>();
     private final World world;
@@ -78,7 +78,6 @@ final class SimulatedNode implements Machine {
                 server.twin,
                 build);
         member = new ClusterMember(world.config, who, transport, this);
-        warmUp = new ModelWarmUp(core, speed -> member.hosts().ifPresent(joined -> joined.reportSpeed(speed)));
     }
 
     @Override
@@ -94,6 +93,11 @@ final class SimulatedNode implements Machine {
     @Override
     public long comingPauseMs() {
         return links.server.comingPauseMs;
+    }
+
+    @Override
+    public FixedWork fixedWork() {
+        return new ModelWork(core);
     }
 
     @Override
@@ -173,7 +177,6 @@ final class SimulatedNode implements Machine {
 
     @Override
     public Hosted host(long run, int node, BlobRef plan, Network network, Blobs blobs) {
-        warmUp.end();
         var host = new RunHost(
                 node,
                 plan,

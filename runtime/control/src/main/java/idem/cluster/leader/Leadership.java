@@ -322,7 +322,7 @@ public final class Leadership implements BlobCatalogue {
             case Request.Unanswered silent -> recovery.commit(new Entry.Unanswered(silent.nodes()));
             case Request.ConfirmGroup asked -> recovery.confirm(asked.generation());
             case Request.AdmitOtherFoundings _ -> registrar.admitOtherFoundings();
-            case Request.EndRecovery _ -> recovery.end(wallClockMs.getAsLong());
+            case Request.EndRecovery(long afterMs) -> recovery.end(Math.max(wallClockMs.getAsLong(), afterMs + 1));
             case Request.Status _ -> term.read().thenCompose(this::status);
             case Request.Unreachable asked -> term.read().thenCompose(ledger -> unreachable(ledger, asked.run()));
             case Request.Locate locate ->
@@ -343,11 +343,6 @@ public final class Leadership implements BlobCatalogue {
     /** See {@link Registrar#ofOtherHistories}. */
     public List<Address> ofOtherHistories() {
         return registrar.ofOtherHistories();
-    }
-
-    /** Hears how fast a node was in its warm-up. May be called from any thread. */
-    public void hearSpeed(int node, int speed) {
-        coordinators.hearSpeed(node, speed);
     }
 
     /** Hands a packet to a run's coordinator. May be called from any thread. */

@@ -202,6 +202,10 @@ final class LeaderClient {
         while (true) {
             try {
                 return outside == null ? ask.get() : outside.vouchFor(ask);
+            } catch (StaleClusterException stale) {
+                // The leader then suspends deletions, since the later state may have had a hold.
+                tell(new Request.Since(List.of(stale.lacking()), new Request.Status()));
+                throw stale;
             } catch (IOException e) {
                 overdue("the cluster's answers can't be checked against its archive: " + e.getMessage());
                 pause(Timeouts.SLOW_ANSWER);
@@ -215,8 +219,13 @@ final class LeaderClient {
                 Duration.ofMillis(Calls.unwrap(request) instanceof Request.Watch watch ? watch.waitMillis() : 0);
         AwakeDeadline nextHints = new AwakeDeadline(HINTS_EVERY);
         var answer = new CompletableFuture<Reply>();
-        while (true) {
+        for (boolean isRepeat = false; ; isRepeat = true) {
             Reply reply = attempt(request, held, deadline, expected, answer);
+            ClientMemory own = memory;
+            if (reply instanceof Reply.Behind && isRepeat && isChange(request) && own != null) {
+                // An earlier attempt may have reached the leader of the later history.
+                throw new ClusterException(own.objection());
+            }
             if (isA(expected, reply)) {
                 search.succeeded();
                 return reply;
@@ -244,6 +253,11 @@ final class LeaderClient {
             }
             pause(PAUSE);
         }
+    }
+
+    private static boolean isChange(Request request) {
+        return Calls.unwrap(request) instanceof Request.ForLeader asked
+                && Change.actionOf(asked).isPresent();
     }
 
     private static boolean isA(Class<? extends Reply> kind, Reply reply) {

@@ -23,6 +23,7 @@ import idem.cluster.node.subprocess.CheckQueue;
 import idem.cluster.node.subprocess.ReplayProcess;
 import idem.cluster.node.subprocess.RewireProcess;
 import idem.cluster.node.threads.RunWorkers;
+import idem.cluster.node.threads.TimedDeflation;
 import idem.cluster.node.threads.Workers;
 import idem.cluster.node.watchdog.Watchdog;
 import idem.cluster.protocol.Calls;
@@ -32,6 +33,7 @@ import idem.cluster.protocol.ProcessMetrics;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
+import idem.cluster.speed.FixedWork;
 import idem.cluster.store.BlobClient;
 import idem.cluster.store.Volume;
 import idem.cluster.time.Loop;
@@ -43,6 +45,7 @@ import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.LinkListener;
 import idem.cluster.transport.Transport;
+import idem.engine.frames.StackCheck;
 import idem.engine.host.HostSettings;
 import idem.engine.host.RunHost;
 import idem.engine.host.UncommittedBudget;
@@ -73,6 +76,7 @@ public final class Node implements AutoCloseable {
     private final ProgramCache programs = new ProgramCache();
     private final ReplayProcess replays = new ReplayProcess();
     private final RewireProcess rewiring = new RewireProcess();
+    private final TimedDeflation fixedWork = new TimedDeflation();
     private final NodeSettings settings;
     private final DataFolder data;
     private final Transport transport;
@@ -278,6 +282,7 @@ public final class Node implements AutoCloseable {
         watchdog.close();
         transport.close();
         member.close();
+        fixedWork.close();
 
         workers.close();
         input.close();
@@ -343,6 +348,7 @@ public final class Node implements AutoCloseable {
                             members,
                             DiskContents.mayVoteByAnyOf(Stream.of(onDisk.mayVote(), member.mayVote())),
                             Math.max(onDisk.lastRun(), index.lastRun()),
+                            onDisk.recoveredAtMs(),
                             onDisk.unreadable()),
                     part.count());
         } catch (IOException e) {
@@ -353,6 +359,7 @@ public final class Node implements AutoCloseable {
     private Map<String, Long> counters(long run) {
         Map<String, Long> counters = new TreeMap<>(transport.counters());
         counters.putAll(input.counters());
+        counters.putAll(StackCheck.counters());
         counters.putAll(remembered.counters(run));
         member.hosts().ifPresent(hosts -> counters.putAll(hosts.counters(run)));
         return counters;
@@ -386,6 +393,11 @@ public final class Node implements AutoCloseable {
         @Override
         public long comingPauseMs() {
             return workers.comingPauseMs();
+        }
+
+        @Override
+        public FixedWork fixedWork() {
+            return fixedWork;
         }
 
         @Override

@@ -1,0 +1,128 @@
+package idem.cluster.speed;
+
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.NodeState;
+import idem.cluster.membership.Directory;
+import idem.cluster.protocol.Leader;
+import idem.cluster.protocol.View;
+import idem.cluster.time.Loop;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.Label;
+import idem.cluster.transport.Service;
+import idem.cluster.transport.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One node's part in rating the nodes: its own test, and the verdicts while it leads. Any thread may call it. */
+public final class SpeedRating implements AutoCloseable {
+    private final Transport transport;
+    private final Directory directory;
+    private final Loop loop;
+    private final SpeedProbe probe;
+    private volatile @Nullable Leader leader;
+    private volatile @Nullable SlowNodes verdicts;
+    private int self = -1;
+
+    /** Takes a loop of its own, which the {@code work} may block. */
+    public SpeedRating(Transport transport, Directory directory, FixedWork work, Loop loop) {
+        this.transport = transport;
+        this.directory = directory;
+        this.loop = loop;
+        probe = new SpeedProbe(work, loop, report -> send(leaderAddress(), new SpeedMessage.From(self, report)));
+    }
+
+    public void start() {
+        transport.onMessage(Service.SPEED, (from, _, body) -> {
+            SpeedMessage message = SpeedMessage.CODEC.decode(body);
+            loop.execute(() -> hear(from.address(), message));
+        });
+        loop.execute(probe::start);
+    }
+
+    /** Takes each view, once the directory has, and this node's number in it. */
+    public void follow(View view, int node) {
+        loop.execute(() -> see(view, node));
+    }
+
+    /** Only the leader has any. */
+    public Ratings ratings() {
+        SlowNodes own = verdicts;
+        return own == null ? Ratings.NONE : own.ratings();
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+    }
+
+    private void see(View view, int node) {
+        Address leading = view.leader().address();
+        boolean hasJoined = node != self;
+        boolean isNewLeader = !view.leader().equals(leader);
+        self = node;
+        if (isNewLeader) {
+            leader = view.leader();
+            probe.forgetRequests();
+            verdicts = leading.equals(transport.self().address()) ? preside() : null;
+        }
+        SlowNodes own = verdicts;
+        if (own != null) {
+            own.follow(nodesThatAre(NodeState.LIVE), Set.copyOf(nodesThatAre(NodeState.SUSPECTED)));
+        }
+        probe.setHasRuns(!view.tags().isEmpty());
+        Optional<SpeedMessage> latest = probe.latest().map(report -> new SpeedMessage.From(self, report));
+        if (hasJoined) {
+            // This takes the connection of the join. A grid that is still filling would have it open another.
+            latest.ifPresent(
+                    message -> transport.send(leading, Service.SPEED, Label.NONE, SpeedMessage.CODEC.encode(message)));
+        } else if (isNewLeader || view.changed().stream().anyMatch(record -> record.node() == node)) {
+            // A node whose record has changed may have been out of reach.
+            latest.ifPresent(message -> send(leading, message));
+        }
+    }
+
+    private List<Integer> nodesThatAre(NodeState standing) {
+        return directory.records().stream()
+                .filter(record -> record.standing() == standing)
+                .map(NodeRecord::node)
+                .toList();
+    }
+
+    private SlowNodes preside() {
+        var begun = new SlowNodes((node, retest) -> send(directory.addressOf(node), retest));
+        tickLater(begun);
+        return begun;
+    }
+
+    private void tickLater(SlowNodes term) {
+        loop.after(Duration.ofMillis(SlowNodes.TICK_MS), () -> {
+            if (term.equals(verdicts)) {
+                tickLater(term);
+                term.tick();
+            }
+        });
+    }
+
+    private void hear(@Nullable Address from, SpeedMessage message) {
+        SlowNodes own = verdicts;
+        if (message instanceof SpeedMessage.From(int node, SpeedMessage.Report report) && own != null) {
+            own.hear(node, report);
+        } else if (message instanceof SpeedMessage.Retest retest && from != null && from.equals(leaderAddress())) {
+            probe.hear(retest);
+        }
+    }
+
+    private @Nullable Address leaderAddress() {
+        Leader known = leader;
+        return known == null ? null : known.address();
+    }
+
+    private void send(@Nullable Address to, SpeedMessage message) {
+        if (to != null) {
+            transport.sendEveryWay(to, Service.SPEED, SpeedMessage.CODEC.encode(message));
+        }
+    }
+}
