@@ -7,7 +7,7 @@ from records import UNTOLD
 
 # What programs/Rules.java must publish, by the promise that says so.
 RULES = {"D79": {"order": "(wiring1)(wiring2)(self)(self)(sender1)(self)(sender2)(self)(end"},
-         "D80": {"copies": "11 [b, a, new] [z, a, m, new] {z=2, a=1, new=0} 2 [z, a, m]", "depth-499": "499", "depth-501": "error"},
+         "D80": {"copies": "11 [b, a, new] [z, a, m, new] {z=2, new=0, a=1} 2 [z, a, m]", "depth-499": "499", "depth-501": "error"},
          "D81": {"choice-1": "b1", "choice-2": "a1", "choice-3": "a2", "choice-4": "b2"},
          "D82": {"combined": "0123", "first-failure": "java.lang.IllegalStateException: member1"},
          "D90": {"names/once": "first", "names/refused": "pa" * 5}}
@@ -90,7 +90,7 @@ class Programming:
         for case, files, rc in ("a listed file", whole, 0), ("one that is cut short", {"rows.csv": "id,amount\n1,1\n"}, 2), ("one that is gone", {}, 2):
             for op in "reference", "submit":
                 self.expect("D115", case, op, *self.probe("Reading", seed=1), f"--input={self.folder_with({**files, **sums})}", rc=rc,
-                            says=[r"SHA256SUMS", r"rows\.csv"] * (rc != 0))
+                            out=True, says=[r"SHA256SUMS", r"rows\.csv"] * (rc != 0))
 
     def jars(self: Any) -> None:
         """One has a library, some are damaged, and the wiring of one never ends."""

@@ -19,13 +19,14 @@ from programming import Programming
 from queueing import Queueing
 from recomputing import Recomputing, odd_nodes_are_twins
 from renting import SERVERS, Renting, node_options
+from reusing import Reusing
 from upgrading import Upgrading
 
 KINDS_OF_FILE = "index", "log_*", "identity*", "mark*", "vote*", "raft-meta*"
 
 
 class Scenarios(Faults, Access, Ailing, Archiving, Bundled, Dealing, Deleting, Expecting, Fencing, Keeping, Leftovers, Operating,
-                Programming, Queueing, Recomputing, Renting, Upgrading):
+                Programming, Queueing, Recomputing, Renting, Reusing, Upgrading):
     def voters(self):
         return self.having(lambda n: n["role"] != "worker")
 
@@ -736,5 +737,5 @@ SCENARIOS = {"storm": (5, None, {}), "back_to_back": (5, None, {}), "grow": (7, 
              "programming": (3, None, {}), "bundled": (3, None, {}), "scripting": (3, None, {}), "sick_machines": (8, None, {}),
              **{name: (7, None, {}) for name in ("dealt_outages", "dealt_at_gatherings", "dealt_to_disks", "dealt_at_moves", "lost_group")},
              "rolling_upgrade": (5, None, {}), "roles": (3, None, {}), "brief_silences": (11, None, {}), "swelling_tasks": (1, None, {}),
-             "fenced_apart": (5, None, dict(archived=True)), "remembered": (3, None, {}),
+             "fenced_apart": (5, None, dict(archived=True)), "remembered": (3, None, {}), "reused_runs": (3, None, {}),
              "chunks": (6, None, {}), **{name: (9, SERVERS, dict(node_options=node_options)) for name in ("lost_zone", "preempted")}}

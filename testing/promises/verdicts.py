@@ -57,6 +57,8 @@ DERIVED = {
     "D114": (scenarios("lost_zone|preempted"), f"{WRONG}|{STOPPED}", ""),
     "D116": (jobs("Shelves"), f"{WRONG}|U1", "Shelves"),
     "D117": (jobs("Ledgers"), f"{WRONG}|U1|D24", "Ledgers"),
+    "D120": (lambda e: e["op"] == "submit" and e["json"].get("reuse"), f"{WRONG}|{STOPPED}|D13", ""),
+    "D121": (scenarios("sick_machines"), f"{WRONG}|{STOPPED}|U10", ""),
     "L1": (scenarios("founder_rolled_back"), f"{LOST}|D1|D3", ""),
     "L2": (scenarios("two_old_disks"), f"{LOST}|D1|D3", ""),
     "L4": (scenarios(".*_and_restarted"), f"{STOPPED}|U4", ""),
