@@ -27,7 +27,12 @@ public final class PatchedIdem extends ClassLoader {
     @SuppressWarnings("unchecked")
     public static <T> T run(List<Patch> patches, Class<?> owner, String trial, Object... arguments)
             throws ReflectiveOperationException {
-        Class<?> trials = new PatchedIdem(patches).loadClass(owner.getName());
+        var copy = new PatchedIdem(patches);
+        // A patch that first failed inside the run would break it, and so pass for the bug that it was to plant.
+        for (Patch patch : patches) {
+            var _ = copy.loadClass(patch.owner().replace('/', '.'));
+        }
+        Class<?> trials = copy.loadClass(owner.getName());
         var method = Stream.of(trials.getMethods())
                 .filter(each -> each.getName().equals(trial))
                 .findFirst()
