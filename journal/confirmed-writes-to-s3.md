@@ -61,4 +61,13 @@ On a 32-core EPYC that ran nothing else, `505b6631` and `053201a6` then took thr
 | `check hello`, with trained caches | 752, 714, 675 | 799, 713, 724 |
 | `--version`, which uses no such cache | 646, 655, 588 | 690, 667, 601 |
 
-The means are 1%, 4% and 4% higher, but one build's turns differ by up to 11%, since they were over a minute apart. So this does not show that the start is as quick as before, and it may be 20 to 30 ms slower.
+The means are 1%, 4% and 4% higher, but one build's turns differ by up to 11%, since they were over a minute apart. That settled nothing.
+
+So we ran `check hello` 42 times in each of six ways, shuffled within each round, on such a machine, without AVX-512. These are means in ms, with their standard errors.
+
+| | `505b6631` | `ee1ba1dd` | `ee1ba1dd` without the SDK's jars |
+| --- | --- | --- | --- |
+| no caches | 941 ± 10 | 938 ± 10 | 924 ± 10 |
+| trained caches | 746 ± 8 | 763 ± 9 | 762 ± 8 |
+
+Without caches the start is no slower. With them it may be 2% slower, which is 1.4 standard errors, but taking the SDK away gains nothing. So a class loader of its own would not help, and we changed nothing.
