@@ -66,3 +66,11 @@ A slow node still passes on a new run's plan, holds the copies that it has, and 
 `VoterReconfigurer` already replaces the replica of a draining node, and has a draining leader hand over. It should treat a node that has been slow for 15 s as draining, if a well server can take its place, and never choose a slow one as a spare or an heir.
 A slow leader hands over at once, since that copies nothing. No rule for voting changes: the new replica catches up before the old one goes.
 A voter behind a slow link passes this test. Its replica should count as slow too if it has been behind the leader's commits for 15 s on end.
+
+## A test of resets that staged a pause
+Once the rating's packets had shifted the schedules, `HealthTest` found a verdict among ten nodes that are reset and then stand still for 1.6 s. One of them had been busy for the millisecond between the two.
+The model resets connections on the node's own core, so its judges saw no reset until the pause was over, and rightly accused it. The test now counts that millisecond from the reset itself, with the same seed and limits.
+Seeds 1 to 6 then give no verdict, and seed 1 still gives one if a judge makes no allowance for a reset.
+
+The same trace showed a lead, which we have not followed. `FailureDetector.connectionBroke` excuses a node only if it has been quiet for at most 0.2 s, but a well node that probes first may be quiet for 0.3 s.
+Two of the ten were accused by one judge each for that. Two such judges of one node would cost a needless recovery.

@@ -249,7 +249,9 @@ class HealthTest {
         scene.pass(3);
         for (Server victim : scene.spares().subList(0, LARGE / 10)) {
             scene.world.reset(victim);
-            scene.world.timeline.after(seconds(0.001), () -> scene.world.pause(victim, seconds(1.6)));
+            // The model resets on the node's core. A busy node that paused before that would merely be paused.
+            victim.node.core.execute(
+                    () -> scene.world.timeline.after(seconds(0.001), () -> scene.world.pause(victim, seconds(1.6))));
         }
         scene.pass(6);
         assertThat(scene.verdicts.entries()).isZero();
