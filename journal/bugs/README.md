@@ -357,6 +357,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [removed-disk-keeps-the-cluster-stale](removed-disk-keeps-the-cluster-stale.md): After `remove --lost`, commands still asked for a recovery.
 - [removed-node-keeps-its-seat](removed-node-keeps-its-seat.md): A dead voter that was removed kept its seat.
 - [renumbered-run-is-called-lost](renumbered-run-is-called-lost.md): Commands advised submitting again a run that a recovery had only renumbered.
+- [reopened-empty-replica-is-no-witness](reopened-empty-replica-is-no-witness.md): An empty replica that had been reopened was no witness after its node had joined.
 - [repair-never-ends-on-a-slow-link](repair-never-ends-on-a-slow-link.md): Repair never copied a large blob over a slow link.
 - [repair-runs-a-node-out-of-memory](repair-runs-a-node-out-of-memory.md): Repair filled a returning node's heap, and another run failed.
 - [repair-slows-with-the-results](repair-slows-with-the-results.md): Repair took a time that grew with the square of the number of results.

@@ -3,10 +3,12 @@ package idem.testkit.cluster;
 import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.transport.ClusterConfig;
 import idem.testkit.simulation.Conditions;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -61,6 +63,36 @@ class OldDisksTest {
         world.servers.forEach(world::boot);
 
         assertThat(simulation.holdsWithin(seconds(60), simulation::isSettled)).isTrue();
+    }
+
+    /** In about one seed of four, a survey opens the empty replica before its node joins. */
+    @Test
+    @OpenBug(name = "reopened-empty-replica-is-no-witness", symptom = "the cluster has settled")
+    void soDoesOneThatCameBackAfterAPowerCut() {
+        LongStream.rangeClosed(1, 24).forEach(OldDisksTest::restoreInAPowerCutAndWipeInTheNext);
+    }
+
+    private static void restoreInAPowerCutAndWipeInTheNext(long seed) {
+        var simulation = new ClusterSimulation(
+                Periods.on(2, 400), Conditions.standard(3), ClusterConfig.USUAL_DIRECT_UP_TO, seed);
+        World world = simulation.world;
+        Server restored = world.servers.getFirst();
+        ModelDisk backup = restored.disk.copy();
+        assertThat(simulation.holdsWithin(seconds(30), simulation::isSettled)).isTrue();
+        world.servers.forEach(server -> world.kill(server, false));
+        restored.disk = backup;
+        restored.logDelayNs = seconds(2);
+        world.servers.forEach(world::boot);
+        Scene.stepUntil(world, () -> restored.disk.history != 0);
+
+        world.servers.forEach(server -> world.kill(server, false));
+        restored.logDelayNs = 0;
+        world.servers.getLast().disk = world.newDisk();
+        world.servers.forEach(world::boot);
+
+        boolean settled = simulation.holdsWithin(seconds(60), simulation::isSettled);
+        assertThat(world.violations).isEmpty();
+        assertThat(settled).as("the cluster has settled, with seed %d", seed).isTrue();
     }
 
     @Test

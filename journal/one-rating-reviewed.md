@@ -1,0 +1,51 @@
+# An independent review of the rating
+
+A model that wrote none of [the rating](one-rating.md) tested it at `4dc07f101`. Real nodes shared four cores with other work, on a machine whose load was 80 to 180, so their times are upper bounds, and each is one trial.
+
+## The new witnesses are safe
+A founder's empty replica now counts as a witness once its node has joined again. The note changes only that count, and no floor or fence. It is written after the join's mark is synced, and deleted before any promise. A note that comes back with its disk is an ordinary old disk.
+
+A throwaway search gave three to five simulated voters their disks from the founding, disks with a note, and empty ones, beside power cuts and partitions. Half of its schedules also erased the notes of progress.
+
+| build | schedules | second histories | no leader at the end |
+| --- | --- | --- | --- |
+| with the change; a founder went back twice in a row 1,780 times, and a note came back 1,174 times | 521 | 0 | 8 |
+| before it | 107 | 0 | 15 |
+| with it, and one stale disk more than the group bears | 32 | 0 | 15 |
+| a control whose surveys are gutted | 95 | 3 | 0 |
+
+The eight are [an older bug that stays open](bugs/reopened-empty-replica-is-no-witness.md). `ClusterSchedulesTest` passed 120 fresh seeds. The audits `founder_rolled_back` and `two_old_disks` broke no promise with seed 9173, but neither restores an empty replica.
+
+## The changed tests
+| test | verdict |
+| --- | --- |
+| `ResubmissionTest` | As strict. It still fails if a known key is logged again. |
+| `RebalancerTest`, `SickClusterTest`, and the slowest nodes in `DedicationTest` | They tested what was deleted. `SlowNodeTest` is as strict for a node that is ten or thirty times as slow, but no test shows that a slow node borrows no tasks. |
+| The waits in `DedicationTest` and `LinkLoadsTest` | Nothing replaces them. A node that results wait for, as for its link, is no longer relieved for that, and one at 60% of the usual speed is no longer left out. |
+| The script for 128 simulated nodes | As strict, since its control now has one more well node. It passed, with 1.08 and 1.06. |
+| The script for a fourth real node | Its limits are the same, but its client now shares the slow node's core. **It could not tell:** 1.26, where under 1.2 passes and over 1.4 fails. The runs were cut into 32 shards in place of 25, since the slow node's core counts. |
+
+## Real nodes
+A throttled node was stopped for 45 ms in every 50. Every run had the reference's bytes.
+
+| case | what happened |
+| --- | --- |
+| A follower of three, twice | It was found after about 2 s. A kill of another node beside it cost only time. |
+| The leader of three, twice | It lost the lead. Once it was found after 5.4 s, and **once not in 40 s.** |
+| One of two | It was found after 13.6 s, in most of which the pair had no leader. It took the shards back when the well one was drained. |
+| The only node for twins | It was found in 3 s, and the confirmed run ended. |
+| The only node of a build | Its run ended. It was found only **after 51 s,** by an idle test. |
+| A worker beside three, slow from 5 s before a run | It was **not found in 20 s.** |
+| `bench/run small --sick --nodes 6`, on a later `main`, with another cluster on its cores | Both nodes that were sick from the start were found before the run. Two leaders fell, and both nodes were then **taken for well,** though they were not. We did not find out why. |
+| Four busy nodes, with three runs at a time | None was ejected. |
+| Three idle nodes, in three spans of 40 s | Each took 5.7%, 5.1% and 4.9% of a core. Those of `505b6631` took 5.7%, 4.8% and 4.9% at the same time. |
+
+## Why slow nodes were missed
+Both faults are open, have no test yet, and cost only time. We logged each report that the leader heard in the worker's case.
+
+1. **The first reports can be lost.** In each of three logged foundings, the leader heard no first report from a node that had joined before it. `SpeedRating.hear` drops a report until the leader has its own first view, and a node repeats one only if its time changes.
+   If over an eighth are unrated, they are never asked. They sit on no panel and count for no median. The leader should keep such reports, or ask each unrated node once.
+2. **One low reading acquits a node for the whole run.** The worker's net times were 174, 155, 293 and 103 ms, against the leader's 29 to 39. Trials were lost because answers took over a second, and the last reading was under three times the median.
+   That test also became the measure of its samples, which were then never late, so it reported nothing more. A node whose time by the clock stays far behind should be tried again.
+
+That worker, like the only node of a build, had one thread for programs and could use four cores, which lowers a net time.
