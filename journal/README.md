@@ -192,7 +192,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [kernels-that-do-not-pay](kernels-that-do-not-pay.md): how kernels count the work that they waste, and where 34 ordinary models stand against stock Java.
 - [faults-on-real-processes](faults-on-real-processes.md): the harness that times a run and breaks its nodes.
 - [review-of-wrong-answers](review-of-wrong-answers.md): what an independent review tried against the fixes of wrong answers and losses, and its verdict on the changed tests.
-- [review-of-collections-and-wasted-work](review-of-collections-and-wasted-work.md): what an independent review tried against parallel collections, and against kernels that count their waste.
+- [review-of-collections-and-wasted-work](review-of-collections-and-wasted-work.md): what an independent review tried against parallel collections, against kernels that count their waste, and against remembered tasks.
 - [review-of-values-tables-and-s3](review-of-values-tables-and-s3.md): what an independent review tried against sent values, CSV, checksums, S3 and `oasis`, and its verdict on the changed tests.
 - [exceeding-the-roles](exceeding-the-roles.md): what an independent review got each role to do.
 - [review-of-upgrades-and-shared-tasks](review-of-upgrades-and-shared-tasks.md): what an independent review staged, and its verdict on the changed tests.
@@ -220,6 +220,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [figures-that-left-the-manual](figures-that-left-the-manual.md): the peers' first timings, and early runs on rented machines.
 - [a-first-reading](a-first-reading.md): what tripped a reader who followed a request and a recovery from the overview alone.
 - [renames](renames.md): the classes that took the field's words, with their old names.
+- [one-word-for-each-thing](one-word-for-each-thing.md): the control group's terms, and the renames that the code still needs.
 
 ## Bugs
 Each bug has a page in [a folder of its own](bugs/README.md).

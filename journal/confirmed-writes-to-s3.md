@@ -52,3 +52,22 @@ The build has the SDK's jars last and Idem's first, and the launcher starts thre
 With trained caches, where the order gains nothing, four series gave 570 and 583, 546 and 555, 597 and 617, and 904 and 906; the first two were before the launcher's change. The fastest run of each series was the new build's.
 That is up to 3%, on a machine whose load was up to four times its cores, and between builds that differ in more than this. A class loader of the SDK's own would end it. It was not built,
 since tests would then load the SDK otherwise than users do, and nodes will need it too.
+
+On a 32-core EPYC that ran nothing else, `505b6631` and `053201a6` then took three turns each, through the launcher and without sources beside it. Each figure is the median in ms of 11 starts.
+
+| | before | after |
+| --- | --- | --- |
+| `check hello` | 931, 922, 834 | 922, 871, 923 |
+| `check hello`, with trained caches | 752, 714, 675 | 799, 713, 724 |
+| `--version`, which uses no such cache | 646, 655, 588 | 690, 667, 601 |
+
+The means are 1%, 4% and 4% higher, but one build's turns differ by up to 11%, since they were over a minute apart. That settled nothing.
+
+So we ran `check hello` 42 times in each of six ways, shuffled within each round, on such a machine, without AVX-512. These are means in ms, with their standard errors.
+
+| | `505b6631` | `ee1ba1dd` | `ee1ba1dd` without the SDK's jars |
+| --- | --- | --- | --- |
+| no caches | 941 ± 10 | 938 ± 10 | 924 ± 10 |
+| trained caches | 746 ± 8 | 763 ± 9 | 762 ± 8 |
+
+Without caches the start is no slower. With them it may be 2% slower, which is 1.4 standard errors, but taking the SDK away gains nothing. So a class loader of its own would not help, and we changed nothing.
