@@ -70,6 +70,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [replication-policy](replication-policy.md): saved data on a majority of the voters, and why a new voter does not wait for its copies.
 - [night-and-sharing](night-and-sharing.md): a plan for sick machines and for many runs at once, and the order of its steps.
 - [one-rating](one-rating.md): how a fixed piece of work finds slow nodes, for all runs.
+- [one-rating-reviewed](one-rating-reviewed.md): what an independent review of the rating tried, what held, and why slow nodes were missed.
 - [what-the-leader-does](what-the-leader-does.md): what the leader's core goes on, and why the coordinators stay there.
 - [handing-over-a-shard](handing-over-a-shard.md): a design for moves that replay nothing.
 - [a-local-gate](a-local-gate.md): why a loss withholds results for so long, and a design that asks only witnesses.
