@@ -1,7 +1,7 @@
 # The promises at `686d5ade`
 
-An independent check added D108 to D121 to [the list](../testing/promises/PROMISES.md), with four audits: `fenced_apart`, `remembered`, `collections` and `reused_runs`. It then ran 23 audits with seed 47, on five commits, as changes landed.
-They had 244 faults, 226 runs and 6,490 results. **No result was wrong or lost.** Three promises broke, and two of those were fixed at once.
+An independent check added D108 to D121 to [the list](../testing/promises/PROMISES.md), with four audits: `fenced_apart`, `remembered`, `collections` and `reused_runs`. It then ran 26 audits with seed 47, on five commits, as changes landed.
+They had 261 faults, 248 runs and 6,960 results. **No result was wrong or lost.** Three promises broke, and two of those were fixed at once.
 
 | Commit | Audit | Faults | Runs | Results | Broke |
 | --- | --- | --- | --- | --- | --- |
@@ -28,6 +28,9 @@ They had 244 faults, 226 runs and 6,490 results. **No result was wrong or lost.*
 | `686d5ade` | `programming` | 1 | 2 | 50 | D115, D80, D81, D90 |
 | `686d5ade` | `storm` | 24 | 8 | 381 | nothing |
 | `686d5ade` | `sick_machines` | 14 | 4 | 206 | nothing |
+| `686d5ade` | `remembered --minutes 0.1` | 5 | 3 | 70 | nothing |
+| `686d5ade` | `reused_runs` | 11 | 17 | 350 | nothing |
+| `686d5ade` | `programming` | 1 | 2 | 50 | nothing |
 
 Seven scripts that stage earlier losses and wrong answers ran on `bbe6e97e`. Six found their bugs gone. The seventh, for an old group that serves after a recovery elsewhere, could not stage its case, since that recovery is now refused.
 Its adapted copy passed both with an archive and without.
@@ -39,7 +42,7 @@ Its adapted copy passed both with an archive and without.
   The same record has a false warning that the client's memory can't be written. An interrupt is only a guess at its cause.
 - **D76: a line of `idem changes` changed its time** by 1 and 4 s when its outcome arrived, since the listing showed only the second record. `fc7ae8f9` keeps the time of asking. `roles` was not repeated on it.
 - **D110: a cancel in the archive did not show.** The old side cancelled a run that had two results, and the surviving disks had one. The recovery listed it as failed, with advice to submit it again. It stayed stopped, and was listed as cancelled once the sides had met and been recovered.
-  In the two earlier audits it was listed as cancelled at once. This was not fixed when the check ended.
+  In the two earlier audits it was listed as cancelled at once. The archive's page now states this limit, and the judge still counts it as a breach.
 
 ## What was wrong in the checker
 
@@ -50,7 +53,7 @@ Its adapted copy passed both with an archive and without.
 
 ## What this does not show
 
-Four to six audits shared eight cores with other work, and the machine's load was 50 to 180 on 32 cores. The median `status` took up to 12 s. No audit missed a limit of time, but few runs fitted in each, and faults seldom met one in mid-flight more than once.
+Four to six audits shared eight cores with other work, and the machine's load was 50 to 180 on 32 cores. The median `status` took up to 8 s. No audit missed a limit of time, but few runs fitted in each. In the last `sick_machines` no fault found a run on several nodes.
 
 `chunks`, `recovered_queue`, `roles` on its fix, and every audit that the table lacks were not run. `power_cuts` on `686d5ade` was stopped by hand, since it had been started twice.
 Nothing audited writes to S3, the retention rule after a recovery, a release in the archive, reuse after an edit of the code, or how soon a slow machine loses its work.
