@@ -215,6 +215,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [promises-at-9ef4ce10](promises-at-9ef4ce10.md): the promises after the fixes to foundings and half-done tasks, with leads.
 - [promises-at-2d2cd0aa](promises-at-2d2cd0aa.md): the promises after the fixes to notes of progress and to submitters, with two leads.
 - [promises-at-44bda499](promises-at-44bda499.md): the same before and after the fixes to restores and to changes of the voters, with three leads.
+- [promises-at-686d5ade](promises-at-686d5ade.md): the same for the fence, clients' memory, collections and reuse, with three breaches.
 - [newcomer-trial](newcomer-trial.md): what someone met who followed only the docs.
 - [stored-formats](stored-formats.md): numbered fields for stored records, and how older data folders are imported.
 - [rolling-upgrades](rolling-upgrades.md): a version for the protocol, runs pinned to a build, and how one starts again on another.

@@ -7,7 +7,7 @@ from records import UNTOLD
 
 # What programs/Rules.java must publish, by the promise that says so.
 RULES = {"D79": {"order": "(wiring1)(wiring2)(self)(self)(sender1)(self)(sender2)(self)(end"},
-         "D80": {"copies": "11 [b, a, new] [z, a, m, new] {z=2, a=1, new=0} 2 [z, a, m]", "depth-499": "499", "depth-501": "error"},
+         "D80": {"copies": "11 [b, a, new] [z, a, m, new] {z=2, new=0, a=1} 2 [z, a, m]", "depth-499": "499", "depth-501": "error"},
          "D81": {"choice-1": "b1", "choice-2": "a1", "choice-3": "a2", "choice-4": "b2"},
          "D82": {"combined": "0123", "first-failure": "java.lang.IllegalStateException: member1"},
          "D90": {"names/once": "first", "names/refused": "pa" * 5}}
@@ -23,6 +23,7 @@ class Programming:
         self.rules_of_the_api()
         self.splits_and_settings()
         self.invalid_input()
+        self.checksums()
         self.jars()
         self.differing_request()
         self.logs_through_a_replay()
@@ -81,6 +82,15 @@ class Programming:
         self.observe("D87", "how many runs those two made", len(runs()) - before, 0)
         answer = refuse("input that an object refuses", self.folder_with({"rows.csv": "id,amount\n1,1\n2,2\n3,x\n"}), r"rows\.csv:4")
         self.observe("D92", "the run that its JSON names", *([each.get("run"), each.get("identity")] for each in (answer["json"], runs()[-1])))
+
+    def checksums(self: Any) -> None:
+        """A file that is cut at a line's end is a sound table, so only its checksum shows the damage."""
+        whole = {"rows.csv": "id,amount\n1,1\n2,4\n"}
+        sums = {"SHA256SUMS": f"{hashed(whole)['rows.csv']}  rows.csv\n"}
+        for case, files, rc in ("a listed file", whole, 0), ("one that is cut short", {"rows.csv": "id,amount\n1,1\n"}, 2), ("one that is gone", {}, 2):
+            for op in "reference", "submit":
+                self.expect("D115", case, op, *self.probe("Reading", seed=1), f"--input={self.folder_with({**files, **sums})}", rc=rc,
+                            out=True, says=[r"SHA256SUMS", r"rows\.csv"] * (rc != 0))
 
     def jars(self: Any) -> None:
         """One has a library, some are damaged, and the wiring of one never ends."""
