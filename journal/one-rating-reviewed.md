@@ -41,7 +41,7 @@ A throttled node was stopped for 45 ms in every 50. Every run had the reference'
 | Three idle nodes, in three spans of 40 s | Each took 5.7%, 5.1% and 4.9% of a core. Those of `505b6631` took 5.7%, 4.8% and 4.9% at the same time. |
 
 ## Why slow nodes were missed
-Both faults are open, have no test yet, and cost only time. We logged each report that the leader heard in the worker's case.
+Both faults are open, as `slow-node-can-be-missed`, and cost only time. `SlowNodesTest` has a test of each, which is expected to fail. We logged each report that the leader heard in the worker's case.
 
 1. **The first reports can be lost.** In each of three logged foundings, the leader heard no first report from a node that had joined before it. `SpeedRating.hear` drops a report until the leader has its own first view, and a node repeats one only if its time changes.
    If over an eighth are unrated, they are never asked. They sit on no panel and count for no median. The leader should keep such reports, or ask each unrated node once.

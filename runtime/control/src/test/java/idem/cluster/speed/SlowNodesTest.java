@@ -2,6 +2,7 @@ package idem.cluster.speed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.speed.SpeedMessage.Report;
 import idem.cluster.speed.SpeedMessage.Retest;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each node answers the leader within a tick and by two paths, with whatever time the test has given it. */
 class SlowNodesTest {
+    private static final String FOUND = "the slow node is found";
     private static final Timing USUAL = timing(20, 20);
     private static final Timing SLOW = timing(200, 200);
 
@@ -119,6 +121,31 @@ class SlowNodesTest {
 
         assertThat(everSlowWithin(5)).isEmpty();
         assertThat(leader.ratings().speedOf(1)).isPositive();
+    }
+
+    @Test
+    @OpenBug(name = "slow-node-can-be-missed", symptom = FOUND)
+    void aSlowNodeIsFoundThoughManyFirstReportsWereLost() {
+        silent.addAll(firstNodes(5));
+        start(20);
+        silent.clear();
+
+        timings.put(1, SLOW);
+
+        assertThat(everSlowWithin(30)).as(FOUND).containsExactly(1);
+    }
+
+    @Test
+    @OpenBug(name = "slow-node-can-be-missed", symptom = FOUND)
+    void orThoughOneOfItsTestsCameOutWell() {
+        start(20);
+        report(1, SLOW);
+        timings.put(1, timing(200, 55));
+        assertThat(pass(1)).isEmpty();
+
+        timings.put(1, SLOW);
+
+        assertThat(everSlowWithin(30)).as(FOUND).containsExactly(1);
     }
 
     @ParameterizedTest
