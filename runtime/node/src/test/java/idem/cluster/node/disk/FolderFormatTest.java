@@ -40,7 +40,9 @@ class FolderFormatTest {
                 "9 9.mirror 10",
                 "9.mirror 10 10.mirror",
                 "10 10.mirror 11",
-                "10.mirror 11 11.mirror"
+                "10.mirror 11 11.mirror",
+                "11 11.mirror 12",
+                "11.mirror 12 12.mirror"
             })
     void aChangeOfMarksThatWasCutOffIsFinished(String marks) throws IOException {
         folderMarked(marks);
@@ -48,7 +50,7 @@ class FolderFormatTest {
 
         new DataFolder(root, CONFIG).close();
 
-        assertThat(marks()).containsExactly("format-11", "format-11.mirror");
+        assertThat(marks()).containsExactly("format-12", "format-12.mirror");
         assertThat(Importer.isUnfinished(root)).isFalse();
     }
 
@@ -100,10 +102,10 @@ class FolderFormatTest {
 
     @Test
     void aFolderThatALaterBuildBeganToTakeOverIsRefused() throws IOException {
-        folderMarked("11 11.mirror 12");
+        folderMarked("12 12.mirror 13");
 
-        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("in format 12");
-        assertThat(marks()).containsExactly("format-11", "format-11.mirror", "format-12");
+        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("in format 13");
+        assertThat(marks()).containsExactly("format-12", "format-12.mirror", "format-13");
     }
 
     @Test
