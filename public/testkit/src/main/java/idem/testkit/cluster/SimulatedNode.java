@@ -218,6 +218,13 @@ final class SimulatedNode implements Machine {
         }
     }
 
+    /** Sums one of the counters of its runs' hosts. */
+    long count(String counter) {
+        return hosts.values().stream()
+                .mapToLong(host -> host.counters().getOrDefault(counter, 0L))
+                .sum();
+    }
+
     boolean hosts(long run) {
         return hosts.containsKey(run);
     }

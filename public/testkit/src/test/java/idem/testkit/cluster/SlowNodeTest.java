@@ -1,5 +1,7 @@
 package idem.testkit.cluster;
 
+import idem.testkit.simulation.TasksTest;
+import idem.testkit.simulation.Workload;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -88,6 +90,38 @@ class SlowNodeTest {
 
         assertThat(holdsLayerOfLastCommit(slow, world)).isFalse();
         assertThat(passesFramesOn(slow, world)).isFalse();
+    }
+
+    @Test
+    void itBorrowsNoTasks() {
+        Subject tasks = Workload.sized(TasksTest.Paced.class, "steps=600", "lag=600", "work=3000").subject();
+        var simulation = new ClusterSimulation(tasks, conditions(5, 1), ClusterConfig.USUAL_DIRECT_UP_TO, 1);
+        World world = simulation.world;
+        Server slow = world.servers.getLast();
+        slow.slowness = SLOWNESS;
+
+        assertThat(simulation.startAfter(Scene.seconds(2))).isTrue();
+        simulation.await("too few tasks were lent", Scene.seconds(60), () -> simulation.client.results.size() >= 200);
+
+        assertThat(world.servers.stream().filter(server -> requireNonNull(server.node).count("tasks_borrowed") > 0))
+                .hasSize(3)
+                .doesNotContain(slow);
+    }
+
+    @Test
+    void aNewLeaderKnowsOfItBeforeItHasHeardFromIt() {
+        var simulation = new ClusterSimulation(JOB, conditions(8, 6), ClusterConfig.USUAL_DIRECT_UP_TO, 1);
+        World world = simulation.world;
+        Server slow = world.servers.getLast();
+        slow.slowness = SLOWNESS;
+        assertThat(simulation.startAfter(Scene.seconds(2))).isTrue();
+        awaitMoreResults(simulation);
+
+        world.kill(world.leader(), true);
+        world.pause(slow, Scene.seconds(0.7));
+        simulation.await("no recovery", Scene.seconds(10), () -> execution(world).recoveries() > 0);
+
+        assertThat(shardsOn(slow, world)).isZero();
     }
 
     @Test

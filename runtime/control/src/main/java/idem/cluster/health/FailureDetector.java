@@ -33,6 +33,9 @@ final class FailureDetector {
     /** How long a node may be quiet before it is probed, and the first gap before anything is repeated. */
     private static final long REPEAT_MS = 200;
 
+    /** A well node that usually probes first is given a tick longer, and its echo comes within the next. */
+    private static final long LONGEST_QUIET_MS = REPEAT_MS + TICK_MS;
+
     /** Nodes that fail at once are accused this far apart: one may have just been heard, and another have been due a probe. */
     static final long SPREAD_MS = REPEAT_MS + 2 * TICK_MS;
 
@@ -129,7 +132,7 @@ final class FailureDetector {
      */
     void connectionBroke(Address peer) {
         Watch watch = watches.get(peer);
-        if (watch != null && watch.quietMs <= REPEAT_MS && !watch.refused) {
+        if (watch != null && watch.quietMs <= LONGEST_QUIET_MS && !watch.refused) {
             watch.excusedUntilMs = nowMs + RECONNECTING_MS;
             probe(peer, Linger.NONE);
         }

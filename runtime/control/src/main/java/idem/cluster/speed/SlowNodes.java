@@ -41,6 +41,9 @@ final class SlowNodes {
     /** Where nodes share cores with other processes, a busy one gets more of them than an idle one, and so has a shorter net time. */
     private static final double FAR_BEHIND_BY_THE_CLOCK = 2.5;
 
+    /** A net time may come out low by chance. So one of twice the median is doubted too, if the time by the clock is this many times theirs. */
+    private static final double DOUBTFUL_BY_THE_CLOCK = 5;
+
     private static final int PANEL = 3;
     private static final int FAILURES_TO_EJECT = 2;
     private static final long LONGEST_TRIAL_MS = 1_000;
@@ -48,8 +51,10 @@ final class SlowNodes {
     /** A new leader, or a node that has just joined, gets so long before a missing time is held against the node. */
     private static final long TIME_TO_REPORT_MS = 1_000;
 
-    /** A node that has passed a trial is not doubted again for so long, unless it reports another time. */
-    private static final long ACQUITTED_MS = 10_000;
+    /** A node that has passed a trial, or has been asked for its first time, is left alone for so long. That doubles each time. */
+    private static final long LEAST_RESPITE_MS = 1_000;
+
+    private static final long MOST_RESPITE_MS = 32_000;
 
     /** A slow node is tested again after a tenth of the time for which it has been slow, within these limits. */
     private static final long LEAST_RETEST_MS = 500;
@@ -87,6 +92,11 @@ final class SlowNodes {
         /** The trials that it has failed in a row, or the tests that it has passed in a row if it is slow. */
         int streak;
 
+        /** What the panel took in a trial that this node has yet to answer. The slowest nodes answer too late for any. */
+        @Nullable
+        Timing awaitedAgainst;
+
+        long respiteMs = LEAST_RESPITE_MS;
         int answered;
         int passesNeeded = LEAST_PASSES;
 
@@ -96,6 +106,11 @@ final class SlowNodes {
 
         long netNs() {
             return timing == null ? Long.MAX_VALUE : timing.netNs();
+        }
+
+        void leaveAlone() {
+            dueMs = nowMs + respiteMs;
+            respiteMs = Math.min(2 * respiteMs, MOST_RESPITE_MS);
         }
     }
 
@@ -108,12 +123,16 @@ final class SlowNodes {
     private int requests;
     private int nextOnPanel;
     private long nowMs;
-    private long medianNs = Long.MAX_VALUE;
+    private @Nullable Timing median;
+    private int suspects;
     private boolean hasNews;
     private volatile Ratings ratings = Ratings.NONE;
 
-    SlowNodes(BiConsumer<Integer, Retest> toNode) {
+    /** @param slowBefore the last leader's verdicts, which stand until those nodes pass their tests */
+    SlowNodes(Set<Integer> slowBefore, BiConsumer<Integer, Retest> toNode) {
         this.toNode = toNode;
+        slowBefore.forEach(number -> set(node(number), true));
+        publish();
     }
 
     /** Any thread may call it. */
@@ -124,6 +143,7 @@ final class SlowNodes {
     /** Takes the nodes that are live, and those that are suspected. A slow node is often suspected, and is no faster afterwards. */
     void follow(List<Integer> liveNodes, Set<Integer> suspected) {
         live = liveNodes.stream().map(this::node).toList();
+        suspects = suspected.size();
         Set<Integer> numbers = Set.copyOf(liveNodes);
         byNumber.keySet().removeIf(number -> !numbers.contains(number) && !suspected.contains(number));
         hasNews = true;
@@ -135,12 +155,11 @@ final class SlowNodes {
             return;
         }
         node.answered = Math.max(node.answered, report.request());
-        if (node.timing == null && report.slow() && !node.slow) {
-            set(node, true);
-        }
         node.timing = report.timing();
         hasNews = true;
         Trial open = trial;
+        Timing usual = node.awaitedAgainst;
+        node.awaitedAgainst = null;
         if (node.slow) {
             review(node, report);
         } else if (report.slow()) {
@@ -153,6 +172,9 @@ final class SlowNodes {
             }
         } else if (report.request() == SpeedMessage.UNASKED) {
             node.dueMs = nowMs;
+            node.respiteMs = LEAST_RESPITE_MS;
+        } else if (usual != null) {
+            weigh(node, report.timing(), usual);
         }
     }
 
@@ -176,15 +198,18 @@ final class SlowNodes {
     }
 
     private void tryTheDoubted() {
-        long unrated = live.stream().filter(node -> node.timing == null).count();
-        boolean nearlyAllAreRated = unrated <= Math.max(1, live.size() / 8);
+        List<Node> unrated = live.stream().filter(node -> node.timing == null).toList();
+        if (unrated.size() > Math.max(1, live.size() / 8)) {
+            // So many silences are more likely lost reports than slow nodes.
+            unrated.stream().filter(node -> !node.slow && isDue(node)).forEach(this::askForFirstTime);
+        }
         Map<Boolean, List<Node>> byDoubt =
                 live.stream().filter(node -> !node.slow).collect(Collectors.partitioningBy(this::isBehindTheMedian));
         List<Node> doubted = Objects.requireNonNull(byDoubt.get(true)).stream()
-                .filter(node -> nowMs >= node.dueMs)
-                .filter(node -> node.timing != null || (nearlyAllAreRated && nowMs - node.knownMs >= TIME_TO_REPORT_MS))
+                .filter(this::isDue)
+                .filter(node -> node.timing != null || unrated.size() <= Math.max(1, live.size() / 8))
                 .sorted(Comparator.comparingLong(Node::netNs).reversed())
-                .limit(Math.max(0, room()))
+                .limit(Math.max(0, roomAmong(live.size())))
                 .toList();
         List<Node> others = Objects.requireNonNull(byDoubt.get(false));
         if (doubted.isEmpty() || others.isEmpty()) {
@@ -199,6 +224,15 @@ final class SlowNodes {
         Stream.concat(doubted.stream(), panel.stream()).forEach(node -> ask(node, requests));
     }
 
+    private boolean isDue(Node node) {
+        return nowMs >= node.dueMs && (node.timing != null || nowMs - node.knownMs >= TIME_TO_REPORT_MS);
+    }
+
+    private void askForFirstTime(Node node) {
+        node.leaveAlone();
+        ask(node, ++requests);
+    }
+
     /** Silence counts only against a node that has no time at all. That of any other is for the failure detector to judge. */
     private void judge(Trial ended) {
         trial = null;
@@ -209,38 +243,62 @@ final class SlowNodes {
         if (2 * panel.size() <= ended.panel.size()) {
             return;
         }
-        long[] net = panel.stream().mapToLong(Timing::netNs).sorted().toArray();
-        long[] elapsed = panel.stream().mapToLong(Timing::elapsedNs).sorted().toArray();
-        var usual = new Timing(elapsed[panel.size() / 2], net[panel.size() / 2]);
+        Timing usual = medianOf(panel, panel.size() / 2);
         for (Node node : ended.doubted) {
             Timing own = ended.answers.get(node.number);
-            if (own != null && !isFarBehind(own, usual)) {
-                node.streak = 0;
-                node.dueMs = nowMs + ACQUITTED_MS;
-            } else if ((own != null || node.timing == null) && ++node.streak >= FAILURES_TO_EJECT) {
-                LOG.warn(
-                        "node {} is slow, and is relieved of its work: a test that takes others {} ms {}",
-                        node.number,
-                        usual.netNs() / 1_000_000,
-                        own == null ? "got no answer" : "took it " + own.netNs() / 1_000_000 + " ms");
-                set(node, true);
-                ask(node, ++requests);
+            if (own != null || node.timing == null) {
+                weigh(node, own, usual);
+            } else {
+                node.awaitedAgainst = usual;
             }
         }
         publish();
     }
 
+    private void weigh(Node node, @Nullable Timing own, Timing usual) {
+        if (node.slow) {
+            return;
+        }
+        if (own != null && !isFarBehind(own, usual)) {
+            // A pass by the net time alone may be chance, so it does not undo a failure.
+            node.streak = isFarBehindByTheClock(own, usual) ? node.streak : 0;
+            node.leaveAlone();
+        } else if (++node.streak >= FAILURES_TO_EJECT && roomAmong(live.size()) > 0) {
+            LOG.warn(
+                    "node {} is slow, and is relieved of its work: a test that takes others {} ms {}",
+                    node.number,
+                    usual.netNs() / 1_000_000,
+                    own == null ? "got no answer" : "took it " + own.netNs() / 1_000_000 + " ms");
+            set(node, true);
+            ask(node, ++requests);
+        }
+    }
+
+    private static Timing medianOf(List<Timing> timings, int place) {
+        return new Timing(
+                timings.stream().mapToLong(Timing::elapsedNs).sorted().toArray()[place],
+                timings.stream().mapToLong(Timing::netNs).sorted().toArray()[place]);
+    }
+
     private static boolean isFarBehind(Timing own, Timing usual) {
-        return (double) own.netNs() > FAR_BEHIND * (double) usual.netNs()
-                && (double) own.elapsedNs() > FAR_BEHIND_BY_THE_CLOCK * (double) usual.elapsedNs();
+        return (double) own.netNs() > FAR_BEHIND * (double) usual.netNs() && isFarBehindByTheClock(own, usual);
+    }
+
+    private static boolean isFarBehindByTheClock(Timing own, Timing usual) {
+        return (double) own.elapsedNs() > FAR_BEHIND_BY_THE_CLOCK * (double) usual.elapsedNs();
     }
 
     private boolean isBehindTheMedian(Node node) {
-        return node.timing == null || (double) node.netNs() > DOUBTFUL * (double) medianNs;
+        Timing own = node.timing;
+        if (own == null || median == null) {
+            return own == null;
+        }
+        boolean byTheClock = (double) own.elapsedNs() > DOUBTFUL_BY_THE_CLOCK * (double) median.elapsedNs();
+        return (double) own.netNs() > (byTheClock ? 2 : DOUBTFUL) * (double) median.netNs();
     }
 
     private void review(Node slow, Report report) {
-        if (isBehindTheMedian(slow)) {
+        if (median == null || isBehindTheMedian(slow)) {
             slow.streak = 0;
         } else if (report.request() != SpeedMessage.UNASKED && ++slow.streak >= slow.passesNeeded) {
             readmit(slow, "is no longer slow");
@@ -256,34 +314,39 @@ final class SlowNodes {
     }
 
     private void set(Node node, boolean slow) {
+        hasNews = true;
         if (slow) {
             boolean relapsed = nowMs - node.changedMs < RELAPSE_MS;
             node.passesNeeded = relapsed ? Math.min(2 * node.passesNeeded, MOST_PASSES) : LEAST_PASSES;
         }
         node.slow = slow;
         node.streak = 0;
+        node.respiteMs = LEAST_RESPITE_MS;
         node.changedMs = nowMs;
         node.dueMs = nowMs + LEAST_RETEST_MS;
     }
 
     /** Returns how many more nodes may be slow. It is negative if the cluster has shrunk since some were found to be. */
-    private long room() {
-        int most = Math.min(
-                Math.max(live.size() / 3, live.size() > 1 ? 1 : 0), Math.max(FEW, live.size() / NODES_PER_SLOW));
+    private long roomAmong(int nodes) {
+        int most = Math.min(Math.max(nodes / 3, nodes > 1 ? 1 : 0), Math.max(FEW, nodes / NODES_PER_SLOW));
         return most - live.stream().filter(node -> node.slow).count();
     }
 
     private void publish() {
         hasNews = false;
+        // A cut or an election makes a cluster seem small for a while, which is the worst time to use its slow nodes.
         live.stream()
                 .filter(node -> node.slow)
                 .sorted(Comparator.comparingLong(Node::netNs))
-                .limit(Math.max(0, -room()))
+                .limit(Math.max(0, -roomAmong(live.size() + suspects)))
                 .toList()
                 .forEach(node -> readmit(node, "is needed though it is slow"));
         List<Node> rated = live.stream().filter(node -> node.timing != null).toList();
-        long[] times = rated.stream().mapToLong(Node::netNs).sorted().toArray();
-        medianNs = times.length == 0 ? Long.MAX_VALUE : times[(times.length - 1) / 2];
+        List<Timing> well = rated.stream()
+                .filter(node -> !node.slow)
+                .map(node -> Objects.requireNonNull(node.timing))
+                .toList();
+        median = well.isEmpty() ? null : medianOf(well, (well.size() - 1) / 2);
         ratings = new Ratings(
                 rated.stream().collect(Collectors.toMap(node -> node.number, SlowNodes::speedOf)),
                 byNumber.values().stream()

@@ -1,5 +1,6 @@
 package idem.cluster.speed;
 
+import java.util.List;
 import idem.engine.wire.RecordCodec;
 
 /** What the leader and a node say to each other about its speed. Each goes by several paths, and so may come twice. */
@@ -12,8 +13,11 @@ sealed interface SpeedMessage {
     /** Has a node take the test now, and tells it whether it counts as slow. */
     record Retest(int request, boolean slow) implements SpeedMessage {}
 
+    /** From the leader to the other voters, so that its successor gives these nodes no work before it has heard from them. */
+    record Verdicts(List<Integer> slow) implements SpeedMessage {}
+
     record From(int node, Report report) implements SpeedMessage {}
 
-    /** A node's latest test. It repeats whether it was last told that it is {@code slow}, for the sake of a new leader. */
+    /** A node's latest test. It repeats whether it was last told that it is {@code slow}, so that a leader can correct that. */
     record Report(int request, Timing timing, boolean slow) {}
 }

@@ -1,5 +1,6 @@
 package idem.cluster.speed;
 
+import java.util.Map;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.NodeState;
 import idem.cluster.membership.Directory;
@@ -18,12 +19,21 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's part in rating the nodes: its own test, and the verdicts while it leads. Any thread may call it. */
 public final class SpeedRating implements AutoCloseable {
+    /** The voters are told of each change of verdicts, and again after so many ticks. */
+    private static final int TICKS_PER_REPEAT = 20;
+
     private final Transport transport;
     private final Directory directory;
     private final Loop loop;
     private final SpeedProbe probe;
     private volatile @Nullable Leader leader;
     private volatile @Nullable SlowNodes verdicts;
+
+    /** The verdicts that the leader last told the voters of. */
+    private volatile Ratings shared = Ratings.NONE;
+
+    private List<Address> voters = List.of();
+    private int ticksSinceShared;
     private int self = -1;
 
     /** Takes a loop of its own, which the {@code work} may block. */
@@ -47,10 +57,10 @@ public final class SpeedRating implements AutoCloseable {
         loop.execute(() -> see(view, node));
     }
 
-    /** Only the leader has any. */
+    /** The other voters know only which nodes are slow, and other nodes know nothing. */
     public Ratings ratings() {
         SlowNodes own = verdicts;
-        return own == null ? Ratings.NONE : own.ratings();
+        return own == null ? shared : own.ratings();
     }
 
     @Override
@@ -63,6 +73,7 @@ public final class SpeedRating implements AutoCloseable {
         boolean hasJoined = node != self;
         boolean isNewLeader = !view.leader().equals(leader);
         self = node;
+        voters = view.voters();
         if (isNewLeader) {
             leader = view.leader();
             probe.forgetRequests();
@@ -92,7 +103,7 @@ public final class SpeedRating implements AutoCloseable {
     }
 
     private SlowNodes preside() {
-        var begun = new SlowNodes((node, retest) -> send(directory.addressOf(node), retest));
+        var begun = new SlowNodes(shared.slow(), (node, retest) -> send(directory.addressOf(node), retest));
         tickLater(begun);
         return begun;
     }
@@ -102,16 +113,29 @@ public final class SpeedRating implements AutoCloseable {
             if (term.equals(verdicts)) {
                 tickLater(term);
                 term.tick();
+                share(term.ratings().slow());
             }
         });
     }
 
+    private void share(Set<Integer> slow) {
+        if (!slow.equals(shared.slow()) || (!slow.isEmpty() && ++ticksSinceShared >= TICKS_PER_REPEAT)) {
+            ticksSinceShared = 0;
+            shared = new Ratings(Map.of(), slow);
+            var message = new SpeedMessage.Verdicts(slow.stream().sorted().toList());
+            voters.stream().filter(voter -> !voter.equals(leaderAddress())).forEach(voter -> send(voter, message));
+        }
+    }
+
     private void hear(@Nullable Address from, SpeedMessage message) {
         SlowNodes own = verdicts;
+        boolean isFromLeader = from != null && from.equals(leaderAddress());
         if (message instanceof SpeedMessage.From(int node, SpeedMessage.Report report) && own != null) {
             own.hear(node, report);
-        } else if (message instanceof SpeedMessage.Retest retest && from != null && from.equals(leaderAddress())) {
+        } else if (message instanceof SpeedMessage.Retest retest && isFromLeader) {
             probe.hear(retest);
+        } else if (message instanceof SpeedMessage.Verdicts(List<Integer> slow) && isFromLeader) {
+            shared = new Ratings(Map.of(), Set.copyOf(slow));
         }
     }
 

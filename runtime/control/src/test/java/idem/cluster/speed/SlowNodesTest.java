@@ -2,7 +2,6 @@ package idem.cluster.speed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.cluster.speed.SpeedMessage.Report;
 import idem.cluster.speed.SpeedMessage.Retest;
 import java.util.ArrayList;
@@ -27,7 +26,8 @@ class SlowNodesTest {
     private final Set<Integer> silent = new HashSet<>();
     private final Set<Integer> toldSlow = new HashSet<>();
     private final List<Map.Entry<Integer, Retest>> asked = new ArrayList<>();
-    private SlowNodes leader = newLeader();
+    private final Map<Integer, Retest> lastAsked = new HashMap<>();
+    private SlowNodes leader = newLeader(Set.of());
     private int retests;
 
     @ParameterizedTest
@@ -124,7 +124,6 @@ class SlowNodesTest {
     }
 
     @Test
-    @OpenBug(name = "slow-node-can-be-missed", symptom = FOUND)
     void aSlowNodeIsFoundThoughManyFirstReportsWereLost() {
         silent.addAll(firstNodes(5));
         start(20);
@@ -136,7 +135,6 @@ class SlowNodesTest {
     }
 
     @Test
-    @OpenBug(name = "slow-node-can-be-missed", symptom = FOUND)
     void orThoughOneOfItsTestsCameOutWell() {
         start(20);
         report(1, SLOW);
@@ -146,6 +144,44 @@ class SlowNodesTest {
         timings.put(1, SLOW);
 
         assertThat(everSlowWithin(30)).as(FOUND).containsExactly(1);
+    }
+
+    @Test
+    void orThoughItsAnswersComeTooLateForEveryTrial() {
+        start(20);
+        silent.add(1);
+        report(1, SLOW);
+
+        for (int look = 0; look < 5 && pass(0.1).isEmpty(); look++) {
+            Retest retest = lastAsked.get(1);
+            pass(1.2);
+            answer(1, retest);
+        }
+
+        assertThat(pass(0.1)).containsExactly(1);
+    }
+
+    @Test
+    void aSlowNodeStaysOutWhileItIsFarBehindByTheClock() {
+        start(20);
+        report(1, SLOW);
+        pass(1);
+
+        timings.put(1, timing(200, 55));
+
+        assertThat(pass(10)).containsExactly(1);
+    }
+
+    @Test
+    void aCutOfOtherNodesBringsNoSlowOneBack() {
+        start(6);
+        report(0, SLOW);
+        report(1, SLOW);
+        assertThat(pass(1)).hasSize(2);
+
+        leader.follow(firstNodes(5), Set.of(5));
+
+        assertThat(pass(1)).hasSize(2);
     }
 
     @ParameterizedTest
@@ -201,14 +237,20 @@ class SlowNodesTest {
         leader.follow(firstNodes(4), Set.of());
         assertThat(pass(0.1)).containsExactly(3);
 
-        leader = newLeader();
+        leader = newLeader(leader.ratings().slow());
+        assertThat(leader.ratings().slow()).containsExactly(3);
         leader.follow(firstNodes(4), Set.of());
+        report(3, SLOW);
+        assertThat(pass(0.9)).as("while only the slow node has a time").containsExactly(3);
         Map.copyOf(timings).forEach(this::report);
         assertThat(pass(0.1)).containsExactly(3);
     }
 
-    private SlowNodes newLeader() {
-        return new SlowNodes((node, retest) -> asked.add(Map.entry(node, retest)));
+    private SlowNodes newLeader(Set<Integer> slowBefore) {
+        return new SlowNodes(slowBefore, (node, retest) -> {
+            asked.add(Map.entry(node, retest));
+            lastAsked.put(node, retest);
+        });
     }
 
     private void start(int nodes) {

@@ -1,5 +1,6 @@
 package idem.engine.placement;
 
+import idem.engine.ports.Member;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import java.util.Map;
  * Work comes in bursts, so weights have a long memory. But what one of a shard's steps costs is steady, so a node whose
  * steps cost more than they did has slowed down, and that shows at once. Only the product of weight and slowness can be
  * seen, so the two could drift apart without limit. To anchor them, a slowness that lasts passes into the weights.
+ * What does not pass is how far the node is behind in the {@linkplain Member#speed test} that all take, or it would seem as good a place as any.
  * This only weighs the load. A node that is too slow to be of use is {@linkplain idem.engine.ports.Member#slow rated so} by the leader.
  */
 final class LoadEstimator {
@@ -39,7 +41,14 @@ final class LoadEstimator {
     /** Makes shards that do nothing spread by number. */
     private static final double LEAST_WEIGHT = 0.02;
 
+    /** Tests of equal nodes differ by less than this factor. */
+    private static final double LEAST_HANDICAP = 1.5;
+
+    /** A node that is further behind is soon rated slow, unless its test was wrong. */
+    private static final double MOST_HANDICAP = 4;
+
     private final History[] histories;
+    private final Map<Integer, Double> handicapsByNode = new HashMap<>();
     private final Map<Integer, Double> slownessByNode = new HashMap<>();
     private double pace;
     private double lendableCores;
@@ -104,7 +113,27 @@ final class LoadEstimator {
         return pace > 0 ? 1 - servingPace / pace : 0;
     }
 
+    /** Returns how many times as long as usual work takes on a node. */
     double slownessOf(int node) {
+        return handicapOf(node) * latelySlownessOf(node);
+    }
+
+    /** Returns the part of a node's slowness that its test shows. */
+    double handicapOf(int node) {
+        return handicapsByNode.getOrDefault(node, 1.0);
+    }
+
+    void hearSpeeds(List<Member> members) {
+        List<Member> rated =
+                members.stream().filter(member -> member.speed() > 0).toList();
+        double usual = median(rated.stream().map(member -> (double) member.speed()).toList());
+        for (Member member : rated) {
+            double behind = usual / member.speed();
+            handicapsByNode.put(member.node(), behind < LEAST_HANDICAP ? 1 : Math.min(behind, MOST_HANDICAP));
+        }
+    }
+
+    private double latelySlownessOf(int node) {
         return slownessByNode.getOrDefault(node, COLD_SLOWNESS);
     }
 
@@ -114,7 +143,8 @@ final class LoadEstimator {
     }
 
     /** Takes the samples of {@code elapsedNs}, from enough nodes to compare them. */
-    void measure(List<Sample> samples, long elapsedNs) {
+    void measure(List<Sample> reported, long elapsedNs) {
+        List<Sample> samples = reported.stream().map(this::onUsualNode).toList();
         Map<Integer, Double> seen = slownessIn(samples);
         for (Sample sample : samples) {
             // A node without work shows nothing, and would never get any again if it stayed slow.
@@ -122,12 +152,12 @@ final class LoadEstimator {
             double memoryNs = SLOWNESS_MEMORY_NS
                     * (seen.containsKey(sample.node)
                             ? 1
-                            : MOST_SLOWNESS * Math.pow(excess(slownessOf(sample.node)), 4));
+                            : MOST_SLOWNESS * Math.pow(excess(latelySlownessOf(sample.node)), 4));
             double target =
-                    Math.min(seen.getOrDefault(sample.node, 1.0), MOST_SLOWNESS * Math.max(1, slownessOf(sample.node)));
+                    Math.min(seen.getOrDefault(sample.node, 1.0), MOST_SLOWNESS * Math.max(1, latelySlownessOf(sample.node)));
             double spanNs =
                     sample.loads.isEmpty() ? elapsedNs : sample.loads.getFirst().elapsedNs();
-            slownessByNode.put(sample.node, target + (slownessOf(sample.node) - target) * Math.exp(-spanNs / memoryNs));
+            slownessByNode.put(sample.node, target + (latelySlownessOf(sample.node) - target) * Math.exp(-spanNs / memoryNs));
         }
         double busyNs = 0;
         double receivingNs = 0;
@@ -162,6 +192,15 @@ final class LoadEstimator {
                 history.progress = kept * history.progress + latestPace * (double) load.elapsedNs();
             }
         }
+    }
+
+    private Sample onUsualNode(Sample sample) {
+        double handicap = handicapOf(sample.node);
+        return handicap == 1
+                ? sample
+                : new Sample(
+                        sample.node,
+                        sample.loads.stream().map(load -> load.fasterBy(handicap)).toList());
     }
 
     /** Returns 1 if there are no values. */

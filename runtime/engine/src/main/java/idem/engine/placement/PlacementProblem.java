@@ -20,7 +20,12 @@ record PlacementProblem(
      * @param slowness how many times as long as usual work takes there
      * @param roomBytes how much state it may be given
      */
-    record Node(int cores, double slowness, long roomBytes) {}
+    record Node(int cores, double slowness, long roomBytes) {
+        /** Counts the cores of the usual speed that it is worth. */
+        double power() {
+            return cores / slowness;
+        }
+    }
 
     /**
      * A shard's needs.

@@ -1,5 +1,6 @@
 package idem.engine.placement;
 
+import java.util.function.ToDoubleFunction;
 import static idem.engine.placement.PlacementProblem.NOWHERE;
 
 import idem.engine.partition.PlacementOrder;
@@ -70,22 +71,24 @@ final class Placer {
     static int[] deal(PlacementOrder line, int shards, List<PlacementProblem.Node> nodes) {
         List<PlacementProblem.Shard> placed =
                 new ArrayList<>(Collections.nCopies(shards, new PlacementProblem.Shard(NOWHERE, 1, false)));
-        int cores = coresOf(nodes);
         // No shard can use more than a core, so it needs no more room than that.
-        int most = Math.max(1, IntStream.of(line.weights()).sum() / cores);
+        int most = Math.max(1, IntStream.of(line.weights()).sum() / coresOf(nodes));
         int[] weights = IntStream.of(line.weights())
                 .map(weight -> Math.min(weight, most))
                 .toArray();
         double left = IntStream.of(weights).sum();
+        double power = nodes.stream().mapToDouble(PlacementProblem.Node::power).sum();
         for (int node = 0, next = 0; node < nodes.size(); node++) {
-            double leftForOthers = left * (cores - nodes.get(node).cores()) / cores;
+            double powerOfOthers =
+                    node + 1 == nodes.size() ? 0 : power - nodes.get(node).power();
+            double leftForOthers = left * powerOfOthers / power;
             for (; next < weights.length && left - weights[next] / 2.0 >= leftForOthers; next++) {
                 left -= weights[next];
                 placed.set(line.shards()[next], new PlacementProblem.Shard(node, weights[next], false));
             }
-            cores -= nodes.get(node).cores();
+            power = powerOfOthers;
         }
-        return house(new PlacementProblem(nodes, placed, 0, 0, 0));
+        return house(new PlacementProblem(nodes, placed, 0, 0, 0), (_, _) -> 0, 0, PlacementProblem.Node::power);
     }
 
     /**
@@ -93,7 +96,7 @@ final class Placer {
      * their replays, so no node gets more than its share of them, unless the others lack the memory.
      */
     static int[] house(PlacementProblem problem) {
-        return house(problem, (_, _) -> 0, 0);
+        return house(problem, (_, _) -> 0, 0, PlacementProblem.Node::cores);
     }
 
     /**
@@ -101,10 +104,11 @@ final class Placer {
      * has little work, as after a cut, may take a few more shards. They must be replayed somewhere, so that evens the nodes without a move.
      */
     static int[] house(PlacementProblem problem, IntBinaryOperator objections) {
-        return house(problem, objections, REFILLS_PER_CORE);
+        return house(problem, objections, REFILLS_PER_CORE, PlacementProblem.Node::cores);
     }
 
-    private static int[] house(PlacementProblem problem, IntBinaryOperator objections, double refillsPerCore) {
+    /** @param size that by which the nodes share the shards */
+    private static int[] house(PlacementProblem problem, IntBinaryOperator objections, double refillsPerCore, ToDoubleFunction<PlacementProblem.Node> size) {
         var assignment = new Assignment(problem);
         List<Integer> homeless = IntStream.range(0, problem.shards().size())
                 .filter(shard -> problem.shards().get(shard).node() == NOWHERE)
@@ -113,8 +117,9 @@ final class Placer {
                         shard -> -problem.shards().get(shard).work()))
                 .toList();
         int cores = coresOf(problem.nodes());
+        double whole = problem.nodes().stream().mapToDouble(size).sum();
         long[] quotas = problem.nodes().stream()
-                .mapToLong(node -> Math.ceilDiv((long) homeless.size() * node.cores(), cores))
+                .mapToLong(node -> (long) Math.ceil(homeless.size() * size.applyAsDouble(node) / whole))
                 .toArray();
         int[] housed = new int[quotas.length];
         double meanShare = problem.shards().stream()

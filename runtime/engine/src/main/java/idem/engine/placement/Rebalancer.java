@@ -1,5 +1,6 @@
 package idem.engine.placement;
 
+import java.util.function.IntToDoubleFunction;
 import static idem.engine.placement.PlacementProblem.NOWHERE;
 
 import idem.engine.partition.PlacementOrder;
@@ -125,27 +126,28 @@ public final class Rebalancer {
 
     /** Places every shard by the shape of the graph alone. The same members always get the same shards. */
     public Map<Integer, Integer> deal(List<Member> members) {
-        return deal(line, willing(members));
+        return deal(line, willing(members), _ -> 1);
     }
 
-    private Map<Integer, Integer> deal(PlacementOrder order, List<Member> willing) {
+    private Map<Integer, Integer> deal(PlacementOrder order, List<Member> willing, IntToDoubleFunction slowness) {
         List<PlacementProblem.Node> nodes = willing.stream()
-                .map(member -> new PlacementProblem.Node(member.cores(), 1, 0))
+                .map(member -> new PlacementProblem.Node(member.cores(), slowness.applyAsDouble(member.node()), 0))
                 .toList();
         int[] nobody = IntStream.generate(() -> NOWHERE).limit(traffic.length).toArray();
         return moves(nobody, Placer.deal(order, traffic.length, nodes), willing);
     }
 
     /**
-     * Places a new run. Only here do its colocated shards share a node, and do hubs get their own, so that {@link #deal} has room to give.
+     * Places a new run. Only here do its colocated shards share a node, do hubs get their own, and do slower nodes get less, so that {@link #deal} has room to give.
      *
      * @param lot chooses among the largest nodes, so that different runs seldom take the same one
      */
     public Map<Integer, Integer> start(List<Member> members, int lot) {
         List<Member> candidates = new ArrayList<>(willing(members));
+        loads.hearSpeeds(candidates);
         var dedication = new Dedication(line, candidates.size());
         PlacementOrder rest = dedication.withoutRoomIn(line);
-        Map<Integer, Integer> nodes = dedication.deal(candidates, among -> deal(rest, among));
+        Map<Integer, Integer> nodes = dedication.deal(candidates, among -> deal(rest, among, loads::handicapOf));
         Collections.rotate(candidates, lot);
         Member largest = Collections.max(
                 candidates, Comparator.comparingInt(Member::cores).thenComparing(member -> !member.voter()));
@@ -204,6 +206,7 @@ public final class Rebalancer {
             measure(nowNs);
         }
         List<Member> willing = willing(members);
+        loads.hearSpeeds(willing);
         PlacementProblem problem = problem(owners, owners, willing);
         if (problem.shards().stream().anyMatch(shard -> shard.node() == NOWHERE)) {
             return moves(owners, Placer.house(problem), willing);

@@ -28,6 +28,19 @@ public record ShardLoad(
         return new ShardLoad(shard, elapsedNs, elapsedNs, receivingNs, steps, lendableNs, traffic, Long.MAX_VALUE);
     }
 
+    /** Returns what it would have been on a node that is so many times as fast. */
+    ShardLoad fasterBy(double factor) {
+        return new ShardLoad(
+                shard,
+                elapsedNs,
+                (long) ((double) busyNs / factor),
+                (long) ((double) receivingNs / factor),
+                steps,
+                lendableNs,
+                traffic,
+                moveStallNs);
+    }
+
     public ShardLoad withMoveStall(long stallNs) {
         return new ShardLoad(shard, elapsedNs, busyNs, receivingNs, steps, lendableNs, traffic, stallNs);
     }

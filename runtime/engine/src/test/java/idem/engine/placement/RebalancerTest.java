@@ -44,6 +44,25 @@ class RebalancerTest {
         assertThat(small.wouldPart(List.of(0, 1, 2), run.members)).isTrue();
     }
 
+    /** Its steps have always cost as much, so only the test that all nodes take tells it from a node with heavy shards. */
+    @ParameterizedTest
+    @CsvSource({"2, true", "3, true", "2, false", "3, false"})
+    void aNodeThatWasAlwaysSlowerGetsItsShareFromTheStartAndKeepsToIt(int slowness, boolean inLine) {
+        int[] shards = IntStream.range(0, 6 * NODES).toArray();
+        var line = new PlacementOrder(shards, IntStream.of(shards).map(_ -> 1).toArray(), shards.length);
+        var uneven = new ModelRun(NODES, shards.length, 0.02, inLine ? line : PlacementOrder.EMPTY);
+        uneven.slowness = node -> node == 7 ? slowness : 1;
+        uneven.members = uneven.members.stream()
+                .map(member -> new Member(
+                        member.node(), member.node(), member.node(), 1, false, false, member.node() == 7 ? 3000 / slowness : 3000, false))
+                .toList();
+        uneven.rebalancer.start(uneven.members, 0).forEach((shard, node) -> uneven.owners[shard] = node);
+
+        assertThat(uneven.roundSeconds()).isLessThan(7.5 * 0.02);
+        assertThat(uneven.run(60)).isGreaterThan(0.85);
+        assertThat(uneven.shardsOn(7)).isBetween(1L, 7L / slowness);
+    }
+
     @Test
     void anEvenRunIsLeftAlone() {
         run.run(60);
