@@ -41,7 +41,7 @@ A throttled node was stopped for 45 ms in every 50. Every run had the reference'
 | Three idle nodes, in three spans of 40 s | Each took 5.7%, 5.1% and 4.9% of a core. Those of `505b6631` took 5.7%, 4.8% and 4.9% at the same time. |
 
 ## Why slow nodes were missed
-Both faults are open, as `slow-node-can-be-missed`, and cost only time. `SlowNodesTest` has a test of each, which is expected to fail. We logged each report that the leader heard in the worker's case.
+Both faults cost only time, and have since been [mended](#the-mends). We logged each report that the leader heard in the worker's case.
 
 1. **The first reports can be lost.** In each of three logged foundings, the leader heard no first report from a node that had joined before it. `SpeedRating.hear` drops a report until the leader has its own first view, and a node repeats one only if its time changes.
    If over an eighth are unrated, they are never asked. They sit on no panel and count for no median. The leader should keep such reports, or ask each unrated node once.
@@ -49,3 +49,15 @@ Both faults are open, as `slow-node-can-be-missed`, and cost only time. `SlowNod
    That test also became the measure of its samples, which were then never late, so it reported nothing more. A node whose time by the clock stays far behind should be tried again.
 
 That worker, like the only node of a build, had one thread for programs and could use four cores, which lowers a net time.
+
+## The mends
+Each has a test in `SlowNodesTest`, `SlowNodeTest`, `RebalancerTest` or `FailureDetectorTest`.
+
+| fault | mend | rejected |
+| --- | --- | --- |
+| First reports are lost. | The leader asks each unrated node after a second, and then ever more seldom. | Keeping the reports that come before its own view. That covers one way of losing them. |
+| One low reading acquits. | A node is also doubted at twice the median, if it is five times behind by the clock. It is tried again after 1, 2, 4 s and so on, where it was 10 s. A pass by the net time alone keeps an earlier failure. | Measuring the samples against the net time. Every busy node would then test itself for 4% of its time. |
+| Answers came after their trial. | A late answer is held against the panel of the trial that it missed. | A longer trial, which would delay every other verdict. |
+| Sick nodes came back after elections. | We found three ways by reading. A new leader had no verdicts until the slow node's own report came, which is the last to come, and gave the old leader's shards to that empty node meanwhile. Its first request then told the node that it was well. And a cluster of six with one suspect had room for one slow node, not two. The leader now tells the other voters its verdicts, and suspects count towards the room. | A flag in the ledger, as before. |
+| A machine that is two or three times as slow got a full share. | Its handicap in the test divides its reported times, and multiplies its forecasts and the first deal. On 20 modelled nodes, a first round took 0.24 and 0.36 s with one such node, and now takes under 0.15, where 0.12 is the floor. | Leaving it out, as `Speeds` did. It is still worth a third of a node. |
+| A reset was excused only after 0.2 s of quiet. | It is 0.3 s. Twelve rounds of resets on 24 simulated nodes gave no verdict either way, so the test drives one judge. | |

@@ -257,21 +257,6 @@ class HealthTest {
         assertThat(scene.verdicts.entries()).isZero();
     }
 
-    /** Between nodes that only probe each other, a reset may come at the end of the longest quiet that is usual. */
-    @Test
-    void norAreTheyWhateverTheMomentOfTheReset() {
-        var scene = new Scene(Periods.on(4, 2_000), 24, SEED);
-        for (int round = 0; round < 12; round++) {
-            for (Server victim : scene.spares().subList(0, 3)) {
-                scene.world.reset(victim);
-                victim.node.core.execute(
-                        () -> scene.world.timeline.after(seconds(0.001), () -> scene.world.pause(victim, seconds(1.6))));
-            }
-            scene.pass(4.03);
-        }
-        assertThat(scene.verdicts.entries()).isZero();
-    }
-
     @Test
     void aNodeThatReturnsPassesNothingOnUntilItHasConnections() {
         var scene = new Scene(LIGHT, 64, SEED);

@@ -1,5 +1,6 @@
 package idem.cluster.speed;
 
+import idem.cluster.time.VirtualLoop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.speed.SpeedMessage.Report;
@@ -71,26 +72,10 @@ class SpeedProbeTest {
     }
 
     /** A node in virtual time, which may run only at the start of each 100 ms. */
-    private static final class ModelNode implements Loop, FixedWork {
-        private record Task(long dueNs, Runnable action) {}
-
+    private static final class ModelNode extends VirtualLoop implements FixedWork {
         long runsForMs = 100;
         long wakingNs;
         int tests;
-        private final Queue<Task> tasks = new PriorityQueue<>(Comparator.comparingLong(Task::dueNs));
-        private final RandomGenerator random = new SplittableRandom(1);
-        private long nowNs;
-
-        void pass(long ms) {
-            long endNs = nowNs + ms * MS;
-            while (!tasks.isEmpty() && tasks.element().dueNs() < endNs) {
-                Task next = tasks.remove();
-                nowNs = Math.max(nowNs, next.dueNs());
-                awaitTurn();
-                next.action().run();
-            }
-            nowNs = Math.max(nowNs, endNs);
-        }
 
         @Override
         public CompletableFuture<Timing> time(int pieces) {
@@ -105,38 +90,12 @@ class SpeedProbeTest {
         }
 
         @Override
-        public long nanoTime() {
-            return nowNs;
-        }
-
-        @Override
-        public RandomGenerator random() {
-            return random;
-        }
-
-        @Override
-        public void execute(Runnable action) {
-            tasks.add(new Task(nowNs, action));
-        }
-
-        @Override
         public Timer after(Duration delay, Runnable action) {
-            var task = new Task(nowNs + delay.toNanos() + wakingNs, action);
-            tasks.add(task);
-            return () -> tasks.remove(task);
+            return super.after(delay.plusNanos(wakingNs), action);
         }
 
         @Override
-        public <T> CompletableFuture<T> offload(Callable<T> work) {
-            return Tasks.call(work, this);
-        }
-
-        @Override
-        public void close() {
-            tasks.clear();
-        }
-
-        private void awaitTurn() {
+        protected void awaitTurn() {
             long phaseNs = nowNs % (100 * MS);
             nowNs += phaseNs < runsForMs * MS ? 0 : 100 * MS - phaseNs;
         }
