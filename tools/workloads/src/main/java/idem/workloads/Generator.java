@@ -33,8 +33,12 @@ public final class Generator {
 
     /** Writes the four files into {@code folder}, which is created if need be. */
     public static void write(Size size, long seed, Path folder) throws IOException {
+        write(inMemory(size, seed), folder);
+    }
+
+    public static void write(Map<String, byte[]> files, Path folder) throws IOException {
         Files.createDirectories(folder);
-        for (Map.Entry<String, byte[]> file : inMemory(size, seed).entrySet()) {
+        for (Map.Entry<String, byte[]> file : files.entrySet()) {
             Files.write(folder.resolve(file.getKey()), file.getValue());
         }
     }
@@ -115,12 +119,16 @@ public final class Generator {
         table("settings.csv", "key,value", rows.size(), rows::get);
     }
 
-    /** Draws from a log-normal distribution. */
     private double spread(double median, double sigma) {
+        return spread(random, median, sigma);
+    }
+
+    /** Draws from a log-normal distribution. */
+    static double spread(Random random, double median, double sigma) {
         return median * StrictMath.exp(sigma * random.nextGaussian());
     }
 
-    private static double onGrid(double value) {
+    static double onGrid(double value) {
         return (double) Math.round(value * STEPS_PER_UNIT) / STEPS_PER_UNIT;
     }
 

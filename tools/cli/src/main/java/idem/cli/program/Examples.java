@@ -6,6 +6,7 @@ import idem.examples.braid.Braid;
 import idem.examples.catloss.CatLoss;
 import idem.examples.catloss.EagerCatLoss;
 import idem.examples.catloss.LanesCatLoss;
+import idem.examples.deals.Deals;
 import idem.examples.fanout.Fanout;
 import idem.examples.firehose.Firehose;
 import idem.examples.hello.Hello;
@@ -22,6 +23,10 @@ import idem.examples.turns.Arbiter;
 import idem.examples.turns.Rally;
 import idem.examples.turns.Ring;
 import idem.oasis.Oasis;
+import idem.verifier.MemoryInput;
+import idem.workloads.DealBook;
+import idem.workloads.Generator;
+import idem.workloads.Size;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
@@ -36,6 +41,7 @@ final class Examples implements Iterable<String> {
             LanesCatLoss.class,
             Oasis.class,
             Rollup.class,
+            Deals.class,
             Fanout.class,
             Tally.class,
             Turnover.class,
@@ -54,6 +60,16 @@ final class Examples implements Iterable<String> {
 
     static Optional<Class<? extends Program>> named(String name) {
         return PROGRAMS.stream().filter(program -> nameOf(program).equals(name)).findFirst();
+    }
+
+    /** Returns what a program reads if it is given no input. */
+    static MemoryInput defaultInput(String name) {
+        if (name.equals(nameOf(Deals.class))) {
+            return new MemoryInput(DealBook.small(1).files());
+        }
+        return named(name).isPresent() && name.endsWith("catloss")
+                ? new MemoryInput(Generator.inMemory(Size.SMALL, 1))
+                : MemoryInput.EMPTY;
     }
 
     @Override

@@ -21,8 +21,6 @@ import idem.verifier.input.RandomAccessInput;
 import idem.verifier.input.RunInput;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.Originals;
-import idem.workloads.Generator;
-import idem.workloads.Size;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -346,8 +344,6 @@ public final class ProgramOptions {
                     ? Setup.attempt(() -> new DownloadedInput(ObjectStore.at(place)))
                     : new FolderInput(input);
         }
-        return Examples.named(program).isPresent() && program.endsWith("catloss")
-                ? new MemoryInput(Generator.inMemory(Size.SMALL, 1))
-                : MemoryInput.EMPTY;
+        return Examples.defaultInput(program);
     }
 }
