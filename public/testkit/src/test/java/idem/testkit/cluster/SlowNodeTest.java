@@ -1,7 +1,5 @@
 package idem.testkit.cluster;
 
-import idem.testkit.simulation.TasksTest;
-import idem.testkit.simulation.Workload;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +11,8 @@ import idem.engine.run.Phase;
 import idem.engine.run.RunCommand;
 import idem.testkit.simulation.Conditions;
 import idem.testkit.simulation.Subject;
+import idem.testkit.simulation.TasksTest;
+import idem.testkit.simulation.Workload;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -94,7 +94,8 @@ class SlowNodeTest {
 
     @Test
     void itBorrowsNoTasks() {
-        Subject tasks = Workload.sized(TasksTest.Paced.class, "steps=600", "lag=600", "work=3000").subject();
+        Subject tasks = Workload.sized(TasksTest.Paced.class, "steps=600", "lag=600", "work=3000")
+                .subject();
         var simulation = new ClusterSimulation(tasks, conditions(5, 1), ClusterConfig.USUAL_DIRECT_UP_TO, 1);
         World world = simulation.world;
         Server slow = world.servers.getLast();
@@ -103,7 +104,8 @@ class SlowNodeTest {
         assertThat(simulation.startAfter(Scene.seconds(2))).isTrue();
         simulation.await("too few tasks were lent", Scene.seconds(60), () -> simulation.client.results.size() >= 200);
 
-        assertThat(world.servers.stream().filter(server -> requireNonNull(server.node).count("tasks_borrowed") > 0))
+        assertThat(world.servers.stream()
+                        .filter(server -> requireNonNull(server.node).count("tasks_borrowed") > 0))
                 .hasSize(3)
                 .doesNotContain(slow);
     }
@@ -119,7 +121,8 @@ class SlowNodeTest {
 
         world.kill(world.leader(), true);
         world.pause(slow, Scene.seconds(0.7));
-        simulation.await("no recovery", Scene.seconds(10), () -> execution(world).recoveries() > 0);
+        simulation.await(
+                "no recovery", Scene.seconds(10), () -> execution(world).recoveries() > 0);
 
         assertThat(shardsOn(slow, world)).isZero();
     }

@@ -1,7 +1,7 @@
 package idem.cluster.speed;
 
-import java.util.List;
 import idem.engine.wire.RecordCodec;
+import java.util.List;
 
 /** What the leader and a node say to each other about its speed. Each goes by several paths, and so may come twice. */
 sealed interface SpeedMessage {

@@ -1,6 +1,5 @@
 package idem.cluster.speed;
 
-import java.util.Map;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.NodeState;
 import idem.cluster.membership.Directory;
@@ -13,6 +12,7 @@ import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -1,21 +1,13 @@
 package idem.cluster.speed;
 
-import idem.cluster.time.VirtualLoop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.speed.SpeedMessage.Report;
-import idem.cluster.time.Loop;
-import idem.cluster.time.Tasks;
+import idem.cluster.time.VirtualLoop;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
-import java.util.SplittableRandom;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 class SpeedProbeTest {

@@ -126,7 +126,8 @@ final class LoadEstimator {
     void hearSpeeds(List<Member> members) {
         List<Member> rated =
                 members.stream().filter(member -> member.speed() > 0).toList();
-        double usual = median(rated.stream().map(member -> (double) member.speed()).toList());
+        double usual =
+                median(rated.stream().map(member -> (double) member.speed()).toList());
         for (Member member : rated) {
             double behind = usual / member.speed();
             handicapsByNode.put(member.node(), behind < LEAST_HANDICAP ? 1 : Math.min(behind, MOST_HANDICAP));
@@ -153,11 +154,12 @@ final class LoadEstimator {
                     * (seen.containsKey(sample.node)
                             ? 1
                             : MOST_SLOWNESS * Math.pow(excess(latelySlownessOf(sample.node)), 4));
-            double target =
-                    Math.min(seen.getOrDefault(sample.node, 1.0), MOST_SLOWNESS * Math.max(1, latelySlownessOf(sample.node)));
+            double target = Math.min(
+                    seen.getOrDefault(sample.node, 1.0), MOST_SLOWNESS * Math.max(1, latelySlownessOf(sample.node)));
             double spanNs =
                     sample.loads.isEmpty() ? elapsedNs : sample.loads.getFirst().elapsedNs();
-            slownessByNode.put(sample.node, target + (latelySlownessOf(sample.node) - target) * Math.exp(-spanNs / memoryNs));
+            slownessByNode.put(
+                    sample.node, target + (latelySlownessOf(sample.node) - target) * Math.exp(-spanNs / memoryNs));
         }
         double busyNs = 0;
         double receivingNs = 0;
@@ -200,7 +202,9 @@ final class LoadEstimator {
                 ? sample
                 : new Sample(
                         sample.node,
-                        sample.loads.stream().map(load -> load.fasterBy(handicap)).toList());
+                        sample.loads.stream()
+                                .map(load -> load.fasterBy(handicap))
+                                .toList());
     }
 
     /** Returns 1 if there are no values. */

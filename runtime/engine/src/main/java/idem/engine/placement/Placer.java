@@ -1,6 +1,5 @@
 package idem.engine.placement;
 
-import java.util.function.ToDoubleFunction;
 import static idem.engine.placement.PlacementProblem.NOWHERE;
 
 import idem.engine.partition.PlacementOrder;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.IntBinaryOperator;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -108,7 +108,11 @@ final class Placer {
     }
 
     /** @param size that by which the nodes share the shards */
-    private static int[] house(PlacementProblem problem, IntBinaryOperator objections, double refillsPerCore, ToDoubleFunction<PlacementProblem.Node> size) {
+    private static int[] house(
+            PlacementProblem problem,
+            IntBinaryOperator objections,
+            double refillsPerCore,
+            ToDoubleFunction<PlacementProblem.Node> size) {
         var assignment = new Assignment(problem);
         List<Integer> homeless = IntStream.range(0, problem.shards().size())
                 .filter(shard -> problem.shards().get(shard).node() == NOWHERE)

@@ -54,7 +54,14 @@ class RebalancerTest {
         uneven.slowness = node -> node == 7 ? slowness : 1;
         uneven.members = uneven.members.stream()
                 .map(member -> new Member(
-                        member.node(), member.node(), member.node(), 1, false, false, member.node() == 7 ? 3000 / slowness : 3000, false))
+                        member.node(),
+                        member.node(),
+                        member.node(),
+                        1,
+                        false,
+                        false,
+                        member.node() == 7 ? 3000 / slowness : 3000,
+                        false))
                 .toList();
         uneven.rebalancer.start(uneven.members, 0).forEach((shard, node) -> uneven.owners[shard] = node);
 
