@@ -9,6 +9,7 @@ import idem.api.Publisher;
 import idem.api.Wiring;
 import idem.bugs.OpenBug;
 import idem.engine.host.HostSettings;
+import idem.engine.trace.Setback;
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,17 @@ class WithheldResultsTest {
         assertThat(script.finish().violations()).isEmpty();
         assertThat(most).isLessThan((long) PAGES * PAGE_BYTES / 2);
         assertThat(savedNs).isLessThan(script.cluster.timeline.nowNs() - 2 * SECOND);
+    }
+
+    @Test
+    void theTraceSaysForHowLong() {
+        var _ = withhold();
+
+        script.runUntilSaved(PAGES + 1);
+
+        assertThat(script.state().trace().setbacks())
+                .singleElement()
+                .matches(setback -> setback.kind() == Setback.Kind.WITHHELD && setback.lengthUs() > 200_000);
     }
 
     @Test

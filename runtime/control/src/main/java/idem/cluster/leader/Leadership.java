@@ -506,6 +506,7 @@ public final class Leadership implements BlobCatalogue {
                 ledger.deletions().rule().awaitsArchive(),
                 ledger.deletions().suspension(),
                 ledger.roster().lineage(),
-                ledger.version()));
+                ledger.version(),
+                coordinators.slowNodes()));
     }
 }

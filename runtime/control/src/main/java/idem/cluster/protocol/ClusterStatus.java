@@ -32,6 +32,7 @@ import java.util.TreeMap;
  * @param keepMs see {@link idem.cluster.ledger.RetentionRule#keepMs}
  * @param suspension see {@link Deletions#suspension}
  * @param version of the ledger
+ * @param slowNodes those that are rated slow, and so are given no work
  */
 public record ClusterStatus(
         ClusterGeneration generation,
@@ -50,7 +51,8 @@ public record ClusterStatus(
         boolean retentionAwaitsArchive,
         long suspension,
         LeaderHistory lineage,
-        long version) {
+        long version,
+        List<Integer> slowNodes) {
     /** A run as a disk knows it. Another may have been given its number since. */
     public record Forgotten(long number, String identity) {
         /** Says why a name that fits this run can't be taken to mean one of the cluster's. */

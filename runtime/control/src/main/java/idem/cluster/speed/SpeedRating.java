@@ -113,13 +113,14 @@ public final class SpeedRating implements AutoCloseable {
             if (term.equals(verdicts)) {
                 tickLater(term);
                 term.tick();
+                ticksSinceShared++;
                 share(term.ratings().slow());
             }
         });
     }
 
     private void share(Set<Integer> slow) {
-        if (!slow.equals(shared.slow()) || (!slow.isEmpty() && ++ticksSinceShared >= TICKS_PER_REPEAT)) {
+        if (!slow.equals(shared.slow()) || (!slow.isEmpty() && ticksSinceShared >= TICKS_PER_REPEAT)) {
             ticksSinceShared = 0;
             shared = new Ratings(Map.of(), slow);
             var message = new SpeedMessage.Verdicts(slow.stream().sorted().toList());
@@ -132,6 +133,7 @@ public final class SpeedRating implements AutoCloseable {
         boolean isFromLeader = from != null && from.equals(leaderAddress());
         if (message instanceof SpeedMessage.From(int node, SpeedMessage.Report report) && own != null) {
             own.hear(node, report);
+            share(own.ratings().slow());
         } else if (message instanceof SpeedMessage.Retest retest && isFromLeader) {
             probe.hear(retest);
         } else if (message instanceof SpeedMessage.Verdicts(List<Integer> slow) && isFromLeader) {

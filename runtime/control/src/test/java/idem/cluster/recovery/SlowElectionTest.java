@@ -75,7 +75,8 @@ class SlowElectionTest {
                         false,
                         0,
                         LeaderHistory.EMPTY,
-                        0));
+                        0,
+                        List.of()));
             default -> new Reply.Done();
         };
     }

@@ -47,6 +47,7 @@ public final class Coordinator {
     private final Proposer proposer;
     private final NodePool pool;
     private final ViewBroadcaster broadcaster;
+    private final TraceKeeper trace;
     private final ShardMover mover;
     private final ResultCommitter results;
     private final MemoryPolicy memory;
@@ -90,7 +91,8 @@ public final class Coordinator {
         proposer = new Proposer(this, propose);
         pool = new NodePool(nanoClock);
         broadcaster = new ViewBroadcaster(network, pool, nanoClock);
-        mover = new ShardMover(network, proposer, pool, nanoClock, nowNs);
+        trace = new TraceKeeper(proposer, nanoClock);
+        mover = new ShardMover(network, proposer, pool, trace, nanoClock, nowNs);
         results = new ResultCommitter(network, proposer, nowNs);
         memory = new MemoryPolicy(network, proposer, pool, mover);
         scheduler = new CheckpointScheduler(nowNs);
@@ -198,19 +200,19 @@ public final class Coordinator {
         }
         decide(known);
         mover.chooseBorrowers(known);
+        trace.review(known, pool.slow(), results.isWithholding());
     }
 
     public synchronized void receive(int node, byte[] packet) {
         if (known == null) {
             return;
         }
-        switch (Report.CODEC.decode(packet)) {
+        Report heard = Report.CODEC.decode(packet);
+        trace.hear(node, heard);
+        switch (heard) {
             case Report.Status status -> hear(known, node, status);
             case Report.ChunksStored stored -> results.hear(node, stored);
-            case Report.Published published -> {
-                mover.hear(published);
-                results.hear(node, published, known.execution());
-            }
+            case Report.Published published -> results.hear(node, published, known.execution());
             case Report.Standbys report -> mover.hear(known, node, report);
             case Report.Prefetched prefetched -> mover.hear(node, prefetched);
             case Report.WorkersHeld held -> mover.hear(known, node, held);

@@ -9,15 +9,12 @@ import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.run.ExecutionState;
 import idem.engine.run.RunCommand;
-import idem.engine.trace.RunClock;
-import idem.engine.trace.RunTrace;
 import java.lang.System.Logger.Level;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
@@ -35,18 +32,19 @@ final class ShardMover {
     private final Proposer proposer;
     private final NodePool pool;
     private final LongSupplier nanoClock;
-    private final RunClock runClock;
+    private final TraceKeeper trace;
     private final Handovers handovers;
     private final Standbys standbys;
     private final Map<Integer, Long> heldNsByNode = new HashMap<>();
     private Direction.Borrowers borrowers = Direction.Borrowers.NONE;
 
-    ShardMover(Network network, Proposer proposer, NodePool pool, LongSupplier nanoClock, long nowNs) {
+    ShardMover(
+            Network network, Proposer proposer, NodePool pool, TraceKeeper trace, LongSupplier nanoClock, long nowNs) {
         this.network = network;
         this.proposer = proposer;
         this.pool = pool;
         this.nanoClock = nanoClock;
-        runClock = new RunClock(nanoClock);
+        this.trace = trace;
         handovers = new Handovers(network);
         standbys = new Standbys(network, nowNs);
     }
@@ -70,10 +68,6 @@ final class ShardMover {
 
     void hear(EpochContext now, int node, Report.Standbys report) {
         standbys.hear(node, report, now.execution());
-    }
-
-    void hear(Report.Published published) {
-        published.traces().forEach(trace -> runClock.arrival(trace.offeredUs()));
     }
 
     void hear(int node, Report.Prefetched prefetched) {
@@ -144,19 +138,7 @@ final class ShardMover {
                         && now.epoch().hasSurvivorsOf(moves)
                         && !now.epoch().hasFrailLayer(NodePool.disksOf(pool.live())),
                 false,
-                lossesBehind(moves, now)));
-    }
-
-    /** A new leader knows only that the run is no younger than its results and its commits. */
-    private List<RunTrace.Loss> lossesBehind(List<RunCommand.Move> moves, EpochContext now) {
-        now.state().trace().results().forEach(result -> runClock.arrival(result.offeredUs()));
-        runClock.arrival(TimeUnit.MILLISECONDS.toMicros(now.execution().ranMs()));
-        long nowUs = runClock.nowUs();
-        return moves.stream()
-                .filter(move -> move.cause() == RunCommand.Cause.LOST_NODE)
-                .map(move -> new RunTrace.Loss(now.nodes()[move.shard()], nowUs))
-                .distinct()
-                .toList();
+                trace.lossesBehind(moves, now)));
     }
 
     void abandonMoves() {

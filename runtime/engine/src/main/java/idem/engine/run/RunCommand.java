@@ -4,6 +4,7 @@ import idem.engine.checkpoint.NewLayers;
 import idem.engine.ports.BlobRef;
 import idem.engine.trace.ResultTrace;
 import idem.engine.trace.RunTrace;
+import idem.engine.trace.Setback;
 import idem.engine.wire.Excerpts;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.stored.Tag;
@@ -93,6 +94,10 @@ public sealed interface RunCommand {
     /** Has chunks of results that are still being written kept and repaired, until those are saved or the run stops. */
     @Tag(8)
     record Keep(@Tag(1) List<BlobRef> chunks) implements RunCommand {}
+
+    /** Adds to the trace. */
+    @Tag(40)
+    record Note(@Tag(1) List<Setback> setbacks) implements RunCommand {}
 
     @Tag(4)
     record Finish(@Tag(1) BlobRef outcome) implements RunCommand {}

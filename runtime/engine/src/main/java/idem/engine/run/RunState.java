@@ -319,6 +319,7 @@ public record RunState(
             case RunCommand.SecureFallback secure -> with(execution.secureFallback(secure), results);
             case RunCommand.Commit commit -> with(execution.commit(commit), results);
             case RunCommand.Save save -> save(save);
+            case RunCommand.Note note -> withTrace(trace.withSetbacks(note.setbacks()));
             case RunCommand.Keep keep -> withOpenChunks(keep.chunks(), List.of());
             case RunCommand.Finish finish -> stop(Phase.FINISHED, finish.outcome(), "");
             case RunCommand.FinishInTrouble finish -> stop(Phase.FINISHED, finish.outcome(), finish.trouble());

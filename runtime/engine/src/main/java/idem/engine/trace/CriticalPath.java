@@ -14,7 +14,7 @@ import java.util.Map;
  */
 public record CriticalPath(long fromUs, long toUs, List<Span> spans, Map<WaitKind, Long> briefUs) {
     /** Follows the last of {@code traces}, which are in the order published, back through the others. */
-    static CriticalPath of(List<ResultTrace> traces, long fromUs) {
+    static CriticalPath of(List<ResultTrace> traces, List<RunTrace.Loss> losses, long fromUs) {
         List<Span> spans = new ArrayList<>();
         Map<WaitKind, Long> briefUs = new EnumMap<>(WaitKind.class);
         long untilUs = traces.getLast().publishedUs();
@@ -35,16 +35,22 @@ public record CriticalPath(long fromUs, long toUs, List<Span> spans, Map<WaitKin
             i = predecessor(traces, i);
             long gapEndUs = Math.min(untilUs, trace.startUs());
             untilUs = Math.min(gapEndUs, i < 0 ? 0 : traces.get(i).publishedUs());
-            spans.add(Span.unnamed(trace.after(), trace.afterNode(), Math.max(fromUs, untilUs), gapEndUs));
+            long gapStartUs = Math.max(fromUs, untilUs);
+            long aliveUntilUs = Math.max(gapStartUs, Math.min(gapEndUs, lastSignOfLifeUs(trace, losses)));
+            spans.add(Span.unnamed(trace.after(), trace.afterNode(), aliveUntilUs, gapEndUs));
+            spans.add(Span.unnamed(WaitKind.LOST_TRACE, trace.afterNode(), gapStartUs, aliveUntilUs));
         }
         spans.removeIf(span -> span.lengthUs() <= 0);
         return new CriticalPath(fromUs, traces.getLast().publishedUs(), List.copyOf(spans.reversed()), briefUs);
     }
 
-    static CriticalPath lastLegOf(List<ResultTrace> traces) {
+    static CriticalPath lastLegOf(List<ResultTrace> traces, List<RunTrace.Loss> losses) {
         int before = predecessor(traces, traces.size() - 1);
         long startUs = traces.getLast().startUs();
-        return of(traces, before < 0 ? 0 : Math.min(startUs, traces.get(before).publishedUs()));
+        return of(
+                traces,
+                losses,
+                before < 0 ? 0 : Math.min(startUs, traces.get(before).publishedUs()));
     }
 
     public long lengthUs() {
@@ -74,6 +80,16 @@ public record CriticalPath(long fromUs, long toUs, List<Span> spans, Map<WaitKin
         kept.forEach(span -> restUs.merge(span.kind(), -span.lengthUs(), Long::sum));
         return new ResultTrace(
                 last.name(), WaitKind.START, Span.NO_NODE, 0, kept, restUs, last.node(), toUs, last.offeredUs());
+    }
+
+    /** Results that a lost node had published, but not saved, took their traces with them. That time was no failover. */
+    private static long lastSignOfLifeUs(ResultTrace trace, List<RunTrace.Loss> losses) {
+        return losses.stream()
+                .filter(loss -> trace.after() == WaitKind.FAILOVER && loss.node() == trace.afterNode())
+                .mapToLong(RunTrace.Loss::heardUs)
+                .filter(heardUs -> heardUs < trace.startUs())
+                .max()
+                .orElse(0);
     }
 
     /**

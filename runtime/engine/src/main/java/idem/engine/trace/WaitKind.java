@@ -45,7 +45,9 @@ public enum WaitKind {
     @Tag(20)
     APPROACH("a batch was late in being read by a node that passed it on"),
     @Tag(21)
-    FORWARDING("a batch waited at a node that passed it on");
+    FORWARDING("a batch waited at a node that passed it on"),
+    @Tag(22)
+    LOST_TRACE("a node was still at work, and was lost with its trace before a result was saved");
 
     static final WaitKind[] ALL = values();
 

@@ -60,6 +60,28 @@ class RunTraceTest {
     }
 
     @Test
+    void theTimeInWhichALostNodeWasStillHeardIsNoFailover() {
+        RunTrace trace = RunTrace.EMPTY
+                .withLosses(List.of(new RunTrace.Loss(7, 850, 800), new RunTrace.Loss(8, 890, 880)))
+                .with(List.of(result("a", WaitKind.START, 0, 100), result("b", WaitKind.FAILOVER, 900, 1000)));
+
+        assertThat(trace.wholePath().spans())
+                .containsSequence(
+                        Span.unnamed(WaitKind.LOST_TRACE, 7, 100, 800), Span.unnamed(WaitKind.FAILOVER, 7, 800, 900));
+    }
+
+    @Test
+    void aSetbackThatIsNotedAgainTakesItsOwnPlace() {
+        var withheld = new Setback(Setback.Kind.WITHHELD, Span.NO_NODE, 0, 100, 200);
+        var slow = new Setback(Setback.Kind.SLOW_NODE, 3, 6, 100, 100);
+
+        RunTrace trace =
+                RunTrace.EMPTY.withSetbacks(List.of(withheld, slow)).withSetbacks(List.of(withheld.until(900)));
+
+        assertThat(trace.setbacks()).containsExactly(slow, withheld.until(900));
+    }
+
+    @Test
     void aRepeatedOfferChangesNothingButAReplayIsKept() {
         ResultTrace first = result("a", WaitKind.START, 50, 100);
         RunTrace trace = RunTrace.EMPTY.with(List.of(first));

@@ -163,7 +163,8 @@ class StoringAgainTest {
                 false,
                 0,
                 LeaderHistory.EMPTY,
-                0));
+                0,
+                List.of()));
     }
 
     /** The only disk takes no writes by the time that the leader asks again. */

@@ -18,7 +18,12 @@ import org.jspecify.annotations.Nullable;
  * @param processMetrics null if it did not answer
  * @param hosted its parts in the runs that were asked about
  */
-record NodeReport(NodeRecord node, String role, @Nullable ProcessMetrics processMetrics, Collection<HostView> hosted) {
+record NodeReport(
+        NodeRecord node,
+        String role,
+        boolean slow,
+        @Nullable ProcessMetrics processMetrics,
+        Collection<HostView> hosted) {
     /** The order in which an operator wants them, when there is no room for all. */
     static final Comparator<NodeReport> MOST_NOTABLE_FIRST = Comparator.comparing(
                     (NodeReport report) -> report.health().equals("ok"))
@@ -31,10 +36,11 @@ record NodeReport(NodeRecord node, String role, @Nullable ProcessMetrics process
     static NodeReport of(NodeRecord node, Inspection inspection) {
         Reply.Inspected answer = inspection.answers().get(node);
         String role = roleOf(node, inspection.status());
+        boolean slow = inspection.status().slowNodes().contains(node.node());
         return answer == null
-                ? new NodeReport(node, role, null, List.of())
+                ? new NodeReport(node, role, slow, null, List.of())
                 : new NodeReport(
-                        node, role, answer.processMetrics(), answer.runs().values());
+                        node, role, slow, answer.processMetrics(), answer.runs().values());
     }
 
     static Table table(List<NodeReport> reports) {
@@ -49,7 +55,7 @@ record NodeReport(NodeRecord node, String role, @Nullable ProcessMetrics process
             return StatusReport.word(node.standing());
         }
         if (processMetrics == null) {
-            return "silent";
+            return slow ? "slow" : "silent";
         }
         if (hasFullDisk()) {
             return "disk full";
@@ -63,7 +69,7 @@ record NodeReport(NodeRecord node, String role, @Nullable ProcessMetrics process
         if (processMetrics.gcShare() > MUCH_GC) {
             return "low on heap";
         }
-        return node.draining() ? "draining" : "ok";
+        return node.draining() ? "draining" : slow ? "slow" : "ok";
     }
 
     boolean hasFullDisk() {
@@ -89,6 +95,7 @@ record NodeReport(NodeRecord node, String role, @Nullable ProcessMetrics process
                 .put("build", node.who().build())
                 .put("standing", StatusReport.word(node.standing()))
                 .put("draining", node.draining())
+                .put("slow", slow)
                 .put("role", role)
                 .put("health", health());
         return processMetrics == null

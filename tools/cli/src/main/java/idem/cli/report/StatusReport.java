@@ -30,6 +30,7 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
     private static final int MOST_STOPPED_RUNS_LISTED = 10;
     private static final int MOST_QUEUED_RUNS_LISTED = 10;
     private static final int RESULTS_TRACED = 20;
+    private static final int SETBACKS_LISTED = 3;
 
     public String text() {
         ClusterStatus status = inspection.status();
@@ -98,6 +99,7 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
             lines.add("");
             lines.addAll(new RunReport(run).lines());
             latestWaits(run).ifPresent(waits -> lines.addAll(waits.summary()));
+            lines.addAll(setbacksOf(run).lines(SETBACKS_LISTED));
         }
         return Table.text(lines);
     }
@@ -205,6 +207,11 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
                 .map(trace -> new PathReport(trace.pathOfLatest(RESULTS_TRACED), new NodeNames(inspection.status())));
     }
 
+    private SetbackReport setbacksOf(RunInspection run) {
+        return new SetbackReport(
+                traces.getOrDefault(run.status().id(), RunTrace.EMPTY).setbacks(), new NodeNames(inspection.status()));
+    }
+
     private Json jsonInDetail(RunStatus run) {
         return inspection.runs().stream()
                 .filter(running -> running.status().id() == run.id())
@@ -213,7 +220,8 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
                         .json()
                         .put(
                                 "critical_path",
-                                latestWaits(running).map(PathReport::json).orElse(null)))
+                                latestWaits(running).map(PathReport::json).orElse(null))
+                        .put("setbacks", setbacksOf(running).json()))
                 .orElseGet(() -> json(run));
     }
 }

@@ -10,10 +10,12 @@ import java.util.List;
 /** Where a whole run's time went, for people and for scripts. */
 public record TraceReport(RunStatus run, RunTrace trace, NodeNames names) {
     private static final int SAVES_LISTED = 5;
+    private static final int SETBACKS_LISTED = 12;
 
     public String text() {
         List<String> lines = new ArrayList<>(List.of(StatusReport.line(run)));
         lines.addAll(new PathReport(trace.wholePath(), names).inFull());
+        lines.addAll(new SetbackReport(trace.setbacks(), names).lines(SETBACKS_LISTED));
         // The run doesn't wait for a result to be saved, but its reader does.
         var saves = new Table("SLOWEST TO BE SAVED", ">SECONDS", ">AT", "WHERE");
         trace.results().stream()
@@ -31,6 +33,7 @@ public record TraceReport(RunStatus run, RunTrace trace, NodeNames names) {
     public Json json() {
         return StatusReport.json(run)
                 .put("critical_path", new PathReport(trace.wholePath(), names).json())
+                .put("setbacks", new SetbackReport(trace.setbacks(), names).json())
                 .put("traced", trace.results().stream().map(TraceReport::json).toList());
     }
 

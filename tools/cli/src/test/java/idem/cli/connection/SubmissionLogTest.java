@@ -119,6 +119,7 @@ class SubmissionLogTest {
                 false,
                 0,
                 LeaderHistory.EMPTY,
-                0);
+                0,
+                List.of());
     }
 }

@@ -153,6 +153,11 @@ public final class Coordinators {
                         guarded(run.getKey(), () -> run.getValue().coordinator().accused(accused)));
     }
 
+    /** May be called from any thread. */
+    public List<Integer> slowNodes() {
+        return ports.ratings().slow().stream().sorted().toList();
+    }
+
     Progress progress(long run) {
         return progress.getOrDefault(run, Progress.NONE);
     }
