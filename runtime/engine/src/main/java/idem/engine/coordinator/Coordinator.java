@@ -102,6 +102,11 @@ public final class Coordinator {
         memory.whenOutOfMemory(action);
     }
 
+    /** Says how far round the ring of nodes the first placement starts, from 0 to 1. Runs that share nodes get different turns. */
+    public synchronized void setTurn(double turn) {
+        mover.setTurn(turn);
+    }
+
     /** Names the live nodes that must compute nothing of this run, though their disks may keep its checkpoints. */
     public synchronized void setBystanders(List<Member> nodes) {
         pool.setBystanders(nodes);

@@ -40,6 +40,7 @@ final class ShardMover {
     private final Standbys standbys;
     private final Map<Integer, Long> heldNsByNode = new HashMap<>();
     private Direction.Borrowers borrowers = Direction.Borrowers.NONE;
+    private double turn;
 
     ShardMover(Network network, Proposer proposer, NodePool pool, LongSupplier nanoClock, long nowNs) {
         this.network = network;
@@ -118,13 +119,17 @@ final class ShardMover {
                 Dedication.borrowers(pool.admitted(), now.views().dedicated()));
     }
 
+    void setTurn(double turn) {
+        this.turn = turn;
+    }
+
     /** Gives the shards their first owners. */
     void start(EpochContext now) {
         move(
                 now.execution(),
                 movesOf(
                         now.rebalancer()
-                                .start(pool.admitted(), now.state().packs().hashCode()),
+                                .start(pool.admitted(), now.state().packs().hashCode(), turn),
                         RunCommand.Cause.PLACEMENT));
     }
 

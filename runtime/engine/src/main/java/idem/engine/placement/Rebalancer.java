@@ -136,13 +136,20 @@ public final class Rebalancer {
         return moves(nobody, Placer.deal(order, traffic.length, nodes), willing);
     }
 
+    /** As {@link #start(List, int, double)}, for a run that has the nodes to itself. */
+    public Map<Integer, Integer> start(List<Member> members, int lot) {
+        return start(members, lot, 0);
+    }
+
     /**
      * Places a new run. Only here do its colocated shards share a node, and do hubs get their own, so that {@link #deal} has room to give.
      *
      * @param lot chooses among the largest nodes, so that different runs seldom take the same one
+     * @param turn how far round the ring of nodes the deal starts, from 0 to 1
      */
-    public Map<Integer, Integer> start(List<Member> members, int lot) {
+    public Map<Integer, Integer> start(List<Member> members, int lot, double turn) {
         List<Member> candidates = new ArrayList<>(willing(members));
+        Collections.rotate(candidates, (int) (turn * candidates.size()));
         var dedication = new Dedication(line, candidates.size());
         PlacementOrder rest = dedication.withoutRoomIn(line);
         Map<Integer, Integer> nodes = dedication.deal(candidates, among -> deal(rest, among));

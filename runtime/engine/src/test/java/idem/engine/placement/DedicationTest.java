@@ -8,6 +8,7 @@ import idem.engine.ports.Member;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class DedicationTest {
@@ -34,6 +35,15 @@ class DedicationTest {
             assertThat(members.get(owners[hub]).voter()).isFalse();
             assertThat(members.get(owners[hub]).speed()).isEqualTo(200);
         }
+    }
+
+    @Test
+    void runsWithDifferentTurnsHaveTheirHubsOnDifferentNodes() {
+        assertThat(Stream.of(0.0, 0.5, 0.25, 0.75)
+                        .map(turn -> rebalancer.start(members, 0, turn))
+                        .flatMap(nodes -> IntStream.of(hubs).mapToObj(nodes::get)))
+                .hasSize(8)
+                .doesNotHaveDuplicates();
     }
 
     @Test

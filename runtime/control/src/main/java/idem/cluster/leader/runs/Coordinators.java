@@ -91,6 +91,7 @@ public final class Coordinators {
     private final Map<Long, String> holdups = new ConcurrentHashMap<>();
     private final Set<Long> lackingRoom = ConcurrentHashMap.newKeySet();
     private final RejectedBlobs rejectedBlobs = new RejectedBlobs();
+    private final RingTurns turns = new RingTurns();
     private final Map<Long, Tagged> byRun = new HashMap<>();
     private final Set<Long> stopping = new HashSet<>();
     private final Map<Long, Integer> starvations = new HashMap<>();
@@ -189,6 +190,7 @@ public final class Coordinators {
         progress.keySet().retainAll(byRun.keySet());
         holdups.keySet().retainAll(byRun.keySet());
         lackingRoom.removeIf(tag -> !byRun.containsKey(RunTag.numberIn(tag)));
+        turns.retain(byRun.keySet());
         rejectedBlobs.retain(byRun.keySet());
         List<RunRecord> running = ledger.running();
         if (running.isEmpty()) {
@@ -389,6 +391,7 @@ public final class Coordinators {
                             given.blobs(),
                             command -> propose(run, command, confirmation),
                             loop::nanoTime);
+                    coordinator.setTurn(turns.of(run));
                     if (confirmation != null || record.isTwin()) {
                         coordinator.setMayFinish(false);
                         coordinator.logTurns();
