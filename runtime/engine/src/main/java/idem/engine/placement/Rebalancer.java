@@ -150,11 +150,8 @@ public final class Rebalancer {
      */
     public Map<Integer, Integer> start(List<Member> members, int lot, double turn) {
         List<Member> candidates = new ArrayList<>(willing(members));
-<<<<<<< HEAD
         loads.hearSpeeds(candidates);
-=======
         Collections.rotate(candidates, (int) (turn * candidates.size()));
->>>>>>> 4611fa87e
         var dedication = new Dedication(line, candidates.size());
         PlacementOrder rest = dedication.withoutRoomIn(line);
         Map<Integer, Integer> nodes = dedication.deal(candidates, among -> deal(rest, among, loads::handicapOf));
