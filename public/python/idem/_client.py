@@ -7,7 +7,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from decimal import Decimal
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Self, TypeAlias
 
 from ._errors import BadInputError
 from ._process import Pool
@@ -15,6 +15,7 @@ from ._records import LogLine, Outcome, Phase, RunStatus
 
 StrPath = str | os.PathLike[str]
 Setting = str | int | float | bool | Decimal
+InputRuns: TypeAlias = "Run | Sequence[Run] | Mapping[str, Run]"
 
 
 class Client:
@@ -33,7 +34,7 @@ class Client:
         program: StrPath,
         *,
         input: StrPath | None = None,
-        input_from: "Run | None" = None,
+        input_from: "InputRuns | None" = None,
         settings: Mapping[str, Setting] | None = None,
         entry: str | None = None,
         name: str | None = None,
@@ -46,7 +47,7 @@ class Client:
     ) -> "Run":
         """Checks a jar or a bundled example, and returns its run once the cluster has accepted it.
 
-        The results of `input_from`, a run that is done, are added to the input.
+        The results of `input_from` are added to the input. It is a run that is done, a list of those, or a mapping from folders to them.
         `settings` replace or add rows of the input's `settings.csv`. `entry` chooses among a jar's programs. If a run has
         `key` already, this returns that run, so a retry is safe.
         `confirm` says whether a twin must compute each result too; the default is the cluster's. `audit` keeps every object's requests.
@@ -62,8 +63,10 @@ class Client:
             flags.append("--remember")
         if reuse is not None:
             flags.append(f"--reuse={reuse.identity}")
-        if input_from is not None:
-            flags.append(f"--input-from={input_from.identity}")
+        if isinstance(input_from, Mapping):
+            flags.extend(f"--input-from={folder}={run.identity}" for folder, run in input_from.items())
+        elif input_from is not None:
+            flags.extend(f"--input-from={run.identity}" for run in ([input_from] if isinstance(input_from, Run) else input_from))
         answer = self._call("submit", program, flags=flags, input=input, program=entry, name=name, key=key, priority=priority)[-1]
         return Run(self, answer["run"], answer["identity"])
 

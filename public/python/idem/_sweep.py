@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import quote
 
-from ._client import Client, Run, Setting, StrPath, as_text
+from ._client import Client, InputRuns, Run, Setting, StrPath, as_text
 from ._errors import BadInputError, IdemError, RefusedError, RunFailedError
 from ._records import Outcome
 
@@ -55,7 +55,7 @@ def sweep(
     *,
     out: StrPath,
     input: StrPath | None = None,
-    input_from: Run | None = None,
+    input_from: "InputRuns | None" = None,
     entry: str | None = None,
     name: str | None = None,
     key: str | None = None,

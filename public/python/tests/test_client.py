@@ -144,6 +144,15 @@ class ClientTest(unittest.TestCase):
         done = idem.sweep(self.client, JAR, idem.grid(shares=[2, 3]), entry="Pricing", input_from=budget, out=self.folder)
         self.assertEqual([variant.outcome.files["price.txt"].read_text() for variant in done], ["450", "300"])
 
+    def test_a_run_takes_the_results_of_several(self) -> None:
+        first, second = (self.client.submit("hello") for _ in range(2))
+        first.wait()
+        second.wait()
+        self.client.submit("hello", input_from={"a": first, "b": second}).wait(out=self.folder / "out")
+        self.assertRegex((self.folder / "out.manifest").read_text(), "(?s)input [0-9a-f]+ a/hello.txt.*input [0-9a-f]+ b/hello.txt")
+        with self.assertRaisesRegex(idem.BadInputError, "both have a result hello.txt"):
+            self.client.submit("hello", input_from=[first, second])
+
     def test_a_sweeps_variants_reuse_the_first_that_succeeds_or_a_given_run(self) -> None:
         with self.assertRaises(idem.SweepError) as failed:
             idem.sweep(self.client, JAR, idem.grid(shares=[0, 2, 3]), entry="Pricing", reuse=True, out=self.folder)

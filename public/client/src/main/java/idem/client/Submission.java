@@ -6,6 +6,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A program, with what it is to be run on. It is immutable, so one can be the base of many variants. */
 public final class Submission {
@@ -39,9 +41,18 @@ public final class Submission {
         return with("--input", folder.toString());
     }
 
-    /** Adds the results of a run that is done to the input. They are read where they lie, in the cluster. */
-    public Submission inputFrom(Run earlier) {
-        return with("--input-from", earlier.identity());
+    /** Adds the results of runs that are done to the input, under their own names. They are read where they lie, in the cluster. */
+    public Submission inputFrom(Run earlier, Run... others) {
+        return with(
+                "--input-from",
+                Stream.concat(Stream.of(earlier), Stream.of(others))
+                        .map(Run::identity)
+                        .collect(Collectors.joining(",")));
+    }
+
+    /** Adds a run's results in a folder of the input, so that they may have the same names as another run's. */
+    public Submission inputFrom(String folder, Run earlier) {
+        return with("--input-from=" + folder, earlier.identity());
     }
 
     /** Has the run keep what its tasks return, for a later run's {@link #reuse}. */

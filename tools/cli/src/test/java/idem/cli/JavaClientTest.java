@@ -90,6 +90,32 @@ class JavaClientTest {
     }
 
     @Test
+    void aRunReadsTheResultsOfSeveralAndItsManifestNamesThem() throws Exception {
+        Submission hello = Submission.ofExample("hello");
+        Run first = idem.submit(hello);
+        Run second = idem.submit(hello);
+        var _ = first.await();
+        var _ = second.await();
+
+        var _ = idem.submit(hello.inputFrom(first).inputFrom("day=2", second)).await(folder.resolve("out"));
+
+        assertThat(folder.resolve("out.manifest"))
+                .content()
+                .contains(" input-from=" + first.identity() + " input-from=" + second.identity() + "\n")
+                .containsPattern("input \\w+ day=2/hello.txt\ninput \\w+ hello.txt\n");
+        var _ = first.fetch(folder.resolve("in"));
+        Files.copy(
+                folder.resolve("in/hello.txt"),
+                Files.createDirectory(folder.resolve("in/day=2")).resolve("hello.txt"));
+        assertThat(Invocation.of("verify", "hello", "--input", folder.resolve("in"), "--out", folder.resolve("out"))
+                        .exitCode())
+                .isZero();
+        assertThatThrownBy(() -> idem.submit(hello.inputFrom(first, second)))
+                .hasMessageContaining("give each a folder");
+        assertThatThrownBy(() -> idem.submit(hello.inputFrom("../up", first))).hasMessageContaining("one is ../up");
+    }
+
+    @Test
     void aRunReusesTheTasksOfAnEarlierOneUntilThatIsDeleted() throws Exception {
         Path jar = folder.resolve("what-if.jar");
         Jars.pack(Path.of("target/test-classes"), "idem/samples/WhatIf", jar);

@@ -15,24 +15,30 @@ public record RunOptions(
         @Tag(2) String key,
         @Tag(3) int priority,
         @Tag(60) Checks checks,
-        @Tag(61) Reuse reuse) {
+        @Tag(61) Reuse reuse,
+        @Tag(62) InputNotes notes) {
     public static final RunOptions NONE = new RunOptions("", "", 0);
 
     public RunOptions {
         checks = Objects.requireNonNullElse(checks, Checks.NONE);
         reuse = Objects.requireNonNullElse(reuse, Reuse.NONE);
+        notes = Objects.requireNonNullElse(notes, InputNotes.NONE);
     }
 
     public RunOptions(String name, String key, int priority) {
-        this(name, key, priority, Checks.NONE, Reuse.NONE);
+        this(name, key, priority, Checks.NONE, Reuse.NONE, InputNotes.NONE);
     }
 
     public RunOptions with(Checks other) {
-        return new RunOptions(name, key, priority, other, reuse);
+        return new RunOptions(name, key, priority, other, reuse, notes);
     }
 
     public RunOptions with(Reuse other) {
-        return new RunOptions(name, key, priority, checks, other);
+        return new RunOptions(name, key, priority, checks, other, notes);
+    }
+
+    public RunOptions with(InputNotes other) {
+        return new RunOptions(name, key, priority, checks, reuse, other);
     }
 
     /** Says whether a submission with these options repeats one with the {@code earlier}, and so must start no run. */

@@ -1,9 +1,6 @@
 package idem.engine.reuse;
 
 import idem.engine.ports.CacheDisk;
-import java.util.HexFormat;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers the replies of all a host's shards into segments. It is thread-safe. */
@@ -12,20 +9,14 @@ final class Recorder {
     private static final int MOST_TICKS_OPEN = 250;
 
     private final CacheDisk disk;
-    private final String build;
-    private final Set<Long> noted = ConcurrentHashMap.newKeySet();
     private @Nullable Segment open;
     private int ticksOpen;
 
-    Recorder(CacheDisk disk, String build) {
+    Recorder(CacheDisk disk) {
         this.disk = disk;
-        this.build = build;
     }
 
-    void add(Query task, TaskCode code, SealedReply reply) {
-        if (!noted.contains(code.brief()) && noted.add(code.brief())) {
-            disk.add(HexFormat.of().toHexDigits(code.brief()) + ".code", code.notes(build));
-        }
+    void add(Query task, SealedReply reply) {
         Segment full = null;
         synchronized (this) {
             if (open == null) {

@@ -44,7 +44,7 @@ public final class TaskCache {
         this.disk = disk;
         this.settings = settings;
         this.tally = tally;
-        recorder = new Recorder(disk, settings.build());
+        recorder = new Recorder(disk);
         seeker = new Seeker(liveNodes, this::send, chance);
         hits = new AtomicLong(chance);
     }
@@ -68,9 +68,9 @@ public final class TaskCache {
                 && settings.remembers();
     }
 
-    public void remember(Query task, TaskKeys.Key key, SealedReply reply) {
+    public void remember(Query task, SealedReply reply) {
         tally.remembered.increment();
-        recorder.add(task, key.code, reply);
+        recorder.add(task, reply);
     }
 
     public boolean reuses() {

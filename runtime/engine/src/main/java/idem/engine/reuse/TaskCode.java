@@ -1,6 +1,5 @@
 package idem.engine.reuse;
 
-import idem.engine.wire.RecordCodec;
 import java.util.Set;
 import java.util.SortedMap;
 
@@ -12,17 +11,8 @@ import java.util.SortedMap;
  * @param instantiated the binary names of the classes whose instances it allows for
  */
 record TaskCode(String function, byte[] sha256, SortedMap<String, byte[]> parts, Set<String> instantiated) {
-    private static final RecordCodec<Notes> NOTES = RecordCodec.of(Notes.class);
-
-    /** What is kept beside a run's replies, so that another run's misses can be traced to a build or a method. */
-    record Notes(String build, String function, SortedMap<String, byte[]> parts) {}
-
     /** Stands for it in catalogues, where a collision costs only time. */
     long brief() {
         return Hashing.prefixOf(sha256);
-    }
-
-    byte[] notes(String build) {
-        return NOTES.encode(new Notes(build, function, parts));
     }
 }

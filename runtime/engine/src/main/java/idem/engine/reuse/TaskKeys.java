@@ -22,14 +22,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Whatever a task is given the means to read must be added here.
  */
 public final class TaskKeys {
-    /** A task's key, and the code that is in it. */
+    /** A task's key. */
     public static final class Key {
         final byte[] sha256;
-        final TaskCode code;
 
-        private Key(byte[] sha256, TaskCode code) {
+        private Key(byte[] sha256) {
             this.sha256 = sha256;
-            this.code = code;
         }
     }
 
@@ -57,7 +55,7 @@ public final class TaskKeys {
         for (String file : contents.get().files()) {
             hashing.add(files.computeIfAbsent(file, this::hashOfFile));
         }
-        return new Key(hashing.finish(), code.get());
+        return new Key(hashing.finish());
     }
 
     /** Binds a reply to its key. */

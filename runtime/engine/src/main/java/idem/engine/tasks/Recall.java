@@ -115,7 +115,7 @@ public final class Recall {
                 && reply[0] != Values.FAILURE) {
             Held keyed = keyed(task);
             if (keyed != null) {
-                cache.remember(keyed.query, keyed.key, keys.seal(keyed.key, reply, costNs));
+                cache.remember(keyed.query, keys.seal(keyed.key, reply, costNs));
             }
         }
     }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** An input with a run's results among its files. They stay in the cluster, and only what the wiring reads is fetched. */
@@ -23,9 +24,17 @@ public final class ResultsInput implements RandomAccessInput {
 
     /** Throws {@link InvalidInputException} if a result has the name of one of the {@code others}. */
     public ResultsInput(ClusterClient client, List<SavedResult> saved, RandomAccessInput others) {
+        this(
+                client,
+                saved.stream().collect(Collectors.toMap(SavedResult::name, result -> result, (_, later) -> later)),
+                others);
+    }
+
+    /** Does the same, with the name that each result is to have. */
+    public ResultsInput(ClusterClient client, Map<String, SavedResult> saved, RandomAccessInput others) {
         fetched = new FetchedChunks(client::fetch);
         this.others = others;
-        saved.forEach(result -> results.put(result.name(), contentOf(result)));
+        saved.forEach((name, result) -> results.put(name, contentOf(result)));
         for (String file : others.files()) {
             if (results.containsKey(file)) {
                 throw new InvalidInputException(

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * manifest is the reference's, byte for byte.
  *
  * @param identity of a run on a cluster, which no other has; null for the reference
- * @param checks how a cluster guarded the run against wrong bits, a word for each way, and one that names any run that it reused
+ * @param checks how a cluster guarded the run against wrong bits, a word for each way, and one for each run that it reused or read
  * @param results the SHA-256 of each, by its name
  * @param account null if the run had not finished: it was cancelled, was stopped by an error, or was still going
  */
@@ -33,6 +33,7 @@ public record Manifest(
     private static final String AUDIT = "audit";
     private static final String DISPUTED = "disputed";
     private static final String BASE = "base=";
+    private static final String INPUT_FROM = "input-from=";
 
     public Manifest {
         results = new TreeMap<>(results);
@@ -89,6 +90,8 @@ public record Manifest(
         if (origin.booking().reuse().isGranted()) {
             words.add(BASE + origin.booking().reuse().base());
         }
+        // Only a client vouches for these, so none may end its word or its line.
+        origin.booking().notes().fromRuns().forEach(run -> words.add(INPUT_FROM + run.replaceAll("[^\\w-]", "?")));
         if (RunState.disputesResults(error)) {
             words.add(DISPUTED);
         }
@@ -116,7 +119,9 @@ public record Manifest(
     public boolean hasPossibleChecks() {
         Set<String> possible = Set.of(isConfirmed() ? CONFIRMED : SPOT_CHECKS, AUDIT, DISPUTED);
         boolean mayReuse = !isConfirmed() && !hasTapes();
-        return checks.stream().allMatch(word -> possible.contains(word) || (mayReuse && word.startsWith(BASE)));
+        return checks.stream()
+                .allMatch(word ->
+                        possible.contains(word) || word.startsWith(INPUT_FROM) || (mayReuse && word.startsWith(BASE)));
     }
 
     public boolean isConfirmed() {

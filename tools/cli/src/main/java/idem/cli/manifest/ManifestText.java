@@ -21,7 +21,8 @@ import java.util.TreeMap;
 //
 //   idem-manifest 2
 //   run IDENTITY CHECK...                    only for a run on a cluster; a word for each way in which it was checked,
-//                                            and base=IDENTITY if it reused a run
+//                                            base=IDENTITY if it reused a run, and input-from=IDENTITY for each that it
+// read
 //   program JAR-SHA256 CODE-SHA256 NAME
 //   jdk VERSION
 //   idem BUILD                               the rest of the line of `idem --version`; format 1 lacks it

@@ -248,8 +248,8 @@ public final class ProgramOptions {
         }
     }
 
-    /** Adds a run's results to the input's files. It must come before the check. */
-    public synchronized void addResults(ClusterClient client, List<SavedResult> results) {
+    /** Adds runs' results to the input, under these names. It must come before the check. */
+    public synchronized void addResults(ClusterClient client, Map<String, SavedResult> results) {
         toSubmit = new ResultsInput(client, results, input == null ? MemoryInput.EMPTY : files());
     }
 

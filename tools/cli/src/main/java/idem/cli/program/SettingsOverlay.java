@@ -5,6 +5,7 @@ import idem.api.InvalidInputException;
 import idem.api.spi.DecimalMarks;
 import idem.api.spi.FileNames;
 import idem.cli.command.CommandException;
+import idem.cluster.ledger.InputNotes;
 import idem.cluster.transport.Sha256;
 import idem.verifier.input.FileContent;
 import idem.verifier.input.RandomAccessInput;
@@ -30,6 +31,9 @@ public final class SettingsOverlay implements RandomAccessInput {
     private static final String FILE = "settings.csv";
     private static final String KEY = "key";
     private static final String VALUE = "value";
+
+    /** The ledger holds the keys, for each run. */
+    private static final int MOST_NOTED_BYTES = 4096;
 
     private final RandomAccessInput base;
     private final boolean takesKeysLiterally;
@@ -63,6 +67,25 @@ public final class SettingsOverlay implements RandomAccessInput {
         return Optional.of(new SettingsOverlay(base, settings, true))
                 .filter(overlay ->
                         overlay.hashes(Map.of()).entrySet().stream().allMatch(recordedHashes.entrySet()::contains));
+    }
+
+    /** Returns what {@link InputNotes#settings} has of an input. */
+    public static Map<String, Integer> valueHashes(RandomAccessInput input) {
+        Map<String, Integer> hashes = new TreeMap<>();
+        try {
+            if (input.files().contains(FILE) && input.open(FILE).size() <= MOST_NOTED_BYTES) {
+                for (Csv rows = Csv.open(input, FILE, KEY, VALUE); rows.next(); ) {
+                    hashes.put(
+                            rows.trimmed(KEY),
+                            Sha256.of(rows.trimmed(VALUE).getBytes(StandardCharsets.UTF_8))
+                                    .hashCode());
+                }
+            }
+            return hashes;
+        } catch (InvalidInputException _) {
+            // A program may mean something else by that file.
+            return Map.of();
+        }
     }
 
     @Override

@@ -1,8 +1,11 @@
 package idem.cli.report;
 
+import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.Reuse;
+import idem.cluster.protocol.RunStatus;
 import idem.engine.reuse.Tally;
 import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
@@ -12,6 +15,13 @@ import java.util.Map;
  * @param counters those of each node that answered, which knows only of the work of its present process
  */
 public record ReuseReport(Reuse reuse, Collection<Map<String, Long>> counters) {
+    /** Asks the nodes. */
+    public static ReuseReport of(ClusterClient client, RunStatus run) {
+        Reuse reuse = run.origin().booking().reuse();
+        return new ReuseReport(
+                reuse, reuse.isGranted() ? client.counters(run.id()).values() : List.of());
+    }
+
     public static boolean isWanted(Reuse reuse) {
         return reuse.isGranted() || !reuse.whyNot().isEmpty();
     }

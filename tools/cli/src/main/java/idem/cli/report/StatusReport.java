@@ -170,6 +170,7 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
                 .put("requeues", run.requeues())
                 .put("hold", run.hold())
                 .put("base", reuse.isGranted() ? reuse.base() : null)
+                .put("input_from", run.origin().booking().notes().fromRuns())
                 .put("build", run.origin().buildId())
                 .put(
                         "earlier_builds",

@@ -5,13 +5,16 @@ import idem.cli.command.Errors;
 import idem.cli.command.ExitCode;
 import idem.cli.connection.ClientCommand;
 import idem.cli.connection.RunOption;
+import idem.cli.report.EditReport;
 import idem.cli.report.Ending;
 import idem.cli.report.Json;
+import idem.cli.report.ReuseReport;
 import idem.cli.report.StatusReport;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
 import idem.cluster.client.Inspection;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.ledger.Reuse;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.run.Phase;
 import idem.engine.trace.RunTrace;
@@ -82,11 +85,38 @@ public final class StatusCommand extends ClientCommand {
                 .orElseThrow();
         json.nameRun(id, status.identity());
         var report = new StatusReport(inspection, List.of(status), traces(client, inspection));
-        String text = report.text() + System.lineSeparator() + "  identity: " + status.identity();
-        ending(client, status)
-                .ifPresentOrElse(
-                        ending -> json.print(text + ending.text(), report.json().put("ending", ending.json())),
-                        () -> json.print(text, report.json()));
+        var text = new StringBuilder(report.text() + System.lineSeparator() + "  identity: " + status.identity());
+        Json fields = report.json();
+        ending(client, status).ifPresent(ending -> {
+            text.append(ending.text());
+            fields.put("ending", ending.json());
+        });
+        Reuse reuse = status.origin().booking().reuse();
+        if (ReuseReport.isWanted(reuse)) {
+            ReuseReport reused = ReuseReport.of(client, status);
+            Optional<EditReport> edits = edits(client, status, inspection);
+            text.append(System.lineSeparator() + "  " + reused.text());
+            edits.ifPresent(
+                    found -> found.lines().forEach(line -> text.append(System.lineSeparator() + "    " + line)));
+            fields.put(
+                    "reuse",
+                    reused.json().put("edits", edits.map(EditReport::json).orElse(null)));
+        }
+        json.print(text.toString(), fields);
+    }
+
+    /** Compares a run with its base, unless that has been deleted. */
+    private Optional<EditReport> edits(ClusterClient client, RunStatus run, Inspection inspection) {
+        try {
+            return inspection.status().runs().stream()
+                    .filter(base -> base.identity()
+                            .equals(run.origin().booking().reuse().base()))
+                    .findAny()
+                    .map(base -> new EditReport(client, base.origin(), run.origin()));
+        } catch (ClusterException e) {
+            Errors.warn(stderr(), "run " + run.id() + " can't be compared with its base: " + e.getMessage());
+            return Optional.empty();
+        }
     }
 
     /** The disks that hold a run's outcome may be lost or down, which is no reason to hold back the rest. */

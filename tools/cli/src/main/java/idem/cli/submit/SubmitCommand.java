@@ -16,24 +16,24 @@ import idem.cli.connection.SubmissionLog;
 import idem.cli.manifest.ManifestOption;
 import idem.cli.program.Candidate;
 import idem.cli.program.ProgramOptions;
+import idem.cli.program.SettingsOverlay;
 import idem.cli.report.Json;
 import idem.cli.results.OutOption;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.HashCache;
 import idem.cluster.ledger.Checks;
+import idem.cluster.ledger.InputNotes;
 import idem.cluster.ledger.RunOptions;
 import idem.cluster.ledger.StoredBlobs;
-import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Role;
-import idem.engine.run.Phase;
-import idem.engine.run.SavedResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -86,11 +86,8 @@ public final class SubmitCommand extends Subcommand {
             description = "Submit only the twin of a run that waits for one, and don't wait.")
     private @Nullable String twinOf;
 
-    @Option(
-            names = "--input-from",
-            paramLabel = "RUN",
-            description = "Adds the results of a run that is done to the input. They are read where they lie.")
-    private @Nullable String inputFrom;
+    @Mixin
+    private InputFromOption inputFrom = new InputFromOption();
 
     @Option(
             names = "--cores",
@@ -135,10 +132,10 @@ public final class SubmitCommand extends Subcommand {
         var _ = program.passedCode().thenRun(() -> timings.reached("the code is checked"));
         boolean mayRepeatSettings = program.hasSeveralSettings()
                 && (twinOf != null || !booking.key().isEmpty());
-        if (inputFrom != null || mayRepeatSettings) {
+        if (inputFrom.isGiven() || mayRepeatSettings) {
             try (ClusterClient client = cluster.connect(ClusterClient.USUAL_PATIENCE)) {
-                if (inputFrom != null) {
-                    program.addResults(client, resultsOf(RunOption.naming(inputFrom), client));
+                if (inputFrom.isGiven()) {
+                    program.addResults(client, inputFrom.results(client, new SubmissionLog(cluster.folder())));
                 }
                 if (mayRepeatSettings) {
                     orderSettingsAsBefore(booking, client);
@@ -174,26 +171,6 @@ public final class SubmitCommand extends Subcommand {
                 .findFirst();
     }
 
-    /** The results of a run that has stopped short depend on when it did, so they are no input. */
-    private List<SavedResult> resultsOf(RunOption earlier, ClusterClient client) throws IOException {
-        ClusterStatus status = client.status();
-        earlier.checkAgainst(new SubmissionLog(cluster.folder()), status);
-        RunStatus run = earlier.find(status);
-        RunOption.requireAllKnown(run, status);
-        if (run.origin().checks().isTwin()) {
-            throw CommandException.badUsage(
-                    "run " + run.id() + " is a twin, which has no results; give --input-from the run that it confirms");
-        }
-        if (run.verdict() != Phase.FINISHED) {
-            throw CommandException.badUsage(
-                    "--input-from needs a run that is done, but run " + run.id()
-                            + (run.phase() == Phase.RUNNING
-                                    ? " is not yet; see `idem wait`"
-                                    : " failed or was cancelled; to use what it saved, fetch that with `idem results`, and give it to --input"));
-        }
-        return client.results(run.id());
-    }
-
     private Checks checksOn(RunOptions asked, ClusterClient client) {
         if (twinOf != null) {
             RunStatus confirmed = RunOption.naming(twinOf).find(client.status());
@@ -209,15 +186,17 @@ public final class SubmitCommand extends Subcommand {
     }
 
     private List<String> argumentsOfTwin() {
-        String place = "--cluster=" + cluster.folder();
-        return inputFrom == null ? program.asArguments(place) : program.asArguments(place, "--input-from=" + inputFrom);
+        return program.asArguments(
+                Stream.concat(Stream.of("--cluster=" + cluster.folder()), inputFrom.asArguments().stream())
+                        .toArray(String[]::new));
     }
 
     private int submit(Candidate candidate, RunOptions asked, ClusterClient client, HashCache hashes)
             throws IOException, InterruptedException {
         cluster.require(Role.SUBMITTER);
-        RunOptions booking =
-                (twinOf == null ? asked.with(reuse.asked(client)) : RunOptions.NONE).with(checksOn(asked, client));
+        var notes = new InputNotes(inputFrom.identities(), SettingsOverlay.valueHashes(program.inputAsSeen()));
+        RunOptions booking = (twinOf == null ? asked.with(reuse.asked(client)).with(notes) : RunOptions.NONE)
+                .with(checksOn(asked, client));
         timings.reached("the objects are wired");
         client.expectCores(cores);
         program.requireOutsideInput("--cluster", cluster.folder());

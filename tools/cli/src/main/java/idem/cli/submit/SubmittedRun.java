@@ -15,7 +15,6 @@ import idem.cli.results.Downloads;
 import idem.cli.results.OutOption;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.InputHashes;
-import idem.cluster.ledger.Reuse;
 import idem.cluster.ledger.StoredBlobs;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.run.Phase;
@@ -107,7 +106,7 @@ public final class SubmittedRun {
         if (out != null) {
             json.nameFiles(saved.stream().map(SavedResult::name).toList());
         }
-        reportReuse(end.status().origin().booking().reuse(), json);
+        reportReuse(end.status(), json);
         return summary(end).print(err, json, out == null ? "the cluster" : out.describe());
     }
 
@@ -205,10 +204,9 @@ public final class SubmittedRun {
                         .max();
     }
 
-    private void reportReuse(Reuse reuse, JsonOption json) {
-        if (ReuseReport.isWanted(reuse)) {
-            var report = new ReuseReport(
-                    reuse, reuse.isGranted() ? client.counters(id).values() : List.of());
+    private void reportReuse(RunStatus run, JsonOption json) {
+        if (ReuseReport.isWanted(run.origin().booking().reuse())) {
+            ReuseReport report = ReuseReport.of(client, run);
             json.add("reuse", report.json(), report.text());
         }
     }

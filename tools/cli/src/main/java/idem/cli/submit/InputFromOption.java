@@ -1,0 +1,107 @@
+package idem.cli.submit;
+
+import idem.cli.command.CommandException;
+import idem.cli.connection.RunOption;
+import idem.cli.connection.SubmissionLog;
+import idem.cluster.client.ClusterClient;
+import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.RunStatus;
+import idem.engine.run.Phase;
+import idem.engine.run.SavedResult;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Option;
+
+/** {@code [--input-from [FOLDER=]RUN]...}. */
+final class InputFromOption {
+    /** The ledger and the manifest list them all. */
+    private static final int MOST_RUNS = 100;
+
+    private static final Pattern FOLDER =
+            Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{N}._=-]*(/[\\p{L}\\p{N}][\\p{L}\\p{N}._=-]*)*");
+
+    @Option(
+            names = "--input-from",
+            paramLabel = "[FOLDER=]RUN",
+            split = ",",
+            description = "Adds the results of runs that are done to the input, each run's in a folder if you name one."
+                    + " They are read where they lie.")
+    private List<String> given = new ArrayList<>();
+
+    private final SequencedSet<String> identities = new LinkedHashSet<>();
+    private final List<String> arguments = new ArrayList<>();
+
+    boolean isGiven() {
+        return !given.isEmpty();
+    }
+
+    /** Returns the runs that {@link #results} has found. */
+    List<String> identities() {
+        return List.copyOf(identities);
+    }
+
+    /** Returns the options that give another process the same results. */
+    List<String> asArguments() {
+        return arguments;
+    }
+
+    /** Finds the runs, and returns their results by the names that they have in the input. */
+    Map<String, SavedResult> results(ClusterClient client, SubmissionLog submitted) {
+        if (given.size() > MOST_RUNS) {
+            throw CommandException.badUsage("--input-from takes at most " + MOST_RUNS + " runs, not " + given.size());
+        }
+        ClusterStatus status = client.status();
+        Map<String, SavedResult> results = new TreeMap<>();
+        Map<String, Long> publishers = new HashMap<>();
+        for (String each : given) {
+            int equals = each.lastIndexOf('=');
+            String prefix = equals < 0 ? "" : checkedFolder(each.substring(0, equals)) + "/";
+            RunStatus run = doneRun(RunOption.naming(each.substring(equals + 1)), submitted, status);
+            identities.add(run.identity());
+            arguments.add("--input-from=" + each.substring(0, equals + 1) + run.identity());
+            for (SavedResult result : client.results(run.id())) {
+                Long other = publishers.put(prefix + result.name(), run.id());
+                if (other != null && other != run.id()) {
+                    throw CommandException.badUsage("runs " + other + " and " + run.id() + " both have a result "
+                            + result.name() + "; give each a folder, as in --input-from earlier=" + other);
+                }
+                results.put(prefix + result.name(), result);
+            }
+        }
+        return results;
+    }
+
+    private static String checkedFolder(String folder) {
+        if (!FOLDER.matcher(folder).matches()) {
+            throw CommandException.badUsage(
+                    "a folder of --input-from begins with a letter or a digit, and may go on with . _ = and -, but "
+                            + (folder.isEmpty() ? "one is empty" : "one is " + folder));
+        }
+        return folder;
+    }
+
+    /** The results of a run that has stopped short depend on when it did, so they are no input. */
+    private static RunStatus doneRun(RunOption earlier, SubmissionLog submitted, ClusterStatus status) {
+        earlier.checkAgainst(submitted, status);
+        RunStatus run = earlier.find(status);
+        RunOption.requireAllKnown(run, status);
+        if (run.origin().checks().isTwin()) {
+            throw CommandException.badUsage(
+                    "run " + run.id() + " is a twin, which has no results; give --input-from the run that it confirms");
+        }
+        if (run.verdict() != Phase.FINISHED) {
+            throw CommandException.badUsage(
+                    "--input-from needs a run that is done, but run " + run.id()
+                            + (run.phase() == Phase.RUNNING
+                                    ? " is not yet; see `idem wait`"
+                                    : " failed or was cancelled; to use what it saved, fetch that with `idem results`, and give it to --input"));
+        }
+        return run;
+    }
+}
