@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.random.RandomGenerator;
@@ -24,6 +25,7 @@ final class Core implements Loop {
 
     private final Timeline timeline;
     private final DoubleSupplier slowness;
+    private final BooleanSupplier chargesForWork;
     private final Consumer<RuntimeException> onFailure;
     private final RandomGenerator random;
     private final Queue<Runnable> ready = new ArrayDeque<>();
@@ -38,7 +40,13 @@ final class Core implements Loop {
     private boolean dead;
 
     /** @param slowness how many times as long as usual everything takes just now */
-    Core(Timeline timeline, Dice dice, DoubleSupplier slowness, Consumer<RuntimeException> onFailure) {
+    Core(
+            Timeline timeline,
+            Dice dice,
+            DoubleSupplier slowness,
+            BooleanSupplier chargesForWork,
+            Consumer<RuntimeException> onFailure) {
+        this.chargesForWork = chargesForWork;
         this.timeline = timeline;
         this.slowness = slowness;
         this.onFailure = onFailure;
@@ -97,6 +105,13 @@ final class Core implements Loop {
         long ns = scaled(usualNs);
         freeAtNs = Math.max(freeAtNs, timeline.nowNs()) + ns;
         busyNs += ns;
+    }
+
+    @Override
+    public void charge(long usualNs) {
+        if (chargesForWork.getAsBoolean()) {
+            spend(usualNs);
+        }
     }
 
     long scaled(long usualNs) {

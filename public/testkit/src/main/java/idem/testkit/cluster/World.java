@@ -50,6 +50,9 @@ final class World {
     /** How much of each node's heap each of its runs seems to take. */
     int heapPercentPerRun = 20;
 
+    /** Whether a leader's computing takes time, beside its packets. Only tests of that ask for it, so a new price changes no other seed. */
+    boolean chargesForWork;
+
     /** What each build makes of the program. Each cuts it in another way, so none could use another's plan or checkpoints. */
     IntFunction<Layout> layoutOfBuild;
 
@@ -117,6 +120,7 @@ final class World {
                 timeline,
                 dice,
                 server::slownessNow,
+                () -> chargesForWork,
                 thrown -> breach(Promise.PROGRESS)
                         .accept("a task threw " + thrown + " at "
                                 + Stream.of(thrown.getStackTrace()).limit(4).toList()));

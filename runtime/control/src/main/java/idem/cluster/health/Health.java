@@ -38,6 +38,9 @@ public final class Health implements LinkListener {
         CompletableFuture<?> commit(Entry verdict);
     }
 
+    /** This is less than the least gap between the repeats of a challenge. */
+    private static final long COPIES_WITHIN_NS = 100_000_000;
+
     private final Transport transport;
     private final Loop loop;
     private final Listener listener;
@@ -46,6 +49,8 @@ public final class Health implements LinkListener {
     private @Nullable CutDetector verdicts;
     private int self = -1;
     private boolean withdrawn;
+    private long answeredChallengeNs;
+    private long answeredAtNs;
 
     /** @param comingPauseMs see {@link idem.cluster.node.Machine#comingPauseMs} */
     public Health(Transport transport, LongSupplier comingPauseMs, Listener listener) {
@@ -113,7 +118,7 @@ public final class Health implements LinkListener {
             case HealthMessage.Notice(long pauseMs) -> asJudge(judge -> judge.noticeFrom(from, pauseMs));
             case HealthMessage.LeaderSilent(long term) -> asJudge(judge -> judge.seconded(from, term));
             case HealthMessage.Challenge(int node, long sinceNs) -> {
-                if (node == self && !withdrawn) {
+                if (node == self && !withdrawn && !hasJustAnswered(sinceNs)) {
                     transport.sendEveryWay(
                             from,
                             Service.HEALTH,
@@ -126,6 +131,17 @@ public final class Health implements LinkListener {
             case HealthMessage.Answer answer -> asLeader(leader -> leader.hear(answer));
             case HealthMessage.Appeal appeal -> asLeader(leader -> leader.hear(appeal));
         }
+    }
+
+    /** A challenge comes by several paths, and after a cut with all its repeats at once. Each answer takes several paths too. */
+    private boolean hasJustAnswered(long challengeNs) {
+        long nowNs = loop.nanoTime();
+        if (challengeNs == answeredChallengeNs && nowNs - answeredAtNs < COPIES_WITHIN_NS) {
+            return true;
+        }
+        answeredChallengeNs = challengeNs;
+        answeredAtNs = nowNs;
+        return false;
     }
 
     private void asJudge(Consumer<FailureDetector> step) {

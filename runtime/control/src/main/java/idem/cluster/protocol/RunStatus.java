@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param blockedReason what it is waiting for and why, or empty
  * @param outcome set once it has finished
  * @param error why it failed, or empty
- * @param owners the node that runs each shard, or -1
+ * @param owners the node that runs each shard, or -1; empty for a watcher that waits, since that is answered for every result
  * @param placeInQueue counting from 1, or 0 unless it is queued
  * @param requeues how often it has gone back to its checkpoint, since runs had filled a heap between them
  * @param hold why it must not be deleted, or empty

@@ -4,6 +4,7 @@ import static java.util.function.Predicate.not;
 
 import idem.engine.placement.Rebalancer;
 import idem.engine.ports.Blobs;
+import idem.engine.ports.Effort;
 import idem.engine.ports.Member;
 import idem.engine.ports.Network;
 import idem.engine.ports.TooFewCopiesException;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,7 @@ public final class Coordinator {
     private final MemoryPolicy memory;
     private final CheckpointScheduler scheduler;
     private final OutcomeCollector outcomes = new OutcomeCollector(Direction.SendFindings::new);
+    private final Effort effort = new Effort();
     private final ChurnDetector churn = new ChurnDetector();
     private final OutageTimer outage = new OutageTimer();
 
@@ -90,7 +93,7 @@ public final class Coordinator {
         long nowNs = nanoClock.getAsLong();
         proposer = new Proposer(this, propose);
         pool = new NodePool(nanoClock);
-        broadcaster = new ViewBroadcaster(network, pool, nanoClock);
+        broadcaster = new ViewBroadcaster(network, pool, effort, nanoClock);
         trace = new TraceKeeper(proposer, nanoClock);
         mover = new ShardMover(network, proposer, pool, trace, nanoClock, nowNs);
         results = new ResultCommitter(network, proposer, nowNs);
@@ -107,6 +110,11 @@ public final class Coordinator {
     /** Says how far round the ring of nodes the first placement starts, from 0 to 1. Runs that share nodes get different turns. */
     public synchronized void setTurn(double turn) {
         mover.setTurn(turn);
+    }
+
+    /** See {@link Effort}. */
+    public synchronized void chargeTo(LongConsumer usualNs) {
+        effort.chargeTo(usualNs);
     }
 
     /** Names the live nodes that must compute nothing of this run, though their disks may keep its checkpoints. */
@@ -167,6 +175,7 @@ public final class Coordinator {
             return;
         }
 
+        effort.count(Effort.Step.MEMBER, members.size());
         see(members, absent);
         ExecutionState execution = state.execution();
         latestExecution = execution;
@@ -176,8 +185,10 @@ public final class Coordinator {
                     ? execution.epoch()
                     : known.isPlaced() ? known.epoch().number() : 0;
             Rebalancer rebalancer = known == null
-                    ? new Rebalancer(state.line(), execution.shards().size(), pool.live(), nanoClock.getAsLong())
+                    ? new Rebalancer(
+                            state.line(), execution.shards().size(), pool.live(), effort, nanoClock.getAsLong())
                     : known.rebalancer();
+            effort.count(Effort.Step.SHARD_IN_EPOCH, execution.shards().size());
             boolean recovered =
                     known != null && execution.recoveries() > known.execution().recoveries();
             if (recovered) {
@@ -212,6 +223,8 @@ public final class Coordinator {
         if (known == null) {
             return;
         }
+        effort.count(Effort.Step.REPORT, 1);
+        effort.count(Effort.Step.REPORT_BYTE, packet.length);
         Report heard = Report.CODEC.decode(packet);
         trace.hear(node, heard);
         switch (heard) {
@@ -221,7 +234,7 @@ public final class Coordinator {
             case Report.Standbys report -> mover.hear(known, node, report);
             case Report.Prefetched prefetched -> mover.hear(node, prefetched);
             case Report.WorkersHeld held -> mover.hear(known, node, held);
-            case Report.Ended ended -> outcomes.hear(ended);
+            case Report.Ended ended -> hear(known, ended);
             case Report.Replayed replayed -> {
                 if (spotChecks != null) {
                     spotChecks.hear(node, replayed, known.epoch().owners());
@@ -299,6 +312,13 @@ public final class Coordinator {
             }
         }
         if (now.epoch().isComplete()) {
+            decide(now);
+        }
+    }
+
+    private void hear(EpochContext now, Report.Ended ended) {
+        outcomes.hear(ended);
+        if (outcomes.isReadyForMore()) {
             decide(now);
         }
     }
@@ -405,10 +425,8 @@ public final class Coordinator {
             LOG.log(Level.DEBUG, () -> now.epoch().describe(busy));
             scheduleAfter(now.epoch());
         }
-        // The next loss may come before further epochs could confirm it.
-        boolean endsAtOnce = now.execution().recoveries() > 0
-                && termination.showsEndAlone(results.saved())
-                && !now.epoch().mayHaveValuesInFlight();
+        boolean endsAtOnce =
+                termination.showsEndAlone(results.saved()) && !now.epoch().mayHaveValuesInFlight();
         RunCommand.Verdict verdict = endsAtOnce ? RunCommand.Verdict.ENDED : termination.verdict();
         if (verdict == RunCommand.Verdict.ENDED && results.maySaveWithheld(termination.census())) {
             verdict = RunCommand.Verdict.MOVING;

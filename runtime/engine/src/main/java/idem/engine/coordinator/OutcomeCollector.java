@@ -38,6 +38,9 @@ final class OutcomeCollector {
 
     private long firstAskedNs;
 
+    /** How many parts it will have once half of those that were last awaited have come. */
+    private int partsAtHalf = Integer.MAX_VALUE;
+
     /** Takes the {@code question} that asks a host for the parts of some of its shards. */
     OutcomeCollector(Function<List<Integer>, Direction> question) {
         this.question = question;
@@ -85,12 +88,21 @@ final class OutcomeCollector {
                 .sorted(Comparator.comparingLong(waitedNs).reversed())
                 .toList();
         int awaited = lackingByNode.size() - due.size();
+        partsAtHalf = parts()
+                + Math.ceilDiv(
+                        (shards.size() - parts()) * Math.min(lackingByNode.size(), HOSTS_ASKED_AT_ONCE),
+                        2 * Math.max(1, lackingByNode.size()));
         for (int node : due.subList(0, Math.clamp(HOSTS_ASKED_AT_ONCE - awaited, 0, due.size()))) {
             askedNs.put(node, nowNs);
             network.toHost(
                     node,
                     question.apply(lackingByNode.getOrDefault(node, List.of())).toPacket());
         }
+    }
+
+    /** Says whether so many parts have come that it should {@link #ask} further hosts, or has them all. */
+    boolean isReadyForMore() {
+        return parts() >= partsAtHalf;
     }
 
     int shardOf(int object) {

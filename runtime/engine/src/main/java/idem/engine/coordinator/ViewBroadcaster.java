@@ -1,5 +1,6 @@
 package idem.engine.coordinator;
 
+import idem.engine.ports.Effort;
 import idem.engine.ports.Network;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,10 +13,12 @@ final class ViewBroadcaster {
 
     private final Network network;
     private final NodePool pool;
+    private final Effort effort;
     private final LongSupplier nanoClock;
     private final Map<Integer, Long> remindedNs = new HashMap<>();
 
-    ViewBroadcaster(Network network, NodePool pool, LongSupplier nanoClock) {
+    ViewBroadcaster(Network network, NodePool pool, Effort effort, LongSupplier nanoClock) {
+        this.effort = effort;
         this.network = network;
         this.pool = pool;
         this.nanoClock = nanoClock;
@@ -43,6 +46,7 @@ final class ViewBroadcaster {
 
     /** A large view may be queued for long behind those for all the other hosts, and must not be repeated meanwhile. */
     private void tell(Views views, int node, int since, boolean checkpointWanted) {
+        effort.count(Effort.Step.VIEW, 1);
         byte[] packet = views.forHost(node, since, checkpointWanted).toPacket();
         long sendingNs = SENDING_NS_PER_BYTE * packet.length * pool.live().size();
         if (sendingNs > REMINDER_GAP_NS) {

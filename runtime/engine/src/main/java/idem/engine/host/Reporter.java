@@ -19,25 +19,22 @@ import java.util.stream.Stream;
 /**
  * Decides when a host tells the coordinator how its shards stand. The host calls it under its own lock.
  *
- * <p>What is urgent goes at once, and other news a gap after the last report. Reports without news come ever more seldom
- * in a large cluster, since they only make up for losses and show progress.
+ * <p>What is urgent goes at once, and other news a gap after the last news. Routine reports only make up for losses and show
+ * progress. So they come ever more seldom in a large cluster, and linger on their way, which lets those of a row share their writes.
  */
 final class Reporter {
     private static final long LEAST_ROUTINE_NS = 500_000_000;
     private static final int MOST_GAPS_BETWEEN_REPORTS = 5;
 
-    /** The placer must soon hear of a node that has slowed down. */
-    private static final int MOST_GAPS_WHILE_WORKING = 2;
+    /** The leader then gets 250 a second from any large cluster. The rating finds a node that slows down much. */
+    private static final int MOST_GAPS_WHILE_WORKING = 4;
 
-    /**
-     * A run whose objects wait on the network is not idle, so a node must have been quiet for a while to say so. The more
-     * nodes there are, the longer they wait for each other, so it is at least the gap between reports.
-     */
-    private static final long LEAST_QUIET_NS = 40_000_000;
+    private static final long MOST_LINGER_NS = 300_000_000;
 
     private final Network network;
     private final LongSupplier nanoClock;
     private final long backlogLimitBytes;
+    private final Lulls lulls;
     private final Map<Integer, Report.Checkpoint> checkpoints = new TreeMap<>();
 
     private Direction.Standing standing = Direction.Standing.UNKNOWN;
@@ -46,6 +43,12 @@ final class Reporter {
     private int checkpointsEpoch;
 
     private long reportedNs;
+    private long newsReportedNs;
+
+    /** Whether {@link #isDue} has just asked for a report that has no news. */
+    private boolean isRoutine;
+
+    private long lingerNs;
     private boolean reportedIdle;
     private boolean reportedCrowded;
     private long reportedUnguarded;
@@ -58,7 +61,6 @@ final class Reporter {
     private volatile boolean doubted;
     private int gaps = 1;
     private long activity;
-    private long activeNs;
     private int borrowers = Direction.Borrowers.NONE.digest();
     private double busyCores;
     private boolean warm;
@@ -67,8 +69,9 @@ final class Reporter {
         this.backlogLimitBytes = backlogLimitBytes;
         this.network = network;
         this.nanoClock = nanoClock;
-        activeNs = nanoClock.getAsLong();
-        reportedNs = activeNs;
+        reportedNs = nanoClock.getAsLong();
+        newsReportedNs = reportedNs;
+        lulls = new Lulls(reportedNs);
     }
 
     void see(Direction.Standing next) {
@@ -115,7 +118,7 @@ final class Reporter {
 
     /** Says whether there is news for the coordinator, or it has heard nothing for too long. */
     boolean isDue(Collection<ShardRunner> runners, boolean crowded, List<Integer> unreachable) {
-        long sinceNs = nanoClock.getAsLong() - reportedNs;
+        long nowNs = nanoClock.getAsLong();
         boolean agreed = agreementOf(runners).epoch() != reportedAgreedIn;
         boolean news = isIdle(runners) != reportedIdle
                 || doubted
@@ -129,12 +132,19 @@ final class Reporter {
         // No result is saved until the last replay has caught up. Most hosts have none, and say so with their first
         // report.
         boolean caughtUp = agreed && reportedEpoch == standing.epoch();
-        return caughtUp || lacksBorrowers || (crowded && !reportedCrowded) || sinceNs >= (news ? gapNs : routineNs);
+        if (caughtUp || lacksBorrowers || (crowded && !reportedCrowded) || (news && nowNs - newsReportedNs >= gapNs)) {
+            newsReportedNs = nowNs;
+            return true;
+        }
+        boolean due = nowNs - reportedNs >= routineNs;
+        isRoutine = due && !news;
+        return due;
     }
 
     void report(Collection<ShardRunner> runners, boolean crowded, List<Integer> unreachable) {
         doubted = false;
-
+        lingerNs = isRoutine ? Math.min(2 * standing.reportGapNs(), MOST_LINGER_NS) : 0;
+        isRoutine = false;
         reportedUnreachable = unreachable;
         reportedNs = nanoClock.getAsLong();
         reportedIdle = isIdle(runners);
@@ -157,24 +167,28 @@ final class Reporter {
         ReplayAgreement agreement = agreementOf(runners);
         reportedAgreedIn = agreement.epoch();
         reportedEpoch = standing.epoch();
-        network.toCoordinator(new Report.Status(
-                        standing.epoch(),
-                        standing.checkpointWanted(),
-                        reportedIdle,
-                        crowded,
-                        network.isSwamped(),
-                        warm,
-                        backlogLimitBytes,
-                        unreachable,
-                        progress,
-                        exposureOf(runners),
-                        loads,
-                        reportedCanLend,
-                        borrowers,
-                        agreement,
-                        poll,
-                        stored)
-                .toPacket());
+        attach(new Report.Status(
+                standing.epoch(),
+                standing.checkpointWanted(),
+                reportedIdle,
+                crowded,
+                network.isSwamped(),
+                warm,
+                backlogLimitBytes,
+                unreachable,
+                progress,
+                exposureOf(runners),
+                loads,
+                reportedCanLend,
+                borrowers,
+                agreement,
+                poll,
+                stored));
+    }
+
+    /** Sends something along with the last status. */
+    void attach(Report report) {
+        network.toCoordinatorLingering(report.toPacket(), lingerNs);
     }
 
     private void collectFor(int epoch) {
@@ -235,8 +249,8 @@ final class Reporter {
         }
         if (total != activity || !idle) {
             activity = total;
-            activeNs = nowNs;
+            lulls.active(nowNs);
         }
-        return nowNs - activeNs >= Math.max(LEAST_QUIET_NS, standing.reportGapNs());
+        return lulls.isIdle(nowNs, standing.reportGapNs());
     }
 }

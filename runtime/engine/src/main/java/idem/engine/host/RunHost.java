@@ -50,6 +50,9 @@ public final class RunHost implements AutoCloseable {
         MachineErrors.rehearse();
     }
 
+    /** All the shards answer at once, so they may as well share their writes. */
+    private static final long FINDINGS_LINGER_NS = 5_000_000;
+
     private final int node;
     private final BlobRef plan;
     private final Network network;
@@ -282,7 +285,9 @@ public final class RunHost implements AutoCloseable {
     public void connectionReset(int peer) {
         runners.tellAll(shard -> shard.connectionReset(peer));
         relay.connectionReset(peer);
-        reporter.doubt();
+        if (peer == node || network.mayCoordinate(peer)) {
+            reporter.doubt();
+        }
     }
 
     /**
@@ -541,7 +546,7 @@ public final class RunHost implements AutoCloseable {
         List<Integer> wanted = runners.shardsThat(runner -> runner.status().wantsSuccessor());
         List<StandbyState.Id> held = stateFetcher.prefetches().standbys();
         if (!wanted.isEmpty() || !held.isEmpty()) {
-            network.toCoordinator(new Report.Standbys(wanted, held).toPacket());
+            reporter.attach(new Report.Standbys(wanted, held));
         }
     }
 
@@ -553,7 +558,7 @@ public final class RunHost implements AutoCloseable {
         }
         shards.forEach(index -> runners.tell(index, shard -> {
             if (!shard.isRunnable() && !shard.hasDeferredObjects() && !shard.owesTapes()) {
-                network.toCoordinator(shard.findings().toPacket());
+                network.toCoordinatorLingering(shard.findings().toPacket(), FINDINGS_LINGER_NS);
             }
         }));
     }

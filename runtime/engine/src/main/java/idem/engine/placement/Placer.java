@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.IntBinaryOperator;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +33,8 @@ final class Placer {
     static final int COLD = 4;
     private static final int OVERLOADED = 8;
     private static final int OVER_QUOTA = 16;
-    static final int UNPREPARED = 32;
-    private static final int NO_ROOM = 64;
-    static final int OWN_NODE = 128;
+    private static final int NO_ROOM = 32;
+    static final int OWN_NODE = 64;
 
     /** A cold node's replay is slow, so it is spared light shards too until the warm ones have this many times their share. */
     private static final double MOST_SHARES = 1.5;
@@ -88,7 +88,12 @@ final class Placer {
             }
             power = powerOfOthers;
         }
-        return house(new PlacementProblem(nodes, placed, 0, 0, 0), (_, _) -> 0, 0, PlacementProblem.Node::power);
+        return house(
+                new PlacementProblem(nodes, placed, 0, 0, 0),
+                _ -> NOWHERE,
+                (_, _) -> 0,
+                0,
+                PlacementProblem.Node::power);
     }
 
     /**
@@ -96,20 +101,23 @@ final class Placer {
      * their replays, so no node gets more than its share of them, unless the others lack the memory.
      */
     static int[] house(PlacementProblem problem) {
-        return house(problem, (_, _) -> 0, 0, PlacementProblem.Node::cores);
+        return house(problem, _ -> NOWHERE, (_, _) -> 0, 0, PlacementProblem.Node::cores);
     }
 
     /**
      * As {@link #house}, with the caller's objections to each pair of a shard and a node, which count for less than memory. A node that
      * has little work, as after a cut, may take a few more shards. They must be replayed somewhere, so that evens the nodes without a move.
+     *
+     * @param prepared by shard: the node that takes it without a search if it has the memory, or {@link PlacementProblem#NOWHERE}
      */
-    static int[] house(PlacementProblem problem, IntBinaryOperator objections) {
-        return house(problem, objections, REFILLS_PER_CORE, PlacementProblem.Node::cores);
+    static int[] house(PlacementProblem problem, int[] prepared, IntBinaryOperator objections) {
+        return house(problem, shard -> prepared[shard], objections, REFILLS_PER_CORE, PlacementProblem.Node::cores);
     }
 
     /** @param size that by which the nodes share the shards */
     private static int[] house(
             PlacementProblem problem,
+            IntUnaryOperator prepared,
             IntBinaryOperator objections,
             double refillsPerCore,
             ToDoubleFunction<PlacementProblem.Node> size) {
@@ -132,9 +140,10 @@ final class Placer {
                 / cores;
         for (int shard : homeless) {
             PlacementProblem.Shard needs = problem.shards().get(shard);
-            int best = 0;
+            int best = prepared.applyAsInt(shard);
+            boolean isSettled = best != NOWHERE && assignment.hasRoom(best, needs.bytes());
             int bestFlaws = Integer.MAX_VALUE;
-            for (int node = 0; node < quotas.length; node++) {
+            for (int node = 0; node < quotas.length && !isSettled; node++) {
                 boolean wantsMore = !needs.hub()
                         && assignment.share(node, needs.work()) <= meanShare
                         && housed[node] + 1

@@ -3,6 +3,7 @@ package idem.engine.placement;
 import static idem.engine.placement.PlacementProblem.NOWHERE;
 
 import idem.engine.partition.PlacementOrder;
+import idem.engine.ports.Effort;
 import idem.engine.ports.Member;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,6 +29,9 @@ public final class Rebalancer {
 
     /** The time between two measurements, and between two searches. After moves, a search waits for twice as long. */
     private static final long ROUND_NS = 1_000_000_000;
+
+    /** A search looks at every shard, and the hosts of a large cluster take this long to report again. */
+    private static final long SEARCH_GAP_NS_PER_NODE = 4_000_000;
 
     /** Where moves are dear, those that only even the cores come this far apart, and so take about a twentieth of the run. */
     private static final long BALANCING_GAP_NS = 20_000_000_000L;
@@ -58,6 +62,7 @@ public final class Rebalancer {
     private static final double FETCH_SECONDS_PER_BYTE = 20e-9;
 
     private final PlacementOrder line;
+    private final Effort effort;
     private final LoadEstimator loads;
     private final Traffic[] traffic;
     private final long[] stateBytes;
@@ -79,6 +84,11 @@ public final class Rebalancer {
     private boolean outgrewNode;
 
     public Rebalancer(PlacementOrder line, int shards, List<Member> members, long nowNs) {
+        this(line, shards, members, new Effort(), nowNs);
+    }
+
+    public Rebalancer(PlacementOrder line, int shards, List<Member> members, Effort effort, long nowNs) {
+        this.effort = effort;
         this.line = line;
         loads = new LoadEstimator(shards);
         members.forEach(member -> loads.assumeWarm(member.node()));
@@ -208,7 +218,7 @@ public final class Rebalancer {
         if (nowNs - searchDueNs < 0) {
             return Map.of();
         }
-        searchDueNs = nowNs + ROUND_NS;
+        searchDueNs = nowNs + Math.max(ROUND_NS, SEARCH_GAP_NS_PER_NODE * members.size());
         if (nowNs - measuredNs >= ROUND_NS / 2) {
             measure(nowNs);
         }
@@ -225,6 +235,7 @@ public final class Rebalancer {
         if (nowNs - balancedNs < BALANCING_GAP_NS && areMovesDear(willing)) {
             return Map.of();
         }
+        effort.count(Effort.Step.SHARD_WEIGHED, 2L * owners.length);
         // Shards are not brought together before their sizes are known, nor once that has misled.
         var now = new Assignment(problem);
         waitSeconds = (sized || isGathered(owners))
@@ -296,19 +307,20 @@ public final class Rebalancer {
         var taken = new BitSet();
         successors.values().forEach(taken::set);
         int[] prepared = IntStream.range(0, owners.length)
-                .map(shard -> successors.getOrDefault(shard, NOWHERE))
+                .map(shard -> Math.max(NOWHERE, Arrays.binarySearch(nodes, successors.getOrDefault(shard, NOWHERE))))
                 .toArray();
         var dedication = new Dedication(line, willing.size());
         Set<Integer> fastest = Dedication.fastestOf(willing);
-        return Placer.house(problem(owners, staying, willing), (shard, position) -> {
+        long unprepared = IntStream.range(0, owners.length)
+                .filter(shard -> prepared[shard] == NOWHERE && Arrays.binarySearch(nodes, staying[shard]) < 0)
+                .count();
+        effort.count(Effort.Step.HOME_WEIGHED, unprepared * nodes.length);
+        return Placer.house(problem(owners, staying, willing), prepared, (shard, position) -> {
             int node = nodes[position];
-            return node == prepared[shard]
-                    ? 0
-                    : Placer.UNPREPARED
-                            + (node == owners[shard] ? Placer.OWN_NODE : 0)
-                            + (taken.get(node) ? Placer.TAKEN : 0)
-                            + (dedication.covers(shard) && !fastest.contains(node) ? Placer.NOT_FAST : 0)
-                            + (warm.get(node) ? 0 : Placer.COLD);
+            return (node == owners[shard] ? Placer.OWN_NODE : 0)
+                    + (taken.get(node) ? Placer.TAKEN : 0)
+                    + (dedication.covers(shard) && !fastest.contains(node) ? Placer.NOT_FAST : 0)
+                    + (warm.get(node) ? 0 : Placer.COLD);
         });
     }
 
@@ -345,6 +357,7 @@ public final class Rebalancer {
 
     /** Takes the {@code present} owners, and the same without the shards that are to be housed. */
     private PlacementProblem problem(int[] present, int[] owners, List<Member> members) {
+        effort.count(Effort.Step.SHARD_WEIGHED, owners.length);
         var dedication = new Dedication(line, members.size());
         Set<Integer> dedicated = outgrewNode ? Set.of() : Set.copyOf(dedication.nodes(present));
         Map<Integer, Integer> positions = new HashMap<>();

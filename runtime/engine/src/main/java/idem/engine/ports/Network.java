@@ -47,4 +47,14 @@ public interface Network {
 
     /** Sends to the run's coordinator, wherever this node believes it to be. */
     void toCoordinator(byte[] packet);
+
+    /** Sends as {@link #toCoordinator} does, and in order with it, but lets the packet wait up to {@code lingerNs} at each hop. */
+    default void toCoordinatorLingering(byte[] packet, long lingerNs) {
+        toCoordinator(packet);
+    }
+
+    /** Says whether the coordinator may be on a node. */
+    default boolean mayCoordinate(int node) {
+        return true;
+    }
 }

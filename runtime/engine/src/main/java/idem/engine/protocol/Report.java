@@ -21,6 +21,11 @@ public sealed interface Report {
         return CODEC.encode(this);
     }
 
+    /** Says, without decoding it, whether a packet is one that results are waiting for. */
+    static boolean isOfResults(byte[] packet) {
+        return CODEC.isOfKind(packet, Published.class) || CODEC.isOfKind(packet, ChunksStored.class);
+    }
+
     /**
      * Sent regularly.
      *

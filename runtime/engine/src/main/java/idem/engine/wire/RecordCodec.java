@@ -82,6 +82,15 @@ public final class RecordCodec<T> {
         return type.cast(value);
     }
 
+    /** Says whether some bytes begin as one {@code kind} of a sealed interface does. It reads no further. */
+    public boolean isOfKind(byte[] bytes, Class<? extends T> kind) {
+        try {
+            return shape.kindIn(new ByteSource(bytes)) == kind;
+        } catch (MalformedException _) {
+            return false;
+        }
+    }
+
     private static Stream<Class<?>> leavesOf(Class<?> type) {
         return type.isSealed() && !type.isEnum()
                 ? Stream.of(type.getPermittedSubclasses()).flatMap(RecordCodec::leavesOf)

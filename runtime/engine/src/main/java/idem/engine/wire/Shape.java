@@ -8,6 +8,11 @@ interface Shape {
 
     Object read(ByteSource in, int depth);
 
+    /** Reads only which kind of a sealed interface comes next. */
+    default Class<?> kindIn(ByteSource in) {
+        throw new UnsupportedOperationException("only a sealed interface has kinds");
+    }
+
     /** Returns what a stored field reads as when it is left out. */
     default @Nullable Object absent() {
         return null;

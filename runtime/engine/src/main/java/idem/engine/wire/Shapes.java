@@ -143,6 +143,11 @@ final class Shapes {
         public Object read(ByteSource in, int depth) {
             return Objects.requireNonNull(shapes.get(kinds.read(in))).read(in, depth);
         }
+
+        @Override
+        public Class<?> kindIn(ByteSource in) {
+            return kinds.read(in);
+        }
     }
 
     private record Elements(Slot element, boolean distinct) implements Shape {

@@ -12,6 +12,7 @@ class ReporterTest {
 
     private long nowNs;
     private int reports;
+    private long lingerNs;
     private final Reporter reporter = new Reporter(new Counting(), () -> nowNs, 1 << 20);
 
     @Test
@@ -36,6 +37,17 @@ class ReporterTest {
         assertThat(reportsIn(2000, List.of(7))).isZero();
     }
 
+    @Test
+    void onlyARoutineReportLingers() {
+        settle(600);
+        assertThat(lingerNs).isPositive();
+
+        reporter.doubt();
+
+        assertThat(reportsIn(20, List.of())).isOne();
+        assertThat(lingerNs).isZero();
+    }
+
     private void settle(long gapMs) {
         reporter.see(new Direction.Standing(9, 8, 9, false, 0, false, true, gapMs * MS));
         reportsIn(20_000, List.of());
@@ -58,7 +70,13 @@ class ReporterTest {
 
         @Override
         public void toCoordinator(byte[] packet) {
+            toCoordinatorLingering(packet, 0);
+        }
+
+        @Override
+        public void toCoordinatorLingering(byte[] packet, long mostNs) {
             reports++;
+            lingerNs = mostNs;
         }
     }
 }

@@ -33,6 +33,12 @@ import org.slf4j.LoggerFactory;
  */
 final class ControlLoop implements AutoCloseable {
     private static final Duration TICK = Duration.ofMillis(20);
+
+    /** What the control loop takes of a usual core, for each tick. It includes the requests and entries between two ticks. */
+    private static final long TICK_COST_NS = 400_000;
+
+    private static final long TICK_COST_NS_PER_NODE = 150;
+
     private static final Logger LOG = LoggerFactory.getLogger(ControlLoop.class);
 
     private final Loop loop;
@@ -154,6 +160,9 @@ final class ControlLoop implements AutoCloseable {
             Leadership now = leadership;
             if (now != null) {
                 now.tick();
+                loop.charge(TICK_COST_NS
+                        + TICK_COST_NS_PER_NODE
+                                * membership.get().directory().live().size());
             }
         } catch (RuntimeException | OutOfMemoryError e) {
             // What the leadership held may be half updated. The next tick builds it again from the ledger.

@@ -92,9 +92,21 @@ public final class RunNetwork implements Network {
 
     @Override
     public void toCoordinator(byte[] packet) {
+        toCoordinatorLingering(packet, 0);
+    }
+
+    @Override
+    public boolean mayCoordinate(int node) {
+        Leader leader = lastLeader.get();
+        return leader == null || leader.address().equals(directory.addressOf(node));
+    }
+
+    @Override
+    public void toCoordinatorLingering(byte[] packet, long lingerNs) {
         Leader leader = lastLeader.get();
         if (leader != null) {
-            transport.send(leader.address(), Service.COORDINATOR, new Label(runTag, self, 0), packet);
+            transport.send(
+                    leader.address(), Service.COORDINATOR, new Label(runTag, self, 0), packet, Linger.upTo(lingerNs));
         }
     }
 }

@@ -32,6 +32,9 @@ public interface Loop extends Executor, AutoCloseable {
     @Override
     void close();
 
+    /** Hears that the task which is running has done work that takes a usual core so long. Only a simulated loop has to be told. */
+    default void charge(long usualNs) {}
+
     default CompletableFuture<Void> pause(Duration time) {
         CompletableFuture<Void> over = new CompletableFuture<>();
         after(time, () -> over.complete(null));

@@ -90,12 +90,13 @@ public final class DemoCommand extends Subcommand {
                 .orElseThrow(
                         () -> CommandException.runFailed("the run ended before a node could be killed; try again"));
         int recoveries = followUntil(client, run, _ -> true).recoveries();
+        int shards = client.numbered(run).owners().size();
         cluster.nodeAt(victim.address()).wipe();
         say("KILLED " + victim + ", which ran the object that publishes the results, and deleted its disk");
         RunStatus status = followUntil(client, run, now -> now.recoveries() > recoveries);
         client.nodeOf(run, VICTIM)
-                .ifPresent(heir -> say("RECOVERED " + status.rollbacks() + " of "
-                        + status.owners().size() + " shards on the other nodes; that object is now on " + heir));
+                .ifPresent(heir -> say("RECOVERED " + status.rollbacks() + " of " + shards
+                        + " shards on the other nodes; that object is now on " + heir));
     }
 
     /** Reports each saved result until the status is {@code enough}, or the run has finished. */

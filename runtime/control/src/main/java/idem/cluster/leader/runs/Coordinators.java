@@ -90,6 +90,7 @@ public final class Coordinators {
     private final Map<Long, Progress> progress = new ConcurrentHashMap<>();
     private final Map<Long, String> holdups = new ConcurrentHashMap<>();
     private final Set<Long> lackingRoom = ConcurrentHashMap.newKeySet();
+    private final ReportQueue reports = new ReportQueue(this::execute, this::deliver);
     private final RejectedBlobs rejectedBlobs = new RejectedBlobs();
     private final RingTurns turns = new RingTurns();
     private final Map<Long, Tagged> byRun = new HashMap<>();
@@ -121,13 +122,15 @@ public final class Coordinators {
 
     /** May be called from any thread. */
     public void receive(long runTag, int fromNode, byte[] packet) {
-        long run = RunTag.numberIn(runTag);
-        execute(() -> {
-            Tagged tagged = byRun.get(run);
-            if (tagged != null && tagged.tag() == runTag) {
-                guarded(run, () -> tagged.coordinator().receive(fromNode, packet));
-            }
-        });
+        reports.add(new ReportQueue.Packet(runTag, fromNode, packet));
+    }
+
+    private void deliver(ReportQueue.Packet packet) {
+        long run = RunTag.numberIn(packet.runTag());
+        Tagged tagged = byRun.get(run);
+        if (tagged != null && tagged.tag() == packet.runTag()) {
+            guarded(run, () -> tagged.coordinator().receive(packet.fromNode(), packet.bytes()));
+        }
     }
 
     /** May be called from any thread. */
@@ -397,6 +400,7 @@ public final class Coordinators {
                             command -> propose(run, command, confirmation),
                             loop::nanoTime);
                     coordinator.setTurn(turns.of(run));
+                    coordinator.chargeTo(loop::charge);
                     if (confirmation != null || record.isTwin()) {
                         coordinator.setMayFinish(false);
                         coordinator.logTurns();

@@ -237,6 +237,10 @@ public final class RunHandler {
     }
 
     public RunStatus status(RunRecord run, Ledger ledger) {
+        return status(run, ledger, run.state().execution().shards().size());
+    }
+
+    private RunStatus status(RunRecord run, Ledger ledger, int ownersListed) {
         RunState state = run.state();
 
         BlobRef outcome = run.isRunning() ? null : state.outcome();
@@ -257,9 +261,7 @@ public final class RunHandler {
                         : "",
                 outcome == null ? null : tracker.locate(ledger, outcome),
                 run.isRunning() ? "" : run.error(),
-                IntStream.range(0, state.execution().shards().size())
-                        .mapToObj(state::ownerOf)
-                        .toList(),
+                IntStream.range(0, ownersListed).mapToObj(state::ownerOf).toList(),
                 queue.placeOf(run, ledger),
                 run.ticket().requeues(),
                 run.lifecycle().hold());
@@ -285,7 +287,8 @@ public final class RunHandler {
                         .limit(IndexUpdate.MOST_RESULTS)
                         .map(result -> result.withChunks(chunk -> tracker.locate(ledger, chunk)))
                         .toList();
-        var reply = new Reply.Watched(status(run, ledger), news, replicas.addresses());
+        var reply = new Reply.Watched(
+                watch.waitMillis() > 0 ? status(run, ledger, 0) : status(run, ledger), news, replicas.addresses());
         var _ = confirmations.of(run).thenRun(() -> watcher.reply().complete(reply));
         return true;
     }
