@@ -349,19 +349,30 @@ class OpenGroupBugsTest {
 
     /** By then the third may have been recovered without them. */
     @Test
-    void aVoterThatStayedDownForItsLeaseWaitsForTheSilentOne() {
+    void votersThatStayedDownForTheirLeasesWaitForTheSilentOne() {
         Scene scene = idle(3);
-        List<Server> followers = scene.followers();
-        followers.forEach(voter -> scene.world.kill(voter, true));
+        List<Server> voters = scene.voters();
+        voters.forEach(voter -> scene.world.kill(voter, true));
         scene.pass(CachedHardState.LENGTH.toSeconds());
 
-        scene.world.boot(followers.getFirst());
-        var committed = scene.simulation.client.ask(new Request.SkipRuns(0), Reply.Done.class);
-        scene.pass(30);
-        assertThat(committed).isNotDone();
+        voters.subList(0, 2).forEach(scene.world::boot);
 
-        scene.world.boot(followers.getLast());
-        assertCommits(scene);
+        assertWaitsFor(voters.getLast(), scene);
+    }
+
+    /** A process that has only just started vouches for no other. */
+    @Test
+    void soDoesOneThatStayedDownBesideOneThatRestartedAtOnce() {
+        Scene scene = idle(3);
+        Server leader = scene.world.leader();
+        List<Server> followers = scene.followers();
+        scene.world.kill(followers.getFirst(), true);
+        scene.pass(20);
+
+        List.of(leader, followers.getLast()).forEach(voter -> scene.world.kill(voter, true));
+        followers.forEach(scene.world::boot);
+
+        assertWaitsFor(leader, scene);
     }
 
     /** No recovery is quicker than the pause. For all that the two can tell, the third has been through one. */
@@ -671,26 +682,6 @@ class OpenGroupBugsTest {
         assertThat(scene.voters()).doesNotContain(copy);
         world.violations.clear();
         world.kill(copy, true);
-        assertCommits(scene);
-    }
-
-    /** The two that are left are a majority of the three, but the pair may have committed, and it bears no loss. */
-    @Test
-    @OpenBug(name = "dropped-voter-cannot-stand-in", symptom = COMMITTED)
-    void aVoterThatIsBeingDroppedStandsInForOneThatDies() {
-        Scene scene = idle(3);
-        World world = scene.world;
-        Server leader = world.leader();
-        Server dropped = scene.followers().getFirst();
-        Server dying = scene.followers().getLast();
-        world.kill(dropped, true);
-        stepUntil(
-                world,
-                () -> hasLogged(leader, configuration -> configuration.all().size() == 2));
-
-        world.kill(dying, false);
-        world.boot(dropped);
-
         assertCommits(scene);
     }
 

@@ -150,6 +150,18 @@ final class HandshakeReplies {
                 .findFirst();
     }
 
+    /**
+     * Says whether a voter has neither stopped nor stood still since it last had a leader. No recovery can have passed that one over, unless
+     * a witness has fenced the group, or an operator has named a running node as destroyed.
+     */
+    boolean showsARunningVoter() {
+        return electorate().stream()
+                .map(reports::get)
+                .anyMatch(held -> held != null
+                        && held.report().current()
+                        && !held.report().log().equals(LogPosition.EMPTY));
+    }
+
     boolean showsHistory() {
         return !mostAdvanced().log().equals(LogPosition.EMPTY);
     }

@@ -19,6 +19,10 @@ final class HardStateCache {
     /** The same, for as long as the disk is not known to be of their history. */
     private final Map<String, Fence.Floor> unclaimed = new TreeMap<>();
 
+    /** The floors from before a stop or a pause that outlasted the lease. They cover as much as ever. */
+    private final Map<String, Fence.Floor> lapsed = new TreeMap<>();
+
+    private boolean unclaimedHaveLapsed;
     private final long inheritedDraw;
     private final Map<String, Fence.Floor> own = new TreeMap<>();
     private final PauseDetector pauses;
@@ -31,10 +35,9 @@ final class HardStateCache {
         pauses = new PauseDetector(disk);
         CachedHardState found = disk.lease();
         inheritedDraw = found.draw();
-        if (found.holdsAt(disk.uptimeNs())) {
-            unclaimed.putAll(found.floors());
-            unclaimed.keySet().retainAll(disk.found());
-        }
+        unclaimedHaveLapsed = !found.holdsAt(disk.uptimeNs());
+        unclaimed.putAll(found.floors());
+        unclaimed.keySet().retainAll(disk.found());
         claim();
         mark.afterSync(this::nameFirstLeader);
     }
@@ -44,30 +47,39 @@ final class HardStateCache {
      *
      * @param reached the end of the most advanced log that a survey has found
      */
-    synchronized void restoreMark(LogPosition reached) {
+    synchronized void restoreMark(LogPosition reached, boolean evenIfLapsed) {
         claim();
-        if (!unclaimed.isEmpty()) {
+        if (!unclaimed.isEmpty() && (evenIfLapsed || !unclaimedHaveLapsed)) {
             mark.restore(inheritedDraw, reached);
         }
     }
 
     /**
      * Counts the pauses that have ended the lease. The cluster may have been recovered in any of them, so the process is then
-     * like a new one that has none. This must be called every few seconds.
+     * like one that has started too late. This must be called every few seconds.
      */
     synchronized int lapses() {
-        if (pauses.hasJustWoken()) {
+        PauseDetector.Pause pause = pauses.sinceLastAsked();
+        if (pause != PauseDetector.Pause.NONE) {
             lapses++;
-            List.of(unclaimed, inherited, own).forEach(Map::clear);
+            unclaimedHaveLapsed = true;
+            List.of(inherited, own).forEach(lapsed::putAll);
+            List.of(inherited, own).forEach(Map::clear);
+            if (pause == PauseDetector.Pause.OF_THE_MACHINE) {
+                List.of(unclaimed, lapsed).forEach(Map::clear);
+            }
             if (written != null) {
-                tryToKeep(CachedHardState.NONE);
+                long lapsedNs = disk.uptimeNs() - CachedHardState.LENGTH.toNanos();
+                tryToKeep(new CachedHardState(Map.copyOf(lapsed), written.draw(), lapsedNs));
             }
         }
         return lapses;
     }
 
-    synchronized Optional<Fence.Floor> floorOf(String replica) {
-        return Optional.ofNullable(own.getOrDefault(replica, inherited.get(replica)));
+    /** @param evenIfLapsed whether something else shows that the cluster has not been recovered without this node */
+    synchronized Optional<Fence.Floor> floorOf(String replica, boolean evenIfLapsed) {
+        return Optional.ofNullable(own.getOrDefault(replica, inherited.get(replica)))
+                .or(() -> Optional.ofNullable(lapsed.get(replica)).filter(_ -> evenIfLapsed));
     }
 
     /** Renews the lease, even if the replica had promised as much before. It fails unless there have been just so many {@link #lapses}. */
@@ -82,9 +94,7 @@ final class HardStateCache {
     }
 
     synchronized void forget(String replica) {
-        unclaimed.remove(replica);
-        inherited.remove(replica);
-        own.remove(replica);
+        List.of(unclaimed, lapsed, inherited, own).forEach(floors -> floors.remove(replica));
     }
 
     /** Terms and positions say nothing of a disk that has come back from another history. */
@@ -92,7 +102,7 @@ final class HardStateCache {
         CommitWatermark synced = mark.synced();
         if (synced.draw() == inheritedDraw
                 || (inheritedDraw != 0 && mark.drawsUpTo(synced).contains(inheritedDraw))) {
-            inherited.putAll(unclaimed);
+            (unclaimedHaveLapsed ? lapsed : inherited).putAll(unclaimed);
             unclaimed.clear();
         }
     }

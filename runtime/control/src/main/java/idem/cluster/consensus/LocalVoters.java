@@ -412,8 +412,8 @@ public final class LocalVoters implements AutoCloseable {
         found.ifPresent(floor -> fences.forEach((replica, fence) -> replica.lower(fence, floor, survey.electorate())));
         boolean overdue = isLeaderlessFor(PATIENCE);
         if (found.isEmpty() && overdue && survey.showsHistory() && !survey.isContradicted()) {
-            lease.restoreMark(survey.floorLog());
-            fences.forEach((replica, fence) -> replica.recall(fence, survey.electorate()));
+            lease.restoreMark(survey.floorLog(), survey.showsARunningVoter());
+            fences.forEach((replica, fence) -> replica.recall(fence, survey));
         }
         if (!held.isEmpty()) {
             noLeaderReporter.review(survey, overdue);

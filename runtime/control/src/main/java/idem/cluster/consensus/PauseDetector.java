@@ -1,7 +1,19 @@
 package idem.cluster.consensus;
 
+import java.util.concurrent.TimeUnit;
+
 /** Notices that the process has stood still for as long as a lease lasts. It must be asked far more often than that. */
 final class PauseDetector {
+    enum Pause {
+        NONE,
+
+        /** The machine ran on meanwhile. */
+        OF_THE_PROCESS,
+
+        /** Only the wall clock shows it. The machine was suspended, or put back with its memory, or its clock was set. */
+        OF_THE_MACHINE
+    }
+
     private final VoterDisk clocks;
     private long askedAtNs;
     private long askedAtWallMs;
@@ -12,14 +24,17 @@ final class PauseDetector {
         askedAtWallMs = clocks.wallClockMs();
     }
 
-    /** Only the wall clock shows that a whole machine was suspended, so a step of that passes for a pause too. */
-    boolean hasJustWoken() {
+    Pause sinceLastAsked() {
         long nowNs = clocks.uptimeNs();
         long nowWallMs = clocks.wallClockMs();
-        boolean paused = nowNs - askedAtNs >= CachedHardState.LENGTH.toNanos()
-                || nowWallMs - askedAtWallMs >= CachedHardState.LENGTH.toMillis();
+        long ranMs = TimeUnit.NANOSECONDS.toMillis(nowNs - askedAtNs);
+        long passedMs = nowWallMs - askedAtWallMs;
         askedAtNs = nowNs;
         askedAtWallMs = nowWallMs;
-        return paused;
+        long leaseMs = CachedHardState.LENGTH.toMillis();
+        if (ranMs >= leaseMs && passedMs - ranMs < leaseMs) {
+            return Pause.OF_THE_PROCESS;
+        }
+        return passedMs >= leaseMs ? Pause.OF_THE_MACHINE : Pause.NONE;
     }
 }

@@ -51,7 +51,7 @@ class HardStateCacheTest {
 
             mark.raiseAndSync(new CommitWatermark(LOGGED, 77, 6, LeaderHistory.Point.START));
 
-            assertThat(new HardStateCache(disk, new WatermarkStore(disk, transport.loop())).floorOf(replica))
+            assertThat(new HardStateCache(disk, new WatermarkStore(disk, transport.loop())).floorOf(replica, false))
                     .contains(floor);
             assertThat(disk.lease().renewedNs()).isEqualTo(renewedNs);
         }

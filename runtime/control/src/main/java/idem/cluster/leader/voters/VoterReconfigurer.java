@@ -40,8 +40,9 @@ import org.slf4j.LoggerFactory;
  * Keeps the control group at five serving replicas on five machines, or as near as the cluster allows, one change at a time.
  * Each waits for the {@link ChangeAudit}.
  *
- * <p>A dead replica with no spare to take over is dropped from a group of odd size. The majority is then as large as before, but
- * a replica that restarts need no longer hear from the dead one. A group of even size keeps it, or would commit on fewer disks.
+ * <p>A dead replica with no spare to take over is dropped from a group of five. The majority is then as large as before, but
+ * a replica that restarts need no longer hear from the dead one. A smaller group keeps it: four would commit on fewer disks, and
+ * three would become a pair, in which the dead one could not stand in for the next to die.
  */
 public final class VoterReconfigurer {
     /** How long a new leader waits for the node of a founding replica to join, before it counts that replica as lost. */
@@ -306,7 +307,7 @@ public final class VoterReconfigurer {
         return Stream.concat(lost.stream(), othersOf(serving))
                 .filter(replica -> isLeaving(replica, roster)
                         || isSurplus(replica, serving, roster)
-                        || (replicas.size() % 2 == 1 && isDead(replica)))
+                        || (replicas.size() == VoterId.MOST && isDead(replica)))
                 .findFirst()
                 .map(replica -> change(replica, null, serving, roster))
                 .orElse(false);
