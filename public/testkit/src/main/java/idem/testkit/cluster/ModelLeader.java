@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,11 @@ final class ModelLeader {
         return last.configuration.replicas().stream()
                 .filter(withoutSender::contains)
                 .toList();
+    }
+
+    Map<String, Long> progress() {
+        return confirmed.entrySet().stream()
+                .collect(Collectors.toMap(replica -> replica.getKey().id(), Map.Entry::getValue, Math::max));
     }
 
     CompletableFuture<?> propose(Entry change) {

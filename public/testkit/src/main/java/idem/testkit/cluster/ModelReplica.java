@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -178,6 +179,11 @@ final class ModelReplica implements Replica {
     @Override
     public List<VoterId> neglected() {
         return leading == null ? List.of() : leading.neglected();
+    }
+
+    @Override
+    public Map<String, Long> followersProgress() {
+        return leading == null ? Map.of() : leading.progress();
     }
 
     @Override

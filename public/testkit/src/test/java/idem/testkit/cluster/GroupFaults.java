@@ -53,6 +53,7 @@ final class GroupFaults {
 
     private final Set<List<Address>> everVoted = new HashSet<>();
     private final long gapNs;
+    private final double longestS;
     private LogPosition committed = LogPosition.EMPTY;
     private int left;
     /** Whether either list of the committed replicas is a group of one, which tolerates no stale disk. */
@@ -61,8 +62,12 @@ final class GroupFaults {
     private boolean removing;
     private long lastEndsNs;
 
-    /** @param harsh whether leaders also fall in changes of replicas, and only the present voters limit the stale disks */
-    GroupFaults(World world, Client client, boolean harsh) {
+    /**
+     * @param harsh whether leaders also fall in changes of replicas, and only the present voters limit the stale disks
+     * @param longestS how long all but a few of the faults last at most
+     */
+    GroupFaults(World world, Client client, boolean harsh, double longestS) {
+        this.longestS = longestS;
         this.harsh = harsh;
         this.world = world;
         this.client = client;
@@ -228,7 +233,7 @@ final class GroupFaults {
     }
 
     private long durationNs() {
-        long durationNs = dice.oneIn(40) ? seconds(70) : dice.scale(seconds(0.05), seconds(10));
+        long durationNs = dice.oneIn(40) ? seconds(70) : dice.scale(seconds(longestS / 200), seconds(longestS));
         lastEndsNs = Math.max(lastEndsNs, world.timeline.nowNs() + durationNs);
         return durationNs;
     }

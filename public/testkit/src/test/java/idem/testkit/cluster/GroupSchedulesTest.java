@@ -25,22 +25,32 @@ class GroupSchedulesTest {
     private static final int SCHEDULES = Integer.getInteger("idem.schedules", 60);
     private static final int THREADS = Math.min(6, Runtime.getRuntime().availableProcessors());
     private static final long PATIENCE_NS = seconds(400);
+    private static final double USUAL_FAULT_S = 10;
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void thereIsOneHistoryAndInTheEndALeader(boolean harsh) {
-        search(harsh, harsh ? GroupSchedulesTest::strikeHarshlyForGood : GroupSchedulesTest::strikeForGood);
+        search(
+                harsh,
+                USUAL_FAULT_S,
+                harsh ? GroupSchedulesTest::strikeHarshlyForGood : GroupSchedulesTest::strikeForGood);
     }
 
     @Test
     void inTheEndABareMajorityMayRestart() {
-        search(true, GroupSchedulesTest::restartABareMajority);
+        search(true, USUAL_FAULT_S, GroupSchedulesTest::restartABareMajority);
     }
 
-    private static void search(boolean harsh, Consumer<ClusterSimulation> ending) {
+    /** Voters then often return after their cached hard state has lapsed, on sound disks or stale ones. */
+    @Test
+    void faultsMayOutlastTheLeases() {
+        search(true, 120, GroupSchedulesTest::returnAsAnotherDies);
+    }
+
+    private static void search(boolean harsh, double longestS, Consumer<ClusterSimulation> ending) {
         Subject subject = Periods.on(2, 2);
         Campaign campaign = Campaign.run(
-                seed -> ClusterSimulation.onOwnThread(() -> play(subject, seed, harsh, ending)),
+                seed -> ClusterSimulation.onOwnThread(() -> play(subject, seed, harsh, longestS, ending)),
                 Integer.getInteger("idem.skip", 0),
                 SCHEDULES,
                 THREADS);
@@ -50,11 +60,12 @@ class GroupSchedulesTest {
         }
     }
 
-    private static Verdict play(Subject subject, long seed, boolean harsh, Consumer<ClusterSimulation> ending) {
+    private static Verdict play(
+            Subject subject, long seed, boolean harsh, double longestS, Consumer<ClusterSimulation> ending) {
         var dice = new Dice(seed);
         var simulation = new ClusterSimulation(
                 subject, Conditions.draw(dice).on(dice.between(1, 5)), ClusterConfig.USUAL_DIRECT_UP_TO, seed);
-        var faults = new GroupFaults(simulation.world, simulation.client, harsh);
+        var faults = new GroupFaults(simulation.world, simulation.client, harsh, longestS);
         if (simulation.await("the faults did not end", 2 * PATIENCE_NS, faults::areOver)
                 && simulation.await("the cluster did not settle", PATIENCE_NS, simulation::isSettled)) {
             ending.accept(simulation);
@@ -71,6 +82,29 @@ class GroupSchedulesTest {
         int majority = voters.size() / 2 + 1;
         voters.stream().skip(world.dice.between(0, majority - 1)).forEach(voter -> world.kill(voter, true));
         voters.subList(0, majority).forEach(world::boot);
+        var committed = simulation.client.ask(new Request.SkipRuns(0), Reply.Done.class);
+        simulation.await("nothing was committed", PATIENCE_NS, committed::isDone);
+    }
+
+    /** One of three voters is down for long, and returns on a disk of any age once another has died. */
+    private static void returnAsAnotherDies(ClusterSimulation simulation) {
+        World world = simulation.world;
+        simulation.holdsWithin(seconds(5), () -> false);
+        List<Server> voters = world.dice.shuffled(world.history.replicas().stream()
+                .map(replica -> world.serverAt(replica.address()))
+                .toList());
+        if (voters.size() != 3) {
+            return;
+        }
+        Server first = voters.getFirst();
+        ModelDisk backup = first.disk.copy();
+        var earlier = simulation.client.ask(new Request.SkipRuns(0), Reply.Done.class);
+        simulation.await("nothing was committed", PATIENCE_NS, earlier::isDone);
+        world.kill(first, true);
+        first.disk = world.dice.oneIn(2) ? backup : first.disk;
+        simulation.holdsWithin(seconds(80), () -> false);
+        world.kill(voters.getLast(), false);
+        world.boot(first);
         var committed = simulation.client.ask(new Request.SkipRuns(0), Reply.Done.class);
         simulation.await("nothing was committed", PATIENCE_NS, committed::isDone);
     }

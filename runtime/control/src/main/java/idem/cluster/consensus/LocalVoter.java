@@ -182,7 +182,8 @@ final class LocalVoter {
     /** Takes the floor that an earlier process left, if any. A replica that is elected unasked commits without raising that. */
     synchronized void recall(Fence surveyed, HandshakeReplies survey) {
         if (voter != null) {
-            lease.floorOf(id(), survey.showsARunningVoter()).ifPresent(floor -> lower(surveyed, floor, survey.electorate()));
+            lease.floorOf(id(), survey.showsARunningVoter())
+                    .ifPresent(floor -> lower(surveyed, floor, survey.electorate()));
         }
     }
 

@@ -11,6 +11,7 @@ import idem.cluster.protocol.VoterReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +67,9 @@ public interface Replica extends AutoCloseable {
 
     /** Lists the replicas to which this leader should be sending its log, and for which it has no sender. */
     List<VoterId> neglected();
+
+    /** Returns an index that each follower is known to have reached, by the replicas' ids, if this one leads. */
+    Map<String, Long> followersProgress();
 
     /** Says whether it has synced its log up to an index, and has applied as much of that as is committed. */
     boolean hasDealtWith(long index);

@@ -148,7 +148,7 @@ public final class Leadership implements BlobCatalogue {
         this.recovery = new RecoveryHandler(term, calls.generation());
         this.notes = new VoterNotes(term, calls, recovery);
         var changeAudit = new ChangeAudit(term, policy, blobs, census, replicationCheck, recovery);
-        this.replicas = new VoterReconfigurer(term, policy, changeAudit, disk, calls, clock);
+        this.replicas = new VoterReconfigurer(term, policy, changeAudit, disk, calls, clock, ports::ratings);
         this.confirmations = new SaveConfirmer(term, holders, policy, replicas, calls);
         this.health = membership.health();
 

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -36,6 +37,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
@@ -285,6 +287,13 @@ final class RatisReplica implements Replica {
                 .filter(other -> !other.equals(replica) && !supplied.contains(other.id()))
                 .distinct()
                 .toList();
+    }
+
+    @Override
+    public Map<String, Long> followersProgress() {
+        return division.getCommitInfos().stream()
+                .collect(Collectors.toMap(
+                        peer -> peer.getServer().getId().toStringUtf8(), CommitInfoProto::getCommitIndex, Math::max));
     }
 
     @Override

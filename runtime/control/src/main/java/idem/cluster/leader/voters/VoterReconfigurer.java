@@ -13,6 +13,7 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.VoterConfiguration;
 import idem.cluster.protocol.VoterId;
+import idem.cluster.speed.Ratings;
 import idem.cluster.time.Tasks;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
@@ -30,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the control group at five serving replicas on five machines, or as near as the cluster allows, one change at a time.
  * Each waits for the {@link ChangeAudit}.
+ *
+ * <p>A lost replica goes first, then one that is misplaced, and then one of the {@link WeakVoters}, but that only if a well node can take
+ * its place. A slow leader hands over at once, since that copies nothing.
  *
  * <p>A dead replica with no spare to take over is dropped from a group of five. The majority is then as large as before, but
  * a replica that restarts need no longer hear from the dead one. A smaller group keeps it: four would commit on fewer disks, and
@@ -62,6 +67,9 @@ public final class VoterReconfigurer {
     private static final int MOST_DOUBLINGS = 5;
     private static final int FAILURES_BY_CHANCE = 1;
 
+    /** A slow node ranks as one that has failed so often. */
+    private static final int LAST_RESORT = FAILURES_BY_CHANCE + 1;
+
     private static final Logger LOG = LoggerFactory.getLogger(VoterReconfigurer.class);
 
     private final Term term;
@@ -70,6 +78,7 @@ public final class VoterReconfigurer {
     private final VoterDisk disk;
     private final Calls calls;
     private final AwakeClock clock;
+    private final WeakVoters weak;
     /** What each replica's node last said of it. */
     private final Map<VoterId, Boolean> serves = new HashMap<>();
 
@@ -101,13 +110,20 @@ public final class VoterReconfigurer {
     private long retryAtMs;
 
     public VoterReconfigurer(
-            Term term, CurrentPolicy policy, ChangeAudit audit, VoterDisk disk, Calls calls, AwakeClock clock) {
+            Term term,
+            CurrentPolicy policy,
+            ChangeAudit audit,
+            VoterDisk disk,
+            Calls calls,
+            AwakeClock clock,
+            Supplier<Ratings> ratings) {
         this.policy = policy;
         this.audit = audit;
         this.disk = disk;
         this.term = term;
         this.calls = calls;
         this.clock = clock;
+        this.weak = new WeakVoters(term.voter(), ratings, clock);
         this.replicas = term.voter().configuration().all();
     }
 
@@ -235,6 +251,7 @@ public final class VoterReconfigurer {
         replicas.stream()
                 .filter(replica -> !isLive(replica, roster))
                 .forEach(replica -> absentSinceMs.putIfAbsent(replica, clock.millis()));
+        weak.follow(replicas, roster);
         if (changing
                 || roster.lineage().forkedAt() != null
                 || clock.millis() < retryAtMs
@@ -252,33 +269,98 @@ public final class VoterReconfigurer {
                 replicas.stream().filter(replica -> isLost(replica, roster)).toList();
         List<VoterId> serving =
                 replicas.stream().filter(replica -> !lost.contains(replica)).toList();
-        VoterId own = term.voter().replica();
-        Optional<VoterId> heir = othersOf(serving)
-                .filter(replica -> serves.containsKey(replica) && !isDraining(replica, roster))
-                .findAny();
-        if (isDraining(own, roster) && heir.isPresent()) {
+        Optional<VoterId> heir = heir(serving, roster);
+        if (heir.isPresent()) {
             changing = true;
             var _ = term.voter().handOver(heir.get()).whenCompleteAsync((_, _) -> pause(), term.loop());
             return false;
         }
-        // A node that keeps failing to take a replica is asked only when nothing else can be done.
+        if (!lost.isEmpty() && lost.stream().allMatch(replica -> mayYetWake(replica, serving, roster))) {
+            return false;
+        }
+        // A node that is slow, or keeps failing to take a replica, is asked only when nothing else can be done.
         Optional<Boolean> change = seat(lost, serving, roster, FAILURES_BY_CHANCE)
                 .or(() -> Optional.of(drop(lost, serving, roster)).filter(drops -> drops))
-                .or(() -> failedOffers.values().stream()
+                .or(() -> Stream.concat(failedOffers.values().stream(), Stream.of(LAST_RESORT))
                         .distinct()
                         .sorted()
                         .flatMap(failures -> seat(lost, serving, roster, failures).stream())
-                        .findFirst());
+                        .findFirst())
+                .or(() -> relieveAWeakOne(serving, roster));
         if (change.isEmpty() && replicas.size() == 1) {
             forgetPartner();
         }
         return change.orElse(false);
     }
 
+    /** Picks the replica that should lead in this one's place, if any should. */
+    private Optional<VoterId> heir(List<VoterId> serving, Roster roster) {
+        VoterId own = term.voter().replica();
+        boolean drains = isDraining(own, roster);
+        if (!drains && roster.serverAt(own.address()).filter(weak::isSlow).isEmpty()) {
+            return Optional.empty();
+        }
+        List<VoterId> heirs = othersOf(serving)
+                .filter(replica -> serves.containsKey(replica) && !isDraining(replica, roster))
+                .toList();
+        return heirs.stream()
+                .filter(replica -> !weak.trails(replica)
+                        && roster.serverAt(replica.address())
+                                .filter(weak::isKnownToBeWell)
+                                .isPresent())
+                .findFirst()
+                .or(() -> heirs.stream().filter(_ -> drains).findFirst());
+    }
+
+    /** A silence of seconds is waited out, unless the group could then bear no other loss. */
+    private boolean mayYetWake(VoterId replica, List<VoterId> serving, Roster roster) {
+        Long sinceMs = absentSinceMs.get(replica);
+        return serving.size() > replicas.size() / 2 + 1
+                && sinceMs != null
+                && clock.millis() - sinceMs <= WeakVoters.PATIENCE_MS
+                && serves.getOrDefault(replica, true)
+                && !isDead(replica)
+                && !weak.isWeak(replica)
+                && !isLeaving(replica, roster)
+                && !isDraining(replica, roster);
+    }
+
+    /** Works towards a well node's taking the place of a weak replica. It says whether that can be, if there are both. */
+    private Optional<Boolean> relieveAWeakOne(List<VoterId> serving, Roster roster) {
+        return othersOf(serving)
+                .filter(weak::isWeak)
+                .flatMap(out -> reliefOf(out, serving, roster).stream().map(taker -> {
+                    if (weak.trails(out)) {
+                        // It passes the test of speed, and so would be the next spare.
+                        failedOffers.merge(out.address(), LAST_RESORT, Math::max);
+                    }
+                    return change(out, taker.address(), serving, roster);
+                }))
+                .findFirst();
+    }
+
+    /** A weak replica is better than one that leaves the zones less evenly covered. */
+    private Optional<NodeRecord> reliefOf(VoterId out, List<VoterId> serving, Roster roster) {
+        List<VoterId> staying =
+                serving.stream().filter(replica -> !replica.equals(out)).toList();
+        int outgoing = disksOf(List.of(out), roster).stream().findAny().orElse(-1);
+        return spare(staying, roster, node -> node.disk() != outgoing && isFit(node, FAILURES_BY_CHANCE))
+                .filter(taker -> {
+                    List<Integer> next = new ArrayList<>(disksOf(staying, roster));
+                    next.add(taker.disk());
+                    return !policy.of(roster).isInCrowdedZone(taker.disk(), next, disk -> disk == outgoing);
+                });
+    }
+
+    private boolean isFit(NodeRecord node, int mostFailures) {
+        return hasWaited(node)
+                && Math.max(weak.isSlow(node) ? LAST_RESORT : 0, failedOffers.getOrDefault(node.address(), 0))
+                        <= mostFailures;
+    }
+
     /** Works towards a new replica on a node that has failed at most so often. It says whether that can be, if there is such a node. */
     private Optional<Boolean> seat(List<VoterId> lost, List<VoterId> serving, Roster roster, int mostFailures) {
-        Predicate<NodeRecord> fit =
-                node -> hasWaited(node) && failedOffers.getOrDefault(node.address(), 0) <= mostFailures;
+        Predicate<NodeRecord> fit = node -> isFit(node, mostFailures);
         VoterId out = Stream.concat(
                         lost.stream(), othersOf(serving).filter(replica -> isMisplaced(replica, serving, roster, fit)))
                 .findFirst()
