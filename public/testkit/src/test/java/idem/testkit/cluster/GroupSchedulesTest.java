@@ -1,10 +1,14 @@
 package idem.testkit.cluster;
 
 import static idem.testkit.cluster.Scene.seconds;
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.fail;
 
+import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.time.Timeouts;
+import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.testkit.simulation.Campaign;
 import idem.testkit.simulation.Conditions;
@@ -47,6 +51,11 @@ class GroupSchedulesTest {
         search(true, 120, GroupSchedulesTest::returnAsAnotherDies);
     }
 
+    @Test
+    void aMajorityGoesOnWithoutVotersThatAreGone() {
+        search(false, USUAL_FAULT_S, GroupSchedulesTest::giveUpAMinority);
+    }
+
     private static void search(boolean harsh, double longestS, Consumer<ClusterSimulation> ending) {
         Subject subject = Periods.on(2, 2);
         Campaign campaign = Campaign.run(
@@ -84,6 +93,37 @@ class GroupSchedulesTest {
         voters.subList(0, majority).forEach(world::boot);
         var committed = simulation.client.ask(new Request.SkipRuns(0), Reply.Done.class);
         simulation.await("nothing was committed", PATIENCE_NS, committed::isDone);
+    }
+
+    /** The power fails, and a minority of the voters comes back only after the others have given it up. */
+    private static void giveUpAMinority(ClusterSimulation simulation) {
+        World world = simulation.world;
+        simulation.holdsWithin(seconds(5), () -> false);
+        List<Server> voters = world.dice.shuffled(world.history.replicas().stream()
+                .map(replica -> world.serverAt(replica.address()))
+                .toList());
+        if (voters.size() < 3) {
+            return;
+        }
+        List<Server> gone = voters.subList(0, world.dice.between(1, (voters.size() - 1) / 2));
+        List<Address> addresses = gone.stream().map(server -> server.address).toList();
+        world.servers.forEach(server -> world.kill(server, false));
+        world.others(gone).forEach(world::boot);
+        simulation.holdsWithin(seconds(10), () -> false);
+        for (Server server : world.others(gone)) {
+            var _ = new Calls(requireNonNull(server.node).transport)
+                    .send(server.address, new Request.GoOnWithout(addresses), Timeouts.SLOW_ANSWER);
+        }
+        simulation.await(
+                "the clients were not held back",
+                PATIENCE_NS,
+                () -> world.history.ledger().roster().restored());
+        simulation.holdsWithin(world.dice.upTo(seconds(5)), () -> false);
+        gone.forEach(world::boot);
+        var ended = simulation.client.ask(new Request.EndRecovery(0), Reply.Done.class);
+        if (simulation.await("the recovery did not end", PATIENCE_NS, ended::isDone)) {
+            simulation.await("the cluster did not settle again", PATIENCE_NS, simulation::isSettled);
+        }
     }
 
     /** One of three voters is down for long, and returns on a disk of any age once another has died. */

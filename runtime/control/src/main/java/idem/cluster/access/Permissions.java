@@ -76,6 +76,8 @@ public final class Permissions {
                     Request.EnterGeneration _,
                     Request.FoundGroup _,
                     Request.AcceptRestore _,
+                    Request.WhoIsAwaited _,
+                    Request.GoOnWithout _,
                     Request.SuspendDeletions _,
                     Request.Unanswered _,
                     Request.ConfirmGroup _,

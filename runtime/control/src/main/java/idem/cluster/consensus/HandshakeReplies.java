@@ -29,6 +29,7 @@ final class HandshakeReplies {
 
     private final Address self;
     private final @Nullable Address partner;
+    private final Set<Address> gone;
     private final Map<Address, NodeReport> answers = new LinkedHashMap<>();
     /** A replica that answers from another address than its own may be a copy, and so is not that replica. */
     private final Map<VoterId, NodeReport.Held> reports = new LinkedHashMap<>();
@@ -37,8 +38,16 @@ final class HandshakeReplies {
     private final Map<Address, LogPosition> marks = new LinkedHashMap<>();
     private final Map<Address, LogPosition> claims = new LinkedHashMap<>();
 
-    /** @param partner see {@link VoterDisk#partner} */
     HandshakeReplies(Address self, NodeReport own, @Nullable Address partner) {
+        this(self, own, partner, Set.of());
+    }
+
+    /**
+     * @param partner see {@link VoterDisk#partner}
+     * @param gone the nodes that a recovery has given up. Each counts as an empty disk, and so as a stale one.
+     */
+    HandshakeReplies(Address self, NodeReport own, @Nullable Address partner, Set<Address> gone) {
+        this.gone = gone;
         this.self = self;
         this.partner = partner;
         add(self, own);
@@ -71,19 +80,37 @@ final class HandshakeReplies {
 
     /** Returns a floor if the answers suffice. */
     Optional<Fence.Floor> floor() {
-        return floorOfTheDisks().filter(_ -> !hasGoneBack());
+        return floorOfTheDisks(gone).filter(_ -> !hasGoneBack());
+    }
+
+    /** Lists the silent voters' nodes, if the others are a majority and lack only their answers. */
+    List<Address> awaited() {
+        List<Address> silent = silent();
+        VoterConfiguration configuration = mostAdvanced().configuration();
+        boolean mostAnswer = Stream.of(configuration.replicas(), configuration.outgoing())
+                .allMatch(replicas -> replicas.isEmpty()
+                        || 2
+                                        * replicas.stream()
+                                                .filter(replica -> silent.contains(replica.address()))
+                                                .count()
+                                < replicas.size());
+        return mostAnswer
+                        && floorOfTheDisks(Set.of()).isEmpty()
+                        && floorOfTheDisks(Set.copyOf(silent)).isPresent()
+                ? silent
+                : List.of();
     }
 
     /** Says whether the data folders would make a group, which only the voters' {@link ProgressNote}s show to be an old one. */
     boolean isOfRestoredGroup() {
-        return hasGoneBack() && floorOfTheDisks().isPresent();
+        return hasGoneBack() && floorOfTheDisks(gone).isPresent();
     }
 
-    private Optional<Fence.Floor> floorOfTheDisks() {
+    private Optional<Fence.Floor> floorOfTheDisks(Set<Address> excused) {
         VoterConfiguration configuration = mostAdvanced().configuration();
         if (isContradictedByADisk()
-                || !covers(whereFound(configuration.replicas()))
-                || (configuration.isChanging() && !covers(configuration.outgoing()))) {
+                || !covers(whereFound(configuration.replicas()), excused)
+                || (configuration.isChanging() && !covers(configuration.outgoing(), excused))) {
             return Optional.empty();
         }
         long term = reports.values().stream()
@@ -262,7 +289,7 @@ final class HandshakeReplies {
                 .reduce(LogPosition.EMPTY, LogPosition::max);
     }
 
-    private boolean covers(List<VoterId> replicas) {
+    private boolean covers(List<VoterId> replicas, Set<Address> excused) {
         List<NodeReport.Held> heard =
                 replicas.stream().map(reports::get).filter(Objects::nonNull).toList();
         if (!showsHistory()) {
@@ -273,7 +300,9 @@ final class HandshakeReplies {
         long current = heard.stream().filter(held -> held.report().current()).count();
         long witnesses = replicas.stream().filter(this::isWitness).count();
         int minority = (replicas.size() - 1) / 2;
-        boolean nobodyLeftToAsk = replicas.stream().allMatch(replica -> marks.containsKey(replica.address()));
+        boolean nobodyLeftToAsk = replicas.stream()
+                .map(VoterId::address)
+                .allMatch(node -> marks.containsKey(node) || excused.contains(node));
         // Half of an even group is in every majority. As many replicas of an odd one elect a leader without help.
         return (nobodyLeftToAsk && witnesses > minority) || (current > minority && replicas.size() % 2 == 0);
     }

@@ -74,6 +74,8 @@ public final class LocalVoters implements AutoCloseable {
     private final DistinctLog log = new DistinctLog();
     private final AtomicBoolean surveying = new AtomicBoolean();
 
+    private volatile List<Address> awaited = List.of();
+    private volatile Set<Address> gone = Set.of();
     private volatile long ledAtNs;
     private volatile boolean everLed;
     private volatile boolean reopenedSinceLed;
@@ -138,6 +140,21 @@ public final class LocalVoters implements AutoCloseable {
         var _ = lease.lapses();
     }
 
+    /** See {@link Request.WhoIsAwaited}. */
+    public List<Address> awaited() {
+        return isLeaderlessFor(PATIENCE) ? awaited : List.of();
+    }
+
+    /** See {@link Request.GoOnWithout}. */
+    public void goOnWithout(List<Address> nodes) {
+        gone = Set.copyOf(nodes);
+    }
+
+    /** Returns the nodes that a recovery has given up since there was last a leader. */
+    public Set<Address> gone() {
+        return gone;
+    }
+
     /** Says why the group has no leader, if this node's surveys have shown that. */
     public Reply stalemate() {
         return noLeaderReporter.explanation();
@@ -195,6 +212,8 @@ public final class LocalVoters implements AutoCloseable {
         mark.raise(committed);
         noLeaderReporter.end();
         foreignDisks.clear();
+        awaited = List.of();
+        gone = Set.of();
         ledAtNs = loop.nanoTime();
         everLed = true;
         reopenedSinceLed = false;
@@ -373,7 +392,8 @@ public final class LocalVoters implements AutoCloseable {
             Map<LocalVoter, Fence> fences = new LinkedHashMap<>();
             held.values().forEach(replica -> fences.put(replica, replica.fence()));
             var _ = Tasks.call(this::report, disk.io())
-                    .thenCompose(own -> handshake.survey(own, disk.partner().orElse(null), isLeaderlessFor(PATIENCE)))
+                    .thenCompose(
+                            own -> handshake.survey(own, disk.partner().orElse(null), gone, isLeaderlessFor(PATIENCE)))
                     .thenComposeAsync(survey -> conclude(survey, fences), disk.io())
                     .whenComplete((_, _) ->
                             loop.after(forClosedReplica ? Duration.ZERO : SLOW_ROUND, () -> surveying.set(false)));
@@ -401,6 +421,7 @@ public final class LocalVoters implements AutoCloseable {
 
     private CompletableFuture<Void> conclude(HandshakeReplies survey, Map<LocalVoter, Fence> fences) {
         foreignDisks.putAll(survey.foreignDisks());
+        awaited = survey.awaited();
         if (!fences.values().stream().allMatch(Fence::isOpen)) {
             reopenedSinceLed = true;
         }

@@ -5,6 +5,7 @@ import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,7 +62,8 @@ final class NoLeaderReporter {
                 LOG.info("{}: {}", self, explanation);
             }
         } else if (loop.nanoTime() - seemedNewNs > patience.toNanos() && isNews(complaint(survey))) {
-            LOG.warn("{}: {}; if that can't be done, see `idem cluster recover`", self, explanation);
+            String lastResort = survey.awaited().isEmpty() ? "; if that can't be done, see `idem cluster recover`" : "";
+            LOG.warn("{}: {}{}", self, explanation, lastResort);
         }
     }
 
@@ -75,6 +77,10 @@ final class NoLeaderReporter {
         String remedy;
         if (!survey.silent().isEmpty()) {
             remedy = "start the nodes at " + survey.silent();
+            if (!survey.awaited().isEmpty()) {
+                remedy += ", or, if they are gone, go on without them by `idem cluster recover --destroyed "
+                        + survey.awaited().stream().map(Address::toString).collect(Collectors.joining(",")) + "`";
+            }
         } else if (survey.showsHistory() && !survey.ahead().isEmpty()) {
             remedy = "the disks at " + survey.ahead()
                     + " know of more than these voters hold, so start the latest voters,"

@@ -55,17 +55,21 @@ final class RecoveryHandshake {
     /**
      * Makes one survey. It completes when every node has answered, or has had its time.
      *
+     * @param gone the nodes that a recovery has given up, which are not asked
      * @param overdue whether the group has had its time to elect a leader
      */
-    CompletableFuture<HandshakeReplies> survey(NodeReport own, @Nullable Address partner, boolean overdue) {
-        var survey = new HandshakeReplies(self, own, partner);
+    CompletableFuture<HandshakeReplies> survey(
+            NodeReport own, @Nullable Address partner, Set<Address> gone, boolean overdue) {
+        var survey = new HandshakeReplies(self, own, partner, gone);
         Stream<Address> named = own.replicas().stream()
                 .flatMap(held -> held.report().configuration().all().stream())
                 .map(VoterId::address);
         List<Address> first = Stream.of(named, acquaintances().stream(), Stream.ofNullable(partner))
                 .flatMap(nodes -> nodes)
                 .toList();
-        return askTheRest(survey, first, new HashSet<>(Set.of(self)))
+        Set<Address> asked = new HashSet<>(gone);
+        asked.add(self);
+        return askTheRest(survey, first, asked)
                 .thenCompose(_ -> askThroughOthers(survey, overdue))
                 .thenApply(_ -> withClaims(survey));
     }

@@ -179,6 +179,11 @@ public final class Leadership implements BlobCatalogue {
         this.access = new AccessHandler(
                 term, indexes, ports::wallClockMs, request -> notes.cover(request, dispatch(request)));
         local.foreignDisks().forEach(recovery::haltUnlessReconciled);
+        if (!local.gone().isEmpty()) {
+            // Those nodes may have had entries that the others have forgotten.
+            var _ = recovery.wentBack();
+            replicas.giveUp(local.gone());
+        }
         this.rollCall = local.mayHaveMissedARecovery()
                 ? RollCall.of(term.ledger().roster(), calls).thenRunAsync(() -> {}, loop)
                 : CompletableFuture.completedFuture(null);
@@ -316,7 +321,8 @@ public final class Leadership implements BlobCatalogue {
             case Request.UpdateIndex update -> recovery.updateIndex(update);
             case Request.SkipRuns skip -> recovery.commit(new Entry.SkipRuns(skip.lastRun()));
             case Request.Restore restore ->
-                recovery.commit(new Entry.Restore(restore.run(), null, restore.start(), restore.moreFollows(), true));
+                recovery.commit(
+                        new Entry.Restore(restore.run(), null, restore.start(), restore.moreFollows(), true, true));
             case Request.Listing listing -> recovery.list(listing);
             case Request.SuspendDeletions _ -> deletions.suspend();
             case Request.Unanswered silent -> recovery.commit(new Entry.Unanswered(silent.nodes()));

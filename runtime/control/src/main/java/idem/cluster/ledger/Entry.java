@@ -98,6 +98,7 @@ public sealed interface Entry {
      * @param start given if the run is to wait in the queue again, or if what has no holder in {@code run} is to be computed again
      * @param moreFollows whether later entries bring more of its confirmed results
      * @param keepsEnd whether a run that had finished keeps that end while it makes good a loss; false in logs of format 7
+     * @param keepsCancel whether a cancelled run that lacks results stays cancelled; false in logs before format 12
      */
     @Tag(10)
     record Restore(
@@ -105,10 +106,11 @@ public sealed interface Entry {
             @Tag(2) @Nullable RunState queued,
             @Tag(3) @Nullable RunStart start,
             @Tag(4) boolean moreFollows,
-            @Tag(5) boolean keepsEnd)
+            @Tag(5) boolean keepsEnd,
+            @Tag(6) boolean keepsCancel)
             implements Entry {
         public Restore(RunListing run, @Nullable RunStart start) {
-            this(run, null, start, false, true);
+            this(run, null, start, false, true, true);
         }
 
         public Restore(RunListing run) {

@@ -403,9 +403,14 @@ public record Ledger(
                 .filter(run -> entry.keepsEnd() && run.isRunning() && run.recomputing())
                 .map(run -> added.holding(Recomputation.knowingEnd(run, entry.run())))
                 .orElse(added);
+        boolean cancelled = entry.keepsCancel()
+                && (entry.run().isCancelled()
+                        || runWithIdentity(identity)
+                                .filter(RunRecord::isCancelled)
+                                .isPresent());
         return next.runWithIdentity(identity)
-                .filter(run -> arriving && run.cutShort())
-                .map(run -> next.holding(run.arriving()))
+                .filter(run -> run.cutShort() && (arriving || cancelled))
+                .map(run -> next.holding(arriving ? run.arriving() : run.cancelled()))
                 .orElse(next);
     }
 

@@ -172,8 +172,16 @@ public record RunListing(
         return new RunListing(number, identity, origin, stop, nextConfirmed, nextUnconfirmed, lifecycle);
     }
 
+    public boolean isCancelled() {
+        return stop != null && stop.phase == Phase.CANCELLED;
+    }
+
     public RunListing withoutStop() {
-        return new RunListing(number, identity, origin, null, confirmed, unconfirmed, lifecycle);
+        return withStop(null);
+    }
+
+    public RunListing withStop(@Nullable Stop end) {
+        return new RunListing(number, identity, origin, end, confirmed, unconfirmed, lifecycle);
     }
 
     /** Returns a part that lists these results, and says nothing of how the run began or ended. */

@@ -133,6 +133,15 @@ public record RunRecord(
         return with(RunState.stopped(Phase.FAILED, state.results(), null, ARRIVING));
     }
 
+    boolean isCancelled() {
+        return state.phase() == Phase.CANCELLED;
+    }
+
+    /** Lists a run that was cut short as cancelled, which it is known to have been. A later recovery may still add to it. */
+    RunRecord cancelled() {
+        return with(state.stoppedAs(RunState.stopped(Phase.CANCELLED, state.results(), null, "")));
+    }
+
     /** Says why a run that has stopped has failed, or is not to be trusted. It is empty if neither. */
     public String error() {
         return disputer == 0

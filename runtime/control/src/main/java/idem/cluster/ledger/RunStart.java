@@ -79,6 +79,11 @@ public record RunStart(
         return new RunStart(serial, attempt, isWaiting() ? Stage.BEGUN : stage, state, earlierBuilds);
     }
 
+    /** Returns this for a run that is to go back to the queue, and to its beginning. */
+    public RunStart waitingAgain() {
+        return new RunStart(serial, attempt, Stage.WAITING, state, earlierBuilds);
+    }
+
     /** One log may be older than another, so this takes the furthest stage, and the state for the latest build. */
     RunStart merge(RunStart other) {
         RunStart further = PROGRESS.compare(this, other) > 0 ? this : other;

@@ -231,6 +231,8 @@ public final class Calls {
                     Request.ForBuild _,
                     Request.FoundGroup _,
                     Request.AcceptRestore _,
+                    Request.WhoIsAwaited _,
+                    Request.GoOnWithout _,
                     Request.NoteProgress _,
                     Request.SyncIndex _,
                     Request.KeepChanges _,

@@ -92,6 +92,9 @@ public sealed interface Reply {
 
     record Allowance(long millis) implements Reply {}
 
+    /** Answers a {@link Request.WhoIsAwaited}. It names none if the group lacks more than their answers, or nothing. */
+    record Awaited(List<Address> nodes) implements Reply {}
+
     record Identified(NodeIdentity who) implements Reply {}
 
     /** The view is the leader's latest, and whole. It may be from just before the node joined. The draws are of all leaders, and the replicas are the group's. */

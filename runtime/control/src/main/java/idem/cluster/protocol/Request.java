@@ -195,6 +195,12 @@ public sealed interface Request {
     /** Lets a voter's replica open, though its node knows that the group had got further than any data folder shows. */
     record AcceptRestore() implements Request {}
 
+    /** Asks a node of a leaderless group for the silent nodes without which the other voters could elect a leader, if they were known to be gone. */
+    record WhoIsAwaited() implements Request {}
+
+    /** Has a node's surveys count these nodes as empty disks, until there is a leader. That one serves only the recovery. */
+    record GoOnWithout(List<Address> gone) implements Request {}
+
     /** Asks a voter what an earlier process noted apart from its data folder. */
     record ReadProgress() implements Request {}
 

@@ -29,6 +29,22 @@ public record FoundRun(
         return start != null && start.isWaiting();
     }
 
+    /** Says whether it has no known end, and can be started. It then goes on, from its beginning if the ledger has forgotten it. */
+    public boolean isUnfinished() {
+        return start != null && listing.stop() == null && disputed.isEmpty() && start.stage() != RunStart.Stage.STOPPED;
+    }
+
+    /** Returns the start as the ledger is to take it, by which an unfinished run waits in the queue again. */
+    @Nullable
+    RunStart nextStart() {
+        return start != null && isUnfinished() ? start.waitingAgain() : start;
+    }
+
+    /** Says whether it is known to have been cancelled, even if some of its results were not found. */
+    public boolean isCancelled() {
+        return listing.isCancelled();
+    }
+
     /** Says whether it has finished, and no copy of its outcome was found, which holds its receipt. */
     public boolean lacksReceipt() {
         return listing.withResults(List.of(), List.of())
@@ -57,8 +73,10 @@ public record FoundRun(
         listing.blobs().forEach(blob -> found.put(blob.sha256(), blob));
 
         Set<String> names = kept.results().stream().map(SavedResult::name).collect(Collectors.toSet());
+        // The ledger lists no end of a run that lacks results.
+        RunListing ended = kept.stop() == null && isCancelled() ? kept.withStop(listing.stop()) : kept;
         return new FoundRun(
-                kept.withResults(listing.markLossesIn(kept.confirmed()), kept.unconfirmed())
+                ended.withResults(listing.markLossesIn(kept.confirmed()), kept.unconfirmed())
                         .withBlobs(blob -> found.getOrDefault(blob.sha256(), blob)),
                 disputed.stream()
                         .filter(result -> !names.contains(result.name()))

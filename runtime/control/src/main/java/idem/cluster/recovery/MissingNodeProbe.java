@@ -54,6 +54,10 @@ final class MissingNodeProbe {
         }
     }
 
+    boolean isBack(Address node) {
+        return wasHeard(node, PRESENT, loop.nanoTime());
+    }
+
     void stop() {
         stopped = true;
     }

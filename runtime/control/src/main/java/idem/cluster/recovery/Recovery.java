@@ -12,6 +12,7 @@ import idem.cluster.protocol.LedgerPosition;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
+import idem.cluster.protocol.VoterId;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
@@ -25,6 +26,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -55,7 +57,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>The disks are read, and their runs are added to the ledger. Until then the group serves no client.
  * </ol>
  *
- * A group that still works is kept, and is only given the runs, results and ends that it lacks. One that was restored serves no client until then. No step deletes anything
+ * A group that still works is kept, and is only given the runs, results and ends that it lacks. So is one that was restored, or whose
+ * majority only awaits the answers of nodes that are gone, but those serve no client until then. No step deletes anything
  * but what had been deleted before, so a recovery that is cut short at any point can be made again.
  * No recovery can know that it has lost no hold, so each suspends deletions until an operator has confirmed the holds.
  */
@@ -68,6 +71,10 @@ public final class Recovery implements AutoCloseable {
 
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    /** For a destroyed node that has been called all through the recovery. */
+    private static final Duration LAST_CALL = Duration.ofMillis(500);
+
     private static final Reply SILENCE = new Reply.NotYet("it is silent");
 
     /** Runs of which no trace survives had numbers too, and those should not be given again. */
@@ -94,6 +101,9 @@ public final class Recovery implements AutoCloseable {
     /** Whether the group will work once it has been told to go on from older data folders. */
     private boolean restored;
 
+    /** The silent nodes for which a majority of the voters is waiting, if the group will work once it has given those up. */
+    private List<Address> awaited = List.of();
+
     /** Whether the nodes were in two groups when they were last asked. */
     private boolean divided;
 
@@ -109,12 +119,19 @@ public final class Recovery implements AutoCloseable {
      */
     public record Report(Survivors found, Survivors kept, ClusterStatus status) {}
 
-    private Recovery(Transport transport, List<Address> nodes, ClusterGeneration noted)
+    private Recovery(Transport transport, List<Address> nodes, ClusterGeneration noted, Collection<Address> gone)
             throws IOException, InterruptedException {
         this.transport = transport;
         this.calls = new Calls(transport);
-        this.survivors = Survivors.find(calls, nodes, _ -> true, HoldsAndCancels.NONE);
-        ConnectivityCheck.requireThisProtocol(transport, survivors.silent());
+        destroyed.addAll(gone);
+        this.survivors = Survivors.find(
+                calls,
+                nodes,
+                node -> gone.contains(node) ? Timeouts.ANSWER : Timeouts.SLOW_ANSWER,
+                _ -> true,
+                HoldsAndCancels.NONE);
+        ConnectivityCheck.requireThisProtocol(
+                transport, survivors.nodes().isEmpty() ? survivors.silent() : unexplainedSilences());
         if (survivors.nodes().isEmpty() && !survivors.unreadable().isEmpty()) {
             throw new IOException("could not read " + survivors.unreadable().getFirst()
                     + "; see that node's log, and give it a larger heap if it ran out of memory");
@@ -125,10 +142,36 @@ public final class Recovery implements AutoCloseable {
         }
         this.missingNodeProbe = new MissingNodeProbe(survivors.silent(), calls, transport.loop());
         this.latestGeneration = noted.isAfter(survivors.latestGeneration()) ? noted : survivors.latestGeneration();
-        this.workingLeader = awaitLeader();
-        this.restored = workingLeader == null
-                && !divided
-                && calls.findRestore(survivors.nodes()).isPresent();
+        this.workingLeader = awaitsOnlyTheDestroyed() ? soleLeader().orElse(null) : awaitLeader();
+        if (workingLeader == null && !divided) {
+            this.awaited = findAwaited();
+            this.restored =
+                    !awaited.isEmpty() || calls.findRestore(survivors.nodes()).isPresent();
+        }
+    }
+
+    private List<Address> unexplainedSilences() {
+        return survivors.silent().stream()
+                .filter(node -> !destroyed.contains(node))
+                .toList();
+    }
+
+    /** No election need then be waited for. */
+    private boolean awaitsOnlyTheDestroyed() {
+        List<Address> nodes = findAwaited();
+        return !nodes.isEmpty() && destroyed.containsAll(nodes);
+    }
+
+    /** A node of an earlier generation than the latest speaks of a group that has been given up. */
+    private List<Address> findAwaited() {
+        if (!survivors.generations().values().stream().allMatch(latestGeneration::equals)) {
+            return List.of();
+        }
+        return askAll(new Request.WhoIsAwaited())
+                .map(reply -> reply instanceof Reply.Awaited(List<Address> nodes) ? nodes : List.<Address>of())
+                .filter(nodes -> !nodes.isEmpty() && survivors.silentServers().containsAll(nodes))
+                .findFirst()
+                .orElse(List.of());
     }
 
     private @Nullable Leader awaitLeader() throws InterruptedException {
@@ -202,16 +245,22 @@ public final class Recovery implements AutoCloseable {
 
     /** Finds out what survives, starting from the founders and {@code others}. It changes nothing. */
     public static Recovery survey(ClusterConfig config, List<Address> others) throws IOException, InterruptedException {
+        return survey(config, others, List.of());
+    }
+
+    /** Does the same, but spends little time on the servers that {@link #countAsDestroyed count as destroyed}. */
+    public static Recovery survey(ClusterConfig config, List<Address> others, Collection<Address> destroyed)
+            throws IOException, InterruptedException {
         Transport transport = Transport.client(config.in(ClusterGeneration.FIRST));
         try {
             List<Address> nodes =
                     Stream.concat(config.founders().stream(), others.stream()).toList();
-            var first = new Recovery(transport, nodes, config.generation());
+            var first = new Recovery(transport, nodes, config.generation(), destroyed);
             if (!first.missedAny()) {
                 return first;
             }
             first.missingNodeProbe.stop();
-            return new Recovery(transport, nodes, config.generation());
+            return new Recovery(transport, nodes, config.generation(), destroyed);
         } catch (IOException | InterruptedException | RuntimeException e) {
             transport.close();
             throw e;
@@ -315,6 +364,9 @@ public final class Recovery implements AutoCloseable {
         if (restored) {
             restored = false;
             var _ = askAll(new Request.AcceptRestore()).toList();
+            if (!awaited.isEmpty()) {
+                var _ = askAll(new Request.GoOnWithout(awaited)).toList();
+            }
             workingLeader = awaitLeader();
         }
         if (busyLeader != null) {
@@ -334,7 +386,7 @@ public final class Recovery implements AutoCloseable {
         }
     }
 
-    /** A new group ends the running runs, so one that is only slow to elect is given its time. */
+    /** A new group takes the running runs back to their beginnings, so one that is only slow to elect is given its time. */
     private Duration electionPatience() {
         long allowanceMs = askAll(new Request.Allowance())
                 .mapToLong(reply -> reply instanceof Reply.Allowance(long millis) ? millis : 0)
@@ -345,10 +397,11 @@ public final class Recovery implements AutoCloseable {
 
     /** A node has no port for a moment while it changes generations, as it may just when it is asked. */
     private boolean missedAny() {
-        List<CompletableFuture<Reply>> replies = survivors.silent().stream()
+        List<CompletableFuture<Reply>> replies = unexplainedSilences().stream()
                 .map(node -> send(node, new Request.Identify()))
                 .toList();
-        return replies.stream().anyMatch(reply -> reply.join() instanceof Reply.Identified);
+        return survivors.silent().stream().anyMatch(missingNodeProbe::isBack)
+                || replies.stream().anyMatch(reply -> reply.join() instanceof Reply.Identified);
     }
 
     /** Voters that were restored seem to work, until a disk that knows better asks to join them. */
@@ -388,6 +441,9 @@ public final class Recovery implements AutoCloseable {
         Survivors found = Survivors.find(
                 calls,
                 Stream.concat(nodes.stream(), survivors.silent().stream()).toList(),
+                node -> destroyed.contains(node) && !nodes.contains(node) && !missingNodeProbe.isBack(node)
+                        ? LAST_CALL
+                        : Timeouts.SLOW_ANSWER,
                 joined,
                 witness.holdsAndCancels());
         found = needsNewGroup() ? found.withDamageOf(survivors) : found;
@@ -401,9 +457,13 @@ public final class Recovery implements AutoCloseable {
         Set<String> lost = (needsNewGroup() ? found : survivors).missingHashes();
         for (FoundRun run : found.runs()) {
             // What a working group saves while the disks are being read may seem to have no copy, but not twice.
+            List<String> missing =
+                    run.listing().missingBlobs().map(BlobRef::sha256).toList();
             boolean runs = run.isQueued()
-                    || run.listing().missingBlobs().map(BlobRef::sha256).anyMatch(lost::contains);
-            restore(nodes, run.listing(), runs ? run.start() : null);
+                    || (missing.isEmpty()
+                            ? run.isUnfinished()
+                            : missing.stream().anyMatch(lost::contains));
+            restore(nodes, run.listing(), runs ? run.nextStart() : null);
 
             announceDisputed(nodes, found.nodes(), run);
         }
@@ -422,7 +482,11 @@ public final class Recovery implements AutoCloseable {
         }
         kept.sort(Comparator.comparingLong(run -> run.listing().number()));
 
-        ClusterStatus status = poll(PATIENCE, () -> status(nodes).filter(ClusterStatus::settled))
+        // A small group keeps the replica of a node that is merely silent, and so does not settle.
+        Predicate<ClusterStatus> keepsASilentVoter = now -> awaited.isEmpty()
+                && now.voters().size() < VoterId.MOST
+                && !Collections.disjoint(now.voters(), survivors.silent());
+        ClusterStatus status = poll(PATIENCE, () -> status(nodes).filter(keepsASilentVoter.or(ClusterStatus::settled)))
                 .or(() -> status(nodes))
                 .orElseThrow(() -> unanswered());
         return new Report(found, found.withRuns(kept), status);

@@ -7,7 +7,6 @@ import idem.cluster.protocol.DiskContents;
 import idem.cluster.protocol.InventoryPart;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
-import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
 import idem.engine.ports.BlobRef;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -54,9 +54,13 @@ public record Survivors(
     private static final int BLOBS_PER_READING = 500;
     private static final long BYTES_PER_READING = 64 << 20;
 
-    /** Asks some nodes, and then those that they know of. One that is not as {@code wanted} counts as silent. */
+    /** Asks some nodes, and then those that they know of. One that is not as {@code wanted} counts as silent, as does one that outlasts the {@code patience}. */
     static Survivors find(
-            Calls calls, Collection<Address> first, Predicate<Reply.Whereabouts> wanted, HoldsAndCancels witnessed) {
+            Calls calls,
+            Collection<Address> first,
+            Function<Address, Duration> patience,
+            Predicate<Reply.Whereabouts> wanted,
+            HoldsAndCancels witnessed) {
         Map<Address, ClusterGeneration> generations = new LinkedHashMap<>();
         List<Address> silent = new ArrayList<>();
         DiskInventory findings = new DiskInventory();
@@ -66,7 +70,10 @@ public record Survivors(
         Set<Address> named = new LinkedHashSet<>(first);
         for (int asked = 0; asked < named.size(); ) {
             Map<Address, CompletableFuture<Reply>> replies = new LinkedHashMap<>();
-            named.stream().skip(asked).limit(AT_ONCE).forEach(node -> replies.put(node, inventory(calls, node)));
+            named.stream()
+                    .skip(asked)
+                    .limit(AT_ONCE)
+                    .forEach(node -> replies.put(node, inventory(calls, node, patience.apply(node))));
             asked += replies.size();
             replies.forEach((node, reply) -> {
                 if (reply.join() instanceof Reply.Inventory(Reply.Whereabouts where, DiskContents contents, int parts)
@@ -185,8 +192,8 @@ public record Survivors(
     }
 
     /** A large disk takes long to read, so a quick question first finds out whether anyone is there. */
-    private static CompletableFuture<Reply> inventory(Calls calls, Address node) {
-        return calls.send(node, new Request.WhoLeads(), Timeouts.SLOW_ANSWER)
+    private static CompletableFuture<Reply> inventory(Calls calls, Address node, Duration patience) {
+        return calls.send(node, new Request.WhoLeads(), patience)
                 .thenCompose(_ -> calls.send(node, new Request.Inventory(null), READING_TIMEOUT)
                         .thenCompose(first -> withPartsFrom(1, (Reply.Inventory) first, calls, node))
                         .exceptionally(_ -> new Reply.Refused("its reading failed")))

@@ -73,7 +73,7 @@ class PermissionsTest {
                 NODE PassOn JoinThrough SurveyNode ConfirmGroup AdmitOtherFoundings
                 NODE Allowance Inventory ReadBack EnterGeneration AcceptRestore ReadProgress NoteProgress FoundGroup Unanswered AddTombstones Restore Listing Dispute
                 NODE EndRecovery Raft Survey TakeReplica Announce Identify Join HoldsReplica Leave SyncIndex UpdateIndex
-                NODE MergeLog UncopiedLogs SuspendDeletions
+                NODE MergeLog UncopiedLogs SuspendDeletions WhoIsAwaited GoOnWithout
                 NODE KeepLog CheckPlan Rewire Weigh KeepChanges SyncRevocation NoteIssued
                 """));
     }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.Checks;
 import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.Holds;
+import idem.cluster.ledger.HoldsAndCancels;
 import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.Origin;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -186,6 +189,52 @@ class DiskInventoryTest {
 
         assertThat(restored.isQueued()).isTrue();
         assertThat(restored.state().results()).containsExactly(result("saved", "1", 0));
+    }
+
+    @Test
+    void aRunThatWasRunningWaitsAgainWithItsResultsUnlessTwoDisksDisagreeOnOne() {
+        Ledger running = QUEUE.apply(reissue(QueueTicket.QUEUED, QueueTicket.ALONE))
+                .apply(new Entry.Advance(2, PLACE))
+                .apply(new Entry.Advance(2, new RunCommand.Save(0, 2, List.of(result("saved", "1")), List.of())));
+        addVoter(0, running, "plan", "input", "1");
+
+        assertThat(restoreLast().isQueued()).isTrue();
+        assertThat(restoreLast().state().results()).containsExactly(result("saved", "1", 0));
+
+        add(1, run("queued", null, List.of(result("saved", "2")), List.of()), "2");
+        assertThat(restoreLast().isRunning()).isFalse();
+    }
+
+    @Test
+    void aCancelledRunThatLacksAResultStaysCancelledAndGetsTheResultLater() {
+        add(0, run("a", null, List.of(result("first", "1")), List.of()), "1");
+        RunListing unended = findings.runs().getFirst().listing();
+        var cancel = new RunListing.Stop(Phase.CANCELLED, null, "", 2);
+        findings.add(new HoldsAndCancels(Holds.NONE, new TreeMap<>(Map.of("a", cancel))));
+        Ledger ledger =
+                Ledger.EMPTY.apply(new Entry.Restore(findings.runs().getFirst().listing()));
+        assertThat(ledger.runs().getFirst().state().phase()).isEqualTo(Phase.CANCELLED);
+
+        ledger = ledger.apply(new Entry.Restore(unended));
+        assertThat(ledger.runs().getFirst().state().phase()).isEqualTo(Phase.CANCELLED);
+        assertThat(ledger.runs().getFirst().cutShort()).isTrue();
+
+        add(1, run("a", null, List.of(result("second", "2")), List.of()), "2");
+        RunRecord whole = ledger.apply(
+                        new Entry.Restore(findings.runs().getFirst().listing()))
+                .runs()
+                .getFirst();
+        assertThat(whole.state().phase()).isEqualTo(Phase.CANCELLED);
+        assertThat(whole.state().results()).hasSize(2);
+        assertThat(whole.cutShort()).isFalse();
+    }
+
+    private RunRecord restoreLast() {
+        FoundRun found = findings.runs().getLast();
+        return Ledger.EMPTY
+                .apply(new Entry.Restore(found.listing(), found.nextStart()))
+                .runs()
+                .getFirst();
     }
 
     @Test

@@ -389,9 +389,12 @@ final class LeaderClient {
                 .flatMap(reply -> reply instanceof Reply.NotYet(String why) ? Stream.of("; " + why) : Stream.empty())
                 .findFirst()
                 .orElse("");
-        return "no leader answered in " + patience.toSeconds() + " s (" + nodes + ")" + awaited
-                + "; most voters must be up and in touch, or all of them at a cluster's first start;"
-                + " only if some are lost for good, see `idem cluster recover`";
+        String found = "no leader answered in " + patience.toSeconds() + " s (" + nodes + ")" + awaited;
+        return awaited.contains("`idem cluster recover")
+                ? found
+                : found
+                        + "; most voters must be up and in touch, or all of them at a cluster's first start;"
+                        + " only if some are lost for good, see `idem cluster recover`";
     }
 
     private static String trouble(Address node, Throwable failure) {

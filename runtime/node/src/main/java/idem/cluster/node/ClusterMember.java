@@ -224,6 +224,11 @@ public final class ClusterMember implements AutoCloseable {
                 replicas().mark().progress().acceptRestore();
                 yield now(new Reply.Done());
             }
+            case Request.WhoIsAwaited _ -> now(new Reply.Awaited(replicas().awaited()));
+            case Request.GoOnWithout(List<Address> gone) -> {
+                replicas().goOnWithout(gone);
+                yield now(new Reply.Done());
+            }
             case Request.ReadProgress _ -> now(replicas().mark().progress().inherited());
             case Request.NoteProgress note ->
                 replicas().mark().progress().raiseTo(note.mark()).thenApply(_ -> new Reply.Done());

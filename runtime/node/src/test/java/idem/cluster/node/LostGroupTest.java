@@ -1,6 +1,7 @@
 package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import idem.api.Program;
@@ -15,6 +16,7 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.recovery.Recovery;
+import idem.cluster.recovery.UnfencedServersException;
 import idem.cluster.store.Folders;
 import idem.cluster.store.ResultLabel;
 import idem.cluster.time.Loop;
@@ -109,18 +111,80 @@ class LostGroupTest {
     }
 
     @Test
-    void threeNodesComeBackWithOneDeadAndAnotherRebootedAndARunThatWasRunningIsNotResumed() throws Exception {
+    void aRunThatWasRunningStartsAgainInANewGroupAndKeepsItsResults() throws Exception {
         try (var cluster = new InProcessCluster(root, 3)) {
             long run = RunsTest.submit(cluster, SquaresAndThenNoEnd.class);
             InProcessCluster.await(() -> cluster.client.results(run).size() == SQUARES.size());
             loseTheGroup(cluster);
 
-            assertThat(recover(cluster).status().runs()).singleElement().satisfies(found -> {
-                assertThat(found.phase()).isEqualTo(Phase.FAILED);
-                assertThat(found.error()).contains("submit it again");
-            });
+            ClusterStatus status = recover(cluster).status();
+
+            assertThat(status.generation()).isNotEqualTo(ClusterGeneration.FIRST);
+            assertGoesOn(cluster, run);
+        }
+    }
+
+    @Test
+    void aMajorityThatWaitsForADeadVoterKeepsItsGroupAndItsRunsAndThenBearsAReboot() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            long run = RunsTest.submit(cluster, SquaresAndThenNoEnd.class);
+            InProcessCluster.await(() -> cluster.client.results(run).size() == SQUARES.size());
+            Address dead = cluster.addresses().getFirst();
+            List<Address> rebooted = cluster.addresses().subList(1, 3);
+            cluster.kill(cluster.addresses());
+            cluster.start(rebooted);
+            InProcessCluster.await(() -> cluster.send(rebooted.getFirst(), new Request.WhyNoLeader())
+                    .handle((reply, _) -> reply instanceof Reply.NotYet(String why)
+                            && why.contains("`idem cluster recover --destroyed " + dead + "`"))
+                    .join());
+
+            try (Recovery unfenced = Recovery.survey(cluster.config, List.of())) {
+                assertThatThrownBy(() -> unfenced.carryOut(0)).isInstanceOf(UnfencedServersException.class);
+            }
+            assertThat(cluster.answersWithin(Duration.ZERO)).isFalse();
+            ClusterStatus status;
+            try (Recovery recovery = Recovery.survey(cluster.config, List.of(), List.of(dead))) {
+                status = recovery.carryOut(0).status();
+            }
+
+            assertThat(status.generation()).isEqualTo(ClusterGeneration.FIRST);
+            assertThat(status.deletionsAreSuspended()).isTrue();
+            assertThat(status.voters()).containsExactlyInAnyOrderElementsOf(rebooted);
+            assertGoesOn(cluster, run);
+            cluster.kill(rebooted);
+            cluster.start(rebooted);
             assertThat(fetchAll(cluster, run)).isEqualTo(SQUARES);
-            assertThat(fetchAll(cluster, finish(cluster).id())).isEqualTo(SQUARES);
+            cluster.start(List.of(dead));
+            assertThat(cluster.awaitSettled(3).voters()).hasSize(3);
+        }
+    }
+
+    /** The one voter that had the later run is gone, and the other's machine is back from a backup. */
+    @Test
+    void whatOnlyTheGoneVoterKnewIsAddedWhenItReturns() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            List<Address> survivors = cluster.addresses().subList(1, 3);
+            Address restored = survivors.getFirst();
+            cluster.awaitWatermarks();
+            cluster.kill(List.of(restored));
+            Path backup = cluster.backUp(restored);
+            cluster.start(List.of(restored));
+            cluster.awaitSettled(3);
+            cluster.kill(List.of(survivors.getLast()));
+            RunStatus later = finish(cluster);
+            cluster.kill(List.of(cluster.addresses().getFirst(), restored));
+            cluster.restore(restored, backup);
+            cluster.start(survivors);
+            InProcessCluster.await(() -> !cluster.answersWithin(Duration.ZERO));
+
+            assertThat(recover(cluster).status().deletionsAreSuspended()).isTrue();
+            cluster.record("after");
+            cluster.start(List.of(cluster.addresses().getFirst()));
+
+            cluster.awaitStatus(status -> status.forgotten().equals(List.of(later.identity())));
+            assertThat(recover(cluster).status().forgotten()).isEmpty();
+            assertThat(fetchAll(cluster, later.id())).isEqualTo(SQUARES);
+            assertThat(cluster.recorded()).contains("after");
         }
     }
 
@@ -144,11 +208,9 @@ class LostGroupTest {
             }
 
             List<RunStatus> runs = recover(cluster).status().runs();
-            runs.stream()
-                    .filter(run -> run.phase() == Phase.RUNNING && run.id() != queued)
-                    .forEach(run -> cluster.client.cancel(run.id()));
+            runs.stream().filter(run -> run.id() != queued).forEach(run -> cluster.client.cancel(run.id()));
 
-            assertThat(runs.getFirst().phase()).isEqualTo(Phase.FAILED);
+            assertThat(runs.getFirst().phase()).isIn(Phase.RUNNING, Phase.QUEUED);
             assertFinishes(cluster, queued);
         }
     }
@@ -285,9 +347,10 @@ class LostGroupTest {
         }
     }
 
-    /** Of three nodes, the first dies and the second reboots. */
+    /** Of three nodes, the first dies and the second reboots without its replica. */
     private static void loseTheGroup(InProcessCluster cluster) throws IOException {
         cluster.kill(cluster.addresses().subList(0, 2));
+        Folders.delete(cluster.data(cluster.addresses().get(1)).resolve("control"));
         cluster.start(cluster.addresses().subList(1, 2));
         InProcessCluster.await(() -> !cluster.answersWithin(Duration.ZERO));
     }
@@ -295,6 +358,16 @@ class LostGroupTest {
     /** A run is placed within milliseconds of its admission, unless this loop has stopped. */
     private static Loop coordinatorLoopOf(NodeRunner node) {
         return FieldSupport.extraction().fieldValue("node.member.control.coordinating", Loop.class, node);
+    }
+
+    private static void assertGoesOn(InProcessCluster cluster, long run) {
+        cluster.awaitStatus(status -> status.runs().stream()
+                .anyMatch(found -> found.id() == run
+                        && found.phase() == Phase.RUNNING
+                        && found.owners().stream().allMatch(owner -> owner >= 0)));
+        assertThat(fetchAll(cluster, run)).isEqualTo(SQUARES);
+        cluster.client.cancel(run);
+        assertThat(fetchAll(cluster, finish(cluster).id())).isEqualTo(SQUARES);
     }
 
     private static void assertFinishes(InProcessCluster cluster, long run) {

@@ -43,8 +43,9 @@ import picocli.CommandLine.Parameters;
         name = "recover",
         description = {
             "Rebuild the control group from the disks that survive, or give it back the runs that it has forgotten.",
-            "First start `idem node` on each of those disks; a local cluster's nodes are started for you. If there is no"
-                    + " leader, the old group ends for good, and so do runs that were running. No saved result changes.",
+            "First start `idem node` on each of those disks; a local cluster's nodes are started for you. If most voters"
+                    + " survive, runs go on from where they were. Otherwise the old group ends for good, and they start again."
+                    + " No saved result changes.",
             "Afterwards no run is deleted until `idem retention --confirm`."
         })
 final class ClusterRecoverCommand extends Subcommand {
@@ -83,7 +84,7 @@ final class ClusterRecoverCommand extends Subcommand {
         List<Address> nodes = Setup.attempt(() -> nodesToAsk(config));
         try {
             SubmissionLog submitted = new SubmissionLog(cluster.folder());
-            try (Recovery recovery = Recovery.survey(config, nodes)) {
+            try (Recovery recovery = Recovery.survey(config, nodes, Setup.attempt(this::namedAsDestroyed))) {
                 var archive = new ArchiveInRecovery(
                         cluster.safeguards(),
                         recovery.survivors().tombstones().safeguards().archive(),
@@ -123,10 +124,13 @@ final class ClusterRecoverCommand extends Subcommand {
         return nodes;
     }
 
+    private List<Address> namedAsDestroyed() {
+        return destroyed.stream().map(Address::parse).toList();
+    }
+
     /** A local cluster's nodes share a machine and a folder, so none of them can miss the recovery and go on without it. */
     private List<Address> nodesThatCannotGoOn() throws IOException {
-        List<Address> nodes =
-                new ArrayList<>(destroyed.stream().map(Address::parse).toList());
+        List<Address> nodes = new ArrayList<>(namedAsDestroyed());
         if (FoundingMark.hasBeenUp(cluster.folder())) {
             nodes.addAll(LocalRoll.members(cluster.folder()));
             nodes.addAll(ClusterConfig.foundersIn(cluster.folder()));
@@ -183,6 +187,11 @@ final class ClusterRecoverCommand extends Subcommand {
                 + " (voters: " + status.voters().size() + ", runs: "
                 + status.runs().size() + "); the next run is number "
                 + (status.lastRun() + 1));
+        if (recovery.needsNewGroup()
+                && done.found().runs().stream().anyMatch(run -> run.isUnfinished() && !run.isQueued())) {
+            deeds.add(
+                    "the runs that were running start again, and what they publish is compared with what they had saved");
+        }
         deeds.add(Deletions.WHILE_SUSPENDED);
         note(
                 () -> ClusterConfig.enter(cluster.folder(), status.generation()),

@@ -44,7 +44,7 @@ public record RecoveryReport(Survivors found, List<String> traceless) {
             }
             if (run.isQueued()) {
                 lines.add("  it was waiting in the queue, and keeps its place");
-            } else if (run.listing().wholeStop().isEmpty() && !run.goesOn()) {
+            } else if (run.listing().wholeStop().isEmpty() && !run.goesOn() && !run.isUnfinished()) {
                 lines.add("  ! no disk has a whole record of it, so it may have saved more");
             }
         }
@@ -89,7 +89,10 @@ public record RecoveryReport(Survivors found, List<String> traceless) {
     }
 
     private static String phase(FoundRun run) {
-        boolean isOpen = run.listing().wholeStop().isEmpty() && (run.isQueued() || run.goesOn());
+        if (run.isCancelled()) {
+            return StatusReport.word(Phase.CANCELLED);
+        }
+        boolean isOpen = run.listing().wholeStop().isEmpty() && (run.isQueued() || run.isUnfinished() || run.goesOn());
         return isOpen ? StatusReport.word(run.isQueued() ? Phase.QUEUED : Phase.RUNNING) : phase(run.listing());
     }
 

@@ -85,6 +85,9 @@ public final class VoterReconfigurer {
     private final Map<VoterId, Long> absentSinceMs = new HashMap<>();
     /** The nodes that have refused a connection, and have not been heard from since. */
     private final Set<Address> refusing = ConcurrentHashMap.newKeySet();
+    /** The nodes that a recovery has given up, and that have not been heard from since. */
+    private final Set<Address> givenUp = new HashSet<>();
+
     /** The replicas whose folders have turned up at other addresses. */
     private final Set<VoterId> moved = new HashSet<>();
 
@@ -166,6 +169,7 @@ public final class VoterReconfigurer {
     public Reply hear(Request.HoldsReplica report) {
         heard(report.node(), report.serving());
         refusing.remove(report.node());
+        givenUp.remove(report.node());
         replicas.stream()
                 .filter(replica -> report.held().contains(replica.id())
                         && !replica.address().equals(report.node()))
@@ -200,6 +204,11 @@ public final class VoterReconfigurer {
     /** Gives up the replica at an address even if no spare can take it. That lapses once a node there is live and not draining. */
     public void release(Address address) {
         leaving.add(address);
+    }
+
+    /** Has these nodes' replicas dropped as soon as the nodes are suspected, or the next restart would wait for them again. */
+    public void giveUp(Set<Address> nodes) {
+        givenUp.addAll(nodes);
     }
 
     /** Says whether a draining node still leads, or has a replica, though another node could take that over. */
@@ -469,7 +478,8 @@ public final class VoterReconfigurer {
 
     private boolean isLeaving(VoterId replica, Roster roster) {
         return roster.serverAt(replica.address())
-                .map(node -> (node.draining() || !node.isLive()) && leaving.contains(replica.address()))
+                .map(node -> ((node.draining() || !node.isLive()) && leaving.contains(replica.address()))
+                        || (!node.isLive() && givenUp.contains(replica.address())))
                 .orElseGet(() -> hasLeft(replica, roster));
     }
 
