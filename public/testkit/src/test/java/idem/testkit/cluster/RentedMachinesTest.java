@@ -287,7 +287,7 @@ class RentedMachinesTest {
         others.forEach(other -> setDraining(scene, other, true));
         spares.getFirst().logDelayNs = Scene.seconds(60);
         Server lost = scene.followers().getFirst();
-        world.destroy(lost);
+        world.kill(lost, true);
         scene.pass(2);
         others.forEach(other -> setDraining(scene, other, false));
 

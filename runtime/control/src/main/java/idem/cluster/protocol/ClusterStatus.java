@@ -60,7 +60,7 @@ public record ClusterStatus(
         }
     }
 
-    /** Says whether the cluster bears the loss of any minority of its voters: all are serving, and a majority has each blob. */
+    /** Says whether the cluster bears the loss of any minority of its voters: all are serving, a majority has each blob, and no lost copy is still to be made again. */
     public boolean settled() {
         return groupIsWhole && copies.underReplicated() == 0;
     }

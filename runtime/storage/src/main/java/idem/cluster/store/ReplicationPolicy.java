@@ -186,6 +186,11 @@ public final class ReplicationPolicy {
         return holders.stream().allMatch(this::isLive) && target.isMetBy(holders);
     }
 
+    /** Says whether repair would add a copy to these of a durable blob. */
+    public boolean wantsMoreThan(Collection<Integer> holders) {
+        return target.wantsMoreThan(holders);
+    }
+
     /** Says whether so few of the machines that stay are up that new results may rest on those that leave. */
     public boolean isThin() {
         return thin;

@@ -111,14 +111,15 @@ public final class CopyCensus {
         Set<Set<Integer>> doubtedGroups = basis.lacking.keySet().stream()
                 .map(sha256 -> Set.copyOf(table.holdersOf(sha256)))
                 .collect(Collectors.toSet());
-        Map<List<Integer>, Boolean> isQuorum = new HashMap<>();
+        Map<List<Object>, Boolean> isShort = new HashMap<>();
         List<BlobRef> doubted = table.groups().stream()
                 .filter(group -> doubtedGroups.contains(Set.copyOf(group.holders()))
-                        || !basis.policy
-                                .quorum()
-                                .isMetBy(group.holders().stream()
+                        || isShort(
+                                group.holders(),
+                                group.holders().stream()
                                         .filter(basis.policy::isLive)
-                                        .toList()))
+                                        .toList(),
+                                basis.policy))
                 .flatMap(BlobTable.Group::blobs)
                 .toList();
         Set<String> unreachable = new HashSet<>();
@@ -130,7 +131,8 @@ public final class CopyCensus {
                     .toList();
             if (sound.isEmpty()) {
                 unreachable.add(blob.sha256());
-            } else if (!isQuorum.computeIfAbsent(sound, basis.policy.quorum()::isMetBy)) {
+            } else if (isShort.computeIfAbsent(
+                    List.of(blob.holders(), sound), _ -> isShort(blob.holders(), sound, basis.policy))) {
                 underReplicated++;
             }
         }
@@ -139,6 +141,11 @@ public final class CopyCensus {
                 .forEach(run -> byRun.put(run.id(), namesAmong(unreachable, run).size()));
         byRun.values().removeIf(results -> results == 0);
         return new Count(new CopyStatus(underReplicated, byRun), unreachable);
+    }
+
+    /** A new blob is saved before its last copies are on record, so the target counts only for one that has lost a copy. */
+    private static boolean isShort(List<Integer> recorded, List<Integer> sound, ReplicationPolicy policy) {
+        return !policy.quorum().isMetBy(sound) || (sound.size() < recorded.size() && policy.wantsMoreThan(sound));
     }
 
     private static List<String> namesAmong(Set<String> hashes, RunRecord run) {

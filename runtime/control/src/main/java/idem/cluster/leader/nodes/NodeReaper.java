@@ -19,7 +19,6 @@ public final class NodeReaper {
     /** A run whose checkpoint is only on such workers waits this long, and then goes back to an earlier one. */
     private static final long WORKER_AWAY_MS = 30_000;
 
-    private static final long SERVER_AWAY_MS = 3_600_000;
     private static final long ROUND_MS = 1_000;
 
     private final Term term;
@@ -59,7 +58,7 @@ public final class NodeReaper {
     /** A server goes only if an operator could remove it without giving anything up, and saves would still wait for two machines. */
     private boolean isGone(NodeRecord node, long awayMs) {
         return node.isServer()
-                ? awayMs >= SERVER_AWAY_MS
+                ? awayMs >= VoterReconfigurer.SERVER_AWAY_MS
                         && replicas.addresses().size() > 1
                         && !replicas.addresses().contains(node.address())
                         && audit.obstacle(node).isEmpty()

@@ -46,10 +46,13 @@ import org.slf4j.LoggerFactory;
  * its place. A slow leader hands over at once, since that copies nothing.
  *
  * <p>A dead replica with no spare to take over is dropped from a group of five. The majority is then as large as before, but
- * a replica that restarts need no longer hear from the dead one. A smaller group keeps it: four would commit on fewer disks, and
- * three would become a pair, in which the dead one could not stand in for the next to die.
+ * a replica that restarts need no longer hear from the dead one. A group of even size keeps it, or would commit on fewer disks.
+ * Three keep it for as long as its node may be expected back, since in a pair it could not stand in for the next to die.
  */
 public final class VoterReconfigurer {
+    /** A server that has been away for this long is not expected back. */
+    public static final long SERVER_AWAY_MS = 3_600_000;
+
     /** How long a new leader waits for the node of a founding replica to join, before it counts that replica as lost. */
     private static final long TIME_TO_JOIN_MS = 2_200;
 
@@ -323,10 +326,9 @@ public final class VoterReconfigurer {
 
     /** A silence of seconds is waited out, unless the group could then bear no other loss. */
     private boolean mayYetWake(VoterId replica, List<VoterId> serving, Roster roster) {
-        Long sinceMs = absentSinceMs.get(replica);
         return serving.size() > replicas.size() / 2 + 1
-                && sinceMs != null
-                && clock.millis() - sinceMs <= WeakVoters.PATIENCE_MS
+                && absentSinceMs.containsKey(replica)
+                && !hasBeenAwayFor(WeakVoters.PATIENCE_MS, replica)
                 && serves.getOrDefault(replica, true)
                 && !isDead(replica)
                 && !weak.isWeak(replica)
@@ -398,7 +400,8 @@ public final class VoterReconfigurer {
         return Stream.concat(lost.stream(), othersOf(serving))
                 .filter(replica -> isLeaving(replica, roster)
                         || isSurplus(replica, serving, roster)
-                        || (replicas.size() == VoterId.MOST && isDead(replica)))
+                        || (replicas.size() == VoterId.MOST && isDead(replica))
+                        || (replicas.size() == 3 && hasBeenAwayFor(SERVER_AWAY_MS, replica)))
                 .findFirst()
                 .map(replica -> change(replica, null, serving, roster))
                 .orElse(false);
@@ -451,8 +454,12 @@ public final class VoterReconfigurer {
     }
 
     private boolean isDead(VoterId replica) {
+        return hasBeenAwayFor(refusing.contains(replica.address()) ? 0 : DEAD_AFTER_MS, replica);
+    }
+
+    private boolean hasBeenAwayFor(long timeMs, VoterId replica) {
         Long sinceMs = absentSinceMs.get(replica);
-        return sinceMs != null && (refusing.contains(replica.address()) || clock.millis() - sinceMs > DEAD_AFTER_MS);
+        return sinceMs != null && clock.millis() - sinceMs >= timeMs;
     }
 
     private boolean isMisplaced(VoterId replica, List<VoterId> serving, Roster roster, Predicate<NodeRecord> fit) {
