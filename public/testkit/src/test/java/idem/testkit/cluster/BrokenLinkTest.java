@@ -11,6 +11,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class BrokenLinkTest {
+    /** Three voters keep a dead one for so long. */
+    private static final int AN_HOUR_S = 3600;
+
     private static final String COMMITTED = "an entry was committed within two minutes";
 
     /** All three nodes run, and the third reaches both of the others. */
@@ -21,7 +24,7 @@ class BrokenLinkTest {
         World world = scene.world;
         Server restarted = scene.followers().getFirst();
         world.kill(restarted, true);
-        scene.await("a pair", 10, () -> scene.voters().size() == 2);
+        scene.await("a pair", AN_HOUR_S + 10, () -> scene.voters().size() == 2);
 
         world.cut(scene.voters().subList(0, 1), scene.voters().subList(1, 2), seconds(1000));
         world.boot(restarted);
@@ -85,7 +88,7 @@ class BrokenLinkTest {
         World world = scene.world;
         Server third = scene.followers().getFirst();
         world.kill(third, true);
-        scene.await("a pair", 10, () -> scene.voters().size() == 2);
+        scene.await("a pair", AN_HOUR_S + 10, () -> scene.voters().size() == 2);
         var drained = scene.simulation.client.ask(new Request.Drain(third.address, true), Reply.Done.class);
         scene.await("the drain", 10, drained::isDone);
         world.cut(scene.voters().subList(0, 1), scene.voters().subList(1, 2), seconds(20));

@@ -222,7 +222,7 @@ class DurabilityTest {
 
         scene.world.kill(dead, false);
 
-        scene.await("a pair", 120, () -> !scene.voters().contains(dead));
+        scene.await("a pair, after an hour", 3600 + 120, () -> !scene.voters().contains(dead));
     }
 
     /** Is checked whenever a change of the voters ends. */
