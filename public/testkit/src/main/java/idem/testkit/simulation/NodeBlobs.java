@@ -5,6 +5,7 @@ import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Retention;
 import idem.engine.run.ExecutionState;
+import idem.engine.run.Fallback;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -14,8 +15,10 @@ import java.util.concurrent.CompletableFuture;
 /** A model of one node's access to the replicated store. */
 final class NodeBlobs implements Blobs {
     private static final long RETRY_NS = 400 * Timeline.MS;
-    /** No outage that is much shorter than the least wait excuses a run for starting again. */
-    private static final long OUT_OF_REACH_NS = 85 * Timeline.SECOND;
+    /** No outage that is much shorter than the wait excuses a run for starting again. That is as long as its work, within these limits. */
+    private static final long LEAST_OUTAGE_NS = 14 * Timeline.SECOND;
+
+    private static final long USUAL_OUTAGE_NS = 85 * Timeline.SECOND;
 
     private final Node node;
     private final Cluster cluster;
@@ -81,8 +84,11 @@ final class NodeBlobs implements Blobs {
 
     private void noteIfLate(BlobRef blob, long startNs) {
         ExecutionState execution = cluster.log.state().execution();
-        long tenthOfItsWorkNs = execution.fallbacks().isEmpty() ? execution.ranMs() * Timeline.MS / 10 : 0;
-        if (cluster.timeline.nowNs() - startNs > Math.max(OUT_OF_REACH_NS, tenthOfItsWorkNs)) {
+        long workMs = execution.ranMs()
+                - execution.nextFallback().map(Fallback::ranMs).orElse(0L);
+        long workNs = workMs * Timeline.MS - 5 * Timeline.SECOND;
+        if (cluster.timeline.nowNs() - startNs
+                > Math.clamp(workNs, LEAST_OUTAGE_NS, Math.max(USUAL_OUTAGE_NS, workNs / 10))) {
             cluster.storage.miss(blob);
         }
     }

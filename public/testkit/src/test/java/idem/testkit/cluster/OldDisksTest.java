@@ -3,7 +3,6 @@ package idem.testkit.cluster;
 import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.cluster.transport.ClusterConfig;
 import idem.testkit.simulation.Conditions;
 import java.util.List;
@@ -67,7 +66,6 @@ class OldDisksTest {
 
     /** In about one seed of four, a survey opens the empty replica before its node joins. */
     @Test
-    @OpenBug(name = "reopened-empty-replica-is-no-witness", symptom = "the cluster has settled")
     void soDoesOneThatCameBackAfterAPowerCut() {
         LongStream.rangeClosed(1, 24).forEach(OldDisksTest::restoreInAPowerCutAndWipeInTheNext);
     }

@@ -2,12 +2,14 @@ package idem.testkit.cluster;
 
 import static idem.testkit.cluster.Scene.seconds;
 import static idem.testkit.cluster.Scene.stepUntil;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.bugs.OpenBug;
 import idem.cluster.consensus.CachedHardState;
 import idem.cluster.consensus.ReconfigurationMarker;
 import idem.cluster.consensus.RestartMarker;
+import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.LedgerPosition;
 import idem.cluster.protocol.LogPosition;
@@ -16,6 +18,7 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.VoterConfiguration;
 import idem.cluster.protocol.VoterId;
+import idem.cluster.time.Timeouts;
 import idem.cluster.transport.ClusterConfig;
 import idem.testkit.simulation.Conditions;
 import java.util.List;
@@ -309,31 +312,48 @@ class OpenGroupBugsTest {
         assertCommits(scene);
     }
 
-    /** This is the price of bearing two stale disks, so whatever ends the wait must still pass {@link OldDisksTest}. */
+    /** The wait is the price of bearing two stale disks. */
     @Test
-    @OpenBug(name = "a-majority-waits-for-one-dead-voter", symptom = COMMITTED)
-    void fourOfFiveVotersGoOnAfterAPowerCut() {
+    void fourOfFiveVotersGoOnAfterAPowerCutOnceTheFifthIsGivenUp() {
         Scene scene = idle(5);
+        Server dead = scene.world.leader();
         List<Server> returning = scene.followers();
 
         scene.cutPower();
         returning.forEach(scene.world::boot);
 
-        assertCommits(scene);
+        assertGoesOnOnlyWithout(dead, returning, scene);
     }
 
     /** The four can't tell that the fifth has not been recovered without them. */
     @Test
-    @OpenBug(name = "a-majority-waits-for-one-dead-voter", symptom = COMMITTED)
-    void fourOfFiveVotersGoOnAfterAMinutesStop() {
+    void soDoTheyAfterAMinutesStop() {
         Scene scene = idle(5);
+        Server dead = scene.world.leader();
         List<Server> returning = scene.followers();
 
         scene.voters().forEach(voter -> scene.world.kill(voter, true));
         scene.pass(60);
         returning.forEach(scene.world::boot);
 
-        assertCommits(scene);
+        assertGoesOnOnlyWithout(dead, returning, scene);
+    }
+
+    private static void assertGoesOnOnlyWithout(Server dead, List<Server> others, Scene scene) {
+        var committed = scene.simulation.client.ask(new Request.SkipRuns(0), Reply.Done.class);
+        scene.pass(30);
+        assertThat(committed).isNotDone();
+
+        for (Server voter : others) {
+            var calls = new Calls(requireNonNull(voter.node).transport);
+            var awaited = calls.send(voter.address, new Request.WhoIsAwaited(), Timeouts.ANSWER);
+            stepUntil(scene.world, awaited::isDone);
+            assertThat(awaited.join()).isEqualTo(new Reply.Awaited(List.of(dead.address)));
+            var _ = calls.send(voter.address, new Request.GoOnWithout(List.of(dead.address)), Timeouts.ANSWER);
+        }
+
+        scene.await("a commit", 10, committed::isDone);
+        assertThat(scene.world.history.ledger().roster().restored()).isTrue();
     }
 
     @Test

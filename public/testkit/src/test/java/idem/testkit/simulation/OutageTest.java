@@ -3,7 +3,6 @@ package idem.testkit.simulation;
 import static idem.testkit.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.engine.run.BlockedReason;
 import idem.engine.run.Phase;
 import idem.engine.run.ShardRecord;
@@ -32,7 +31,7 @@ class OutageTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 45", "0, 80", HALF_AN_HOUR_MS + ", 170"})
+    @CsvSource({"60000, 45", "100000, 80", HALF_AN_HOUR_MS + ", 170"})
     void aCheckpointWhoseHoldersAreAwayIsWaitedFor(long pretendedMs, int seconds) {
         commitSomeWork(pretendedMs);
         List<Machine> away = crashAnOwnerAndItsHolders();
@@ -56,14 +55,8 @@ class OutageTest {
 
     @Test
     void oneThatTookSecondsIsComputedAgainAfterTheLeastWait() {
-        assertThat(waitOfAYoungRunNs()).isBetween(90 * SECOND, 100 * SECOND);
+        assertThat(waitOfAYoungRunNs()).isBetween(15 * SECOND, 25 * SECOND);
         assertThat(finishAndCountFreshStarts()).isOne();
-    }
-
-    @Test
-    @OpenBug(name = "run-waits-for-a-lost-checkpoint", symptom = "the wait for the checkpoint")
-    void aYoungRunCarriesOnWithoutWaitingForIt() {
-        assertThat(waitOfAYoungRunNs()).as("the wait for the checkpoint").isLessThan(30 * SECOND);
     }
 
     private long waitOfAYoungRunNs() {

@@ -114,11 +114,15 @@ final class LocalVoter {
 
     /** Says whether the replica has neither logged nor voted, and can do neither yet. */
     boolean isEmptyAndClosed() {
-        return !fence.isOpen()
-                && Optional.ofNullable(dormant)
-                        .or(() -> voter().map(Replica::report))
-                        .map(report -> report.term() == 0 && report.log().equals(LogPosition.EMPTY))
-                        .orElseGet(() -> disk.isBlank(id()));
+        return !fence.isOpen() && isEmpty();
+    }
+
+    /** Says whether the replica has neither logged nor voted. */
+    boolean isEmpty() {
+        return Optional.ofNullable(dormant)
+                .or(() -> voter().map(Replica::report))
+                .map(report -> report.term() == 0 && report.log().equals(LogPosition.EMPTY))
+                .orElseGet(() -> disk.isBlank(id()));
     }
 
     /** Returns nothing if the replica counts as lost, and fails if it is too early to say. */

@@ -194,11 +194,17 @@ public final class LocalVoters implements AutoCloseable {
                 .filter(replica -> replica.isEmptyAndClosed() && !unused.ids().contains(replica.id()))
                 .map(LocalVoter::id)
                 .collect(Collectors.toSet());
-        unused.are(ownAmong(answer.replicas())
-                .filter(id -> !held.containsKey(id)
-                        || lost.contains(id)
-                        || unused.ids().contains(id))
-                .collect(Collectors.toSet()));
+        unused.are(
+                ownAmong(answer.replicas())
+                        .filter(id -> !held.containsKey(id)
+                                || lost.contains(id)
+                                || unused.ids().contains(id))
+                        .collect(Collectors.toSet()),
+                ownAmong(answer.replicas())
+                        .filter(id -> Optional.ofNullable(held.get(id))
+                                .filter(replica -> replica.fence().isOpen() && replica.isEmpty())
+                                .isPresent())
+                        .collect(Collectors.toSet()));
         for (LocalVoter replica : held.values()) {
             // One that has opened meanwhile may have promised something before there was a note to take back.
             if (lost.contains(replica.id()) && !replica.isEmptyAndClosed()) {

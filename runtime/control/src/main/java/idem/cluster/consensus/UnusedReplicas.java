@@ -3,7 +3,9 @@ package idem.cluster.consensus;
 import idem.cluster.transport.DistinctLog;
 import java.io.IOException;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The replicas of which a disk knows that they have promised nothing beyond its mark. Such a replica is a witness in a survey, though it
@@ -15,6 +17,9 @@ import java.util.stream.Collectors;
 final class UnusedReplicas {
     private final VoterDisk disk;
     private final DistinctLog log = new DistinctLog();
+    /** The replicas that have promised something in this process. */
+    private final Set<String> used = ConcurrentHashMap.newKeySet();
+
     private volatile Set<String> ids;
 
     UnusedReplicas(VoterDisk disk) {
@@ -26,10 +31,19 @@ final class UnusedReplicas {
         return ids;
     }
 
-    /** Without the note a group may only have to wait, so a node goes on though it can't be written. */
-    synchronized void are(Set<String> now) {
+    void are(Set<String> now) {
+        are(now, Set.of());
+    }
+
+    /**
+     * Without the note a group may only have to wait, so a node goes on though it can't be written.
+     *
+     * @param open replicas that may be making their first promises just now, and that count only if they are not
+     */
+    synchronized void are(Set<String> now, Set<String> open) {
         try {
-            keep(now);
+            keep(Stream.concat(now.stream(), open.stream().filter(id -> !used.contains(id)))
+                    .collect(Collectors.toSet()));
         } catch (IOException e) {
             log.report("could not note this disk's unused replicas: " + e);
         }
@@ -37,8 +51,9 @@ final class UnusedReplicas {
 
     /** Must be called before a replica promises anything. */
     void use(String id) throws IOException {
-        if (ids.contains(id)) {
+        if (ids.contains(id) || !used.contains(id)) {
             synchronized (this) {
+                used.add(id);
                 keep(ids.stream().filter(other -> !other.equals(id)).collect(Collectors.toSet()));
             }
         }

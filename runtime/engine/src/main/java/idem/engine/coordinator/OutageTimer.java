@@ -1,5 +1,6 @@
 package idem.engine.coordinator;
 
+import idem.engine.protocol.Report;
 import idem.engine.run.BlockedReason;
 import idem.engine.run.ExecutionState;
 import idem.engine.run.Fallback;
@@ -12,11 +13,11 @@ import java.util.function.Supplier;
 
 /**
  * Times a run's wait for nodes that are away. Nobody can know whether they will return. Checkpoints can be computed
- * again, so a run waits for them only a minute, or a small part of the time that this would take.
+ * again, so a run waits for them no longer than that would take, and a long run for only a small part of that time.
  */
 final class OutageTimer {
-    /** A pause or a cut of a minute must not cost even a young run its work. */
-    private static final long LEAST_PATIENCE_NS = 60_000_000_000L;
+    /** A pause or a cut of a minute must not cost a run any more work than that. */
+    private static final long USUAL_PATIENCE_NS = 90_000_000_000L;
 
     /** A run of half an hour thus outwaits the reboot of a machine or a switch. */
     private static final int WORK_PER_WAIT = 10;
@@ -45,11 +46,13 @@ final class OutageTimer {
     boolean favoursStartingAfresh(ExecutionState execution) {
         long lostMs = execution.ranMs()
                 - execution.nextFallback().map(Fallback::ranMs).orElse(0L);
-        // Going back to a fallback may cost less than even that wait.
-        long leastNs = execution.nextFallback().isPresent()
-                ? Math.min(LEAST_PATIENCE_NS, lostMs * 1_000_000)
-                : LEAST_PATIENCE_NS;
-        return heardNs - sinceNs >= Math.max(leastNs, lostMs * 1_000_000 / WORK_PER_WAIT);
+        long lostNs = lostMs * 1_000_000;
+        long waitedNs = heardNs - sinceNs + Report.CheckpointAway.AFTER_NS;
+        return waitedNs
+                >= Math.clamp(
+                        lostNs,
+                        0,
+                        Math.max(USUAL_PATIENCE_NS, Report.CheckpointAway.AFTER_NS + lostNs / WORK_PER_WAIT));
     }
 
     void end() {

@@ -23,7 +23,7 @@ import java.util.function.LongSupplier;
 /** Fetches the state that a node's new shards start from. The host calls it under its own lock. */
 final class StateFetcher {
     /** Once nothing has been fetched for this long, the coordinator is told, and decides how long to wait. */
-    private static final long PATIENCE_NS = 30_000_000_000L;
+    private static final long PATIENCE_NS = Report.CheckpointAway.AFTER_NS;
 
     private final CompletableFuture<ShardEnvironment> world;
     private final Blobs blobs;

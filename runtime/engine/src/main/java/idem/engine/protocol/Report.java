@@ -115,7 +115,10 @@ public sealed interface Report {
     record ResultLost(int shard, int incarnation) implements Report {}
 
     /** Nothing of the shard's checkpoint has come for a long time, though it may be on disks that are only away. */
-    record CheckpointAway(int shard, int incarnation) implements Report {}
+    record CheckpointAway(int shard, int incarnation) implements Report {
+        /** It is first sent once nothing has been fetched for this long, which outlasts a cut or a pause of some seconds. */
+        public static final long AFTER_NS = 15_000_000_000L;
+    }
 
     /** All the host's workers are in calls that can't be suspended, so these of its shards can't even start. */
     record WorkersHeld(int epoch, List<Integer> unstarted) implements Report {}

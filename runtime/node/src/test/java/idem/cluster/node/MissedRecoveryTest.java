@@ -24,11 +24,11 @@ class MissedRecoveryTest {
 
     @Test
     void votersThatStartAgainCallItBeforeTheyServe() throws IOException {
-        try (var cluster = new InProcessCluster(root, 2)) {
-            List<Address> old = loseTheThird(cluster);
+        try (var cluster = new InProcessCluster(root, 4)) {
+            List<Address> old = loseTheFifth(cluster);
             cluster.kill(old);
 
-            try (NodeRunner _ = startTheThirdAsRecovered(cluster)) {
+            try (NodeRunner _ = startTheFifthAsRecovered(cluster)) {
                 cluster.start(old);
 
                 assertThat(cluster.answersWithin(Duration.ofSeconds(10))).isFalse();
@@ -38,15 +38,15 @@ class MissedRecoveryTest {
 
     @Test
     void votersThatRanOnKeepCallingIt() throws Exception {
-        try (var cluster = new InProcessCluster(root, 2)) {
-            List<Address> old = loseTheThird(cluster);
+        try (var cluster = new InProcessCluster(root, 4)) {
+            List<Address> old = loseTheFifth(cluster);
             cluster.kill(old);
             cluster.start(old);
             cluster.client.status();
-            // By then nothing that was meant for the third is still being sent again.
+            // By then nothing that was meant for the fifth is still being sent again.
             Thread.sleep(Duration.ofSeconds(10));
 
-            try (NodeRunner _ = startTheThirdAsRecovered(cluster)) {
+            try (NodeRunner _ = startTheFifthAsRecovered(cluster)) {
                 InProcessCluster.await(() -> old.stream()
                         .anyMatch(node -> Files.exists(cluster.data(node).resolve("era"))));
 
@@ -55,23 +55,23 @@ class MissedRecoveryTest {
         }
     }
 
-    /** Adds a third voter, stops it, and returns the other two once they vote without it. */
-    private static List<Address> loseTheThird(InProcessCluster cluster) throws IOException {
+    /** Adds a fifth voter, stops it, and returns the other four once they vote without it. */
+    private static List<Address> loseTheFifth(InProcessCluster cluster) throws IOException {
         cluster.start(List.of(cluster.newAddress()));
-        cluster.awaitSettled(3);
-        cluster.kill(cluster.addresses().subList(2, 3));
-        return cluster.awaitStatus(status -> status.voters().size() == 2 && status.groupIsWhole())
+        cluster.awaitSettled(5);
+        cluster.kill(cluster.addresses().subList(4, 5));
+        return cluster.awaitStatus(status -> status.voters().size() == 4 && status.groupIsWhole())
                 .voters();
     }
 
-    private static NodeRunner startTheThirdAsRecovered(InProcessCluster cluster) throws IOException {
-        Address third = cluster.addresses().getLast();
-        try (var data = new DataFolder(cluster.data(third), cluster.config)) {
+    private static NodeRunner startTheFifthAsRecovered(InProcessCluster cluster) throws IOException {
+        Address fifth = cluster.addresses().getLast();
+        try (var data = new DataFolder(cluster.data(fifth), cluster.config)) {
             data.enter(ClusterGeneration.FIRST.next());
             data.joined(1);
         }
-        var recovered = new ClusterConfig(cluster.config.id(), List.of(third), null, ClusterConfig.USUAL_DIRECT_UP_TO);
+        var recovered = new ClusterConfig(cluster.config.id(), List.of(fifth), null, ClusterConfig.USUAL_DIRECT_UP_TO);
         return NodeRunner.start(
-                new NodeSettings(recovered, third, third.toString(), cluster.data(third), 1, false, false));
+                new NodeSettings(recovered, fifth, fifth.toString(), cluster.data(fifth), 1, false, false));
     }
 }
