@@ -160,20 +160,33 @@ class MemoTest {
     }
 
     @Test
-    void aVoterThatWasDownServesNobodyBesideAnotherThatWasCutOff() throws Exception {
+    void aVoterThatWasDownStandsInBesideOneThatKeptRunning() throws Exception {
+        try (var cluster = found(3)) {
+            List<Address> nodes = cluster.addresses();
+            cluster.record("before");
+            cluster.kill(nodes.subList(0, 1));
+            cluster.record("meanwhile");
+            Thread.sleep(CachedHardState.LENGTH);
+            cluster.kill(nodes.subList(2, 3));
+
+            cluster.start(nodes.subList(0, 1));
+
+            cluster.awaitStatus(_ -> true);
+            assertThat(cluster.recorded()).containsExactly("before", "meanwhile");
+        }
+    }
+
+    @Test
+    void aVoterThatWasDownServesNobodyBesideAnotherThatHasRestarted() throws Exception {
         try (var cluster = found(3)) {
             cluster.record("saved");
             List<Address> nodes = cluster.addresses();
-            Set<Address> all = Set.copyOf(nodes);
-            cluster.kill(nodes.subList(0, 1));
-            cluster.setFaults(nodes.get(1), Faults.NONE.withCuts(all, all));
-            InProcessCluster.await(() -> !cluster.answersWithin(Duration.ZERO));
+            cluster.kill(nodes.subList(0, 2));
             // No recovery is quicker. For all that the two can tell, the third goes through one meanwhile.
             Thread.sleep(CachedHardState.LENGTH);
             cluster.kill(nodes.subList(2, 3));
-            cluster.setFaults(nodes.get(1), Faults.NONE);
 
-            cluster.start(nodes.subList(0, 1));
+            cluster.start(nodes.subList(0, 2));
 
             assertThat(cluster.answersWithin(LONG_ENOUGH_TO_GO_WRONG)).isFalse();
             cluster.start(nodes.subList(2, 3));

@@ -66,6 +66,9 @@ public final class VoterReconfigurer {
     /** A node that is only silent may be paused or cut off, and could still help the group if it woke. */
     private static final long DEAD_AFTER_MS = 60_000;
 
+    /** Each look passes over every node several times, so one that found nothing to do stands this long, unless there is news. */
+    private static final long IDLE_MS = 250;
+
     private static final long FIRST_BACK_OFF_MS = 20_000;
     private static final int MOST_DOUBLINGS = 5;
     private static final int FAILURES_BY_CHANCE = 1;
@@ -114,6 +117,10 @@ public final class VoterReconfigurer {
     private long offeredAtMs;
     private long offeredServedAtMs;
     private long retryAtMs;
+    private @Nullable Idle idle;
+
+    /** What the latest look at the replicas had before it, if that found nothing to do. */
+    private record Idle(Roster roster, List<VoterId> replicas, Map<VoterId, Boolean> serves, long untilMs) {}
 
     public VoterReconfigurer(
             Term term,
@@ -258,6 +265,12 @@ public final class VoterReconfigurer {
     public void tick(Roster roster) {
         replicas = term.voter().configuration().all();
         abandonDeadOffer(roster);
+        if (idle != null
+                && clock.millis() < idle.untilMs
+                && idle.equals(new Idle(roster, replicas, serves, idle.untilMs))) {
+            return;
+        }
+        idle = null;
         leaving.removeIf(address -> roster.at(address).filter(NodeRecord::stays).isPresent());
         absentSinceMs.keySet().removeIf(replica -> !replicas.contains(replica) || isLive(replica, roster));
         replicas.stream()
@@ -272,6 +285,7 @@ public final class VoterReconfigurer {
         }
         if (!mend(roster)) {
             audit.end();
+            idle = new Idle(roster, replicas, Map.copyOf(serves), clock.millis() + IDLE_MS);
         }
     }
 
