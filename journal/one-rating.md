@@ -63,6 +63,7 @@ Real processes ran on four cores of a machine whose load was about 100. **Each f
 A slow node still passes on a new run's plan, holds the copies that it has, and may be given a result's extra copy. `idem status` does not show it. It also keeps these two duties.
 
 ### Voting and leading
+This [has since been built](outages.md#slow-and-silent-voters).
 `VoterReconfigurer` already replaces the replica of a draining node, and has a draining leader hand over. It should treat a node that has been slow for 15 s as draining, if a well server can take its place, and never choose a slow one as a spare or an heir.
 A slow leader hands over at once, since that copies nothing. No rule for voting changes: the new replica catches up before the old one goes.
 A voter behind a slow link passes this test. Its replica should count as slow too if it has been behind the leader's commits for 15 s on end.

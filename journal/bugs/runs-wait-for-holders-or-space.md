@@ -16,5 +16,4 @@ The simulator excused no new start after an outage of under three minutes, and n
 
 **Cost.** A run whose holders return after its wait has lost its work. No format or protocol changed.
 
-**Open** as `run-waits-for-a-lost-checkpoint`. The least wait still breaks that rule. A tester destroyed three workers and a server under a run of a few seconds, which then saved nothing for two minutes.
-`OutageTest.aYoungRunCarriesOnWithoutWaitingForIt` is expected to fail. The fix without a floor was the attempt at it. Any such fix must also give up the cases of `aCheckpointWhoseHoldersAreAwayIsWaitedFor` in which a young run outwaits a pause.
+**Later** the wait was [bounded by the work that it saves](../outages.md#the-wait-for-a-checkpoint). That gave up the cases of `aCheckpointWhoseHoldersAreAwayIsWaitedFor` in which a young run outwaits a pause.

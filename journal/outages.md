@@ -1,0 +1,60 @@
+# A majority with sound disks serves
+
+**Problem.** Six everyday outages stopped the cluster, or failed its runs, where etcd would have served. Each wait came from the rule that a disk may have gone back, and that rule stays.
+
+| outage | before | now |
+| --- | --- | --- |
+| Of three voters A dies, later B dies, and A returns. | It waited for B. | Results flowed 9.8 s after A's process was started, if A's machine was not rebooted. |
+| All machines reboot, and one never returns. | It waited. `recover` failed the running runs. | `recover --destroyed` keeps the group. Results flowed 4.2 s after the command began. |
+| A recovery makes a new group. | Running runs failed. | They start again, and are compared with what they had saved. |
+| Every holder of a checkpoint is away. | The run waited for 90 s at least. | It waits as long as its committed work took, and 15 s at least. |
+| A voter or the leader is slow. | It stayed. | A leader hands over at once, and a voter is replaced after 15 s. |
+| A disk is emptied. | `settled`, with 80% of its copies missing. | Not settled, and `status` counts the files. |
+
+The times are single trials of real processes under a run, on four cores that two test suites shared. Every result had the reference's bytes.
+
+## Three voters stay three
+We expected that not dropping the dead voter would be enough. It is not. The voter that returns is closed, and a closed replica of three needs both others to answer, since it may have forgotten an entry that only it and the silent one held.
+
+- **The cached hard state rules that out,** at any age. It lapsed after 15 s for another reason: the cluster may have been recovered meanwhile. A voter that has kept running rules that out in turn, unless an operator has named it as destroyed, which the manual already lists as not covered.
+  Two tests had asserted the wait beside a running voter. That state can't be told from the outage above, so they now assert it where no voter has kept running.
+- **After a reboot there is no safe rule.** A and B may have committed while C was cut off, and A's machine may then have gone back to a snapshot. C sees the same silence as if B had died.
+- **Rejected: let A stand in only beside a chosen one of the other two.** That is safe even after a reboot, but it helps in half of the cases, and can't be combined with the first rule.
+- **Rejected: trust the progress note.** It goes back with a snapshot of the machine, and covers no vote.
+- **Rejected: let the lapsed record count only for 15 s after the running voter last had a leader.** That adds no exposure to a false statement, but hardly anybody starts a node so soon. It would be one more condition in `HandshakeReplies.showsARunningVoter`.
+
+**The cost.** While one of three is dead, a reboot of another now waits for the command, where the pair went on by itself. So the dead voter is still dropped after an hour, when its server would be forgotten anyway. Our first version never dropped it, and so never forgot it.
+
+**The special cases of pairs stay,** against our hope. Two machines make a pair, and so does `remove`. `copy-keeps-the-seat-of-a-pair` is about those.
+
+## One command
+A node that starts on an empty disk already ended the wait. So the command has the surveys count the named nodes as empty disks, which is no new rule for voting. It is a part of `recover`, since the survivors may be stale as well:
+the fence applies, the next leader holds clients back as after a restore, the disks' indexes are added, and deletions are suspended. That leader drops the named voters, or the next reboot would wait again.
+
+A second command, or an option of `remove`, would have needed each of those steps again. The recovery skips its wait for an election when a voter says that only the named nodes are awaited.
+
+## Runs after a new group
+A queued run already survived, from the file `starts`. A running one is now handed to the ledger as if it were queued, so no entry changed its meaning, and old logs replay as they did.
+Its checkpoints are not used, since the surviving log may name older ones than the senders had trimmed to. A run is left failed if two disks disagree on a result, or if any log shows it as stopped.
+A run whose end only the lost disks knew runs again, even if it was cancelled, unless the archive kept the cancel.
+
+## Slow and silent voters
+`WeakVoters` takes the rating's verdict, and the followers' commit indexes. A weak voter is replaced last, by the same change as any other, so the new replica has caught up before the old one goes.
+A node whose replica trailed passes the test of speed, so it ranks as one that has failed an offer, or it would be the next spare. One silent voter of five gets 15 s, and two get none.
+The leader looked at its voters every 20 ms, which took 11% of its CPU among 1,000 simulated nodes. It now looks when the roster or a replica has changed, or after 250 ms. We did not profile it again.
+
+## The wait for a checkpoint
+Waiting for as long as the work took costs at most twice the best choice. The floor of 15 s is for a cut or a pause of seconds, and because only committed work is counted.
+The simulator excused a fresh start only after 85 s. It now follows the same rule, less 5 s.
+
+## Settled
+A file counted as short only below a majority. Counting every file below the target would keep a busy cluster unsettled for ever, since a result is saved before its last copy is on record. So the target counts only for a file that has lost a copy.
+Files that were saved while a node was away are therefore not counted when it returns, and neither is a restored disk's loss until repair has listed that disk.
+
+## What is left
+1. **Serving by itself after a reboot, with an archive.** Nodes have no access to the witness. A client that finds no leader could compare the survivors' logs with the witness's position, and send `GoOnWithout` if they reach it. That needs a role below `node` for the request.
+2. **A recovery whose survivors are shown to be current** still suspends deletions. Their cached hard state or the witness could spare that.
+3. **`slow-link-never-seats-a-voter`,** where there is no spare. `CarriedRpc` must send a large entry in parts, and Ratis's staging timeout must give way to `VoterReconfigurer`'s own.
+4. **`starved-voters-hold-elections`,** when all voters are starved. Ratis reads its timeouts once. They could be made very long, with `CheckQuorum` and `LocalVoters.succeed` deciding instead, by the present allowance.
+5. **Four known issues have proofs that they must stay,** and could be listed as limits: the copy of a pair, the disk of a later generation, the old state folder and the client without a founder.
+6. **`returning-disk-still-halts-the-group`** was not looked at.
