@@ -1,6 +1,6 @@
 # A majority with sound disks waited for one dead voter
 
-**This is fixed for restarts of up to 15 s.** It is open after a reboot or a longer stop, where no fix is possible.
+**This is fixed for restarts of up to 15 s.** After a reboot or a longer stop no fix is possible, and [one command ends the wait](../outages.md#one-command).
 
 **Found by** a tester of the promises.
 

@@ -412,10 +412,8 @@ public final class VoterReconfigurer {
 
     private boolean drop(List<VoterId> lost, List<VoterId> serving, Roster roster) {
         return Stream.concat(lost.stream(), othersOf(serving))
-                .filter(replica -> isLeaving(replica, roster)
-                        || isSurplus(replica, serving, roster)
-                        || (replicas.size() == VoterId.MOST && isDead(replica))
-                        || (replicas.size() == 3 && hasBeenAwayFor(SERVER_AWAY_MS, replica)))
+                .filter(replica ->
+                        isLeaving(replica, roster) || isSurplus(replica, serving, roster) || isPastWaitingFor(replica))
                 .findFirst()
                 .map(replica -> change(replica, null, serving, roster))
                 .orElse(false);
@@ -465,6 +463,14 @@ public final class VoterReconfigurer {
                 .map(node -> !node.isLive())
                 .orElseGet(() -> clock.millis() > stretched(TIME_TO_JOIN_MS, replica) || hasLeft(replica, roster));
         return !replica.equals(term.voter().replica()) && (absent || !serves.getOrDefault(replica, true));
+    }
+
+    /** A dead one of three also goes if another is to be removed, which could not be done beside it. */
+    private boolean isPastWaitingFor(VoterId replica) {
+        if (replicas.size() == 3 && addresses().stream().noneMatch(leaving::contains)) {
+            return hasBeenAwayFor(SERVER_AWAY_MS, replica);
+        }
+        return replicas.size() % 2 == 1 && isDead(replica);
     }
 
     private boolean isDead(VoterId replica) {
