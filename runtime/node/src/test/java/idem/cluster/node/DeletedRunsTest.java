@@ -19,6 +19,7 @@ import idem.cluster.protocol.RunStatus;
 import idem.cluster.recovery.DiskInventory;
 import idem.cluster.recovery.Recovery;
 import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.RunSerial;
 import idem.cluster.transport.Sha256;
 import idem.engine.run.SavedResult;
@@ -329,8 +330,8 @@ class DeletedRunsTest {
     }
 
     @Test
-    void anOlderDiskBringsNoReleasedHoldBack() throws Exception {
-        try (var cluster = new InProcessCluster(root, 3)) {
+    void anOlderDiskBringsNoReleasedHoldBack(@TempDir Path memory) throws Exception {
+        try (var cluster = new InProcessCluster(root, 3, ClusterConfig.USUAL_DIRECT_UP_TO, memory)) {
             LeavingDisksTest.squares(cluster);
             String run = cluster.awaitSettled(3).runs().getFirst().identity();
             List<Address> nodes = cluster.config.founders();

@@ -48,7 +48,9 @@ class MissedRecoveryTest {
 
             try (NodeRunner _ = startTheFifthAsRecovered(cluster)) {
                 InProcessCluster.await(() -> old.stream()
-                        .anyMatch(node -> Files.exists(cluster.data(node).resolve("era"))));
+                                .filter(node -> Files.exists(cluster.data(node).resolve("era")))
+                                .count()
+                        >= old.size() / 2);
 
                 assertThat(cluster.answersWithin(Duration.ofSeconds(5))).isFalse();
             }
