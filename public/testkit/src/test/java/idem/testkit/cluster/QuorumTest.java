@@ -42,7 +42,7 @@ class QuorumTest {
 
     @ParameterizedTest
     @CsvSource({"3, true, 5", "3, false, 70", "5, true, 5"})
-    void aGroupThatHasDroppedItsDeadOutlastsARestart(int nodes, boolean refusing, int afterS) {
+    void aGroupWithADeadMinorityOutlastsARestart(int nodes, boolean refusing, int afterS) {
         Scene scene = idle(nodes);
         scene.followers().subList(0, nodes / 2).forEach(dead -> scene.world.kill(dead, refusing));
         scene.pass(afterS);

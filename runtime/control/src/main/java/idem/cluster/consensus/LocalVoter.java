@@ -114,11 +114,15 @@ final class LocalVoter {
 
     /** Says whether the replica has neither logged nor voted, and can do neither yet. */
     boolean isEmptyAndClosed() {
-        return !fence.isOpen()
-                && Optional.ofNullable(dormant)
-                        .or(() -> voter().map(Replica::report))
-                        .map(report -> report.term() == 0 && report.log().equals(LogPosition.EMPTY))
-                        .orElseGet(() -> disk.isBlank(id()));
+        return !fence.isOpen() && isEmpty();
+    }
+
+    /** Says whether the replica has neither logged nor voted. */
+    boolean isEmpty() {
+        return Optional.ofNullable(dormant)
+                .or(() -> voter().map(Replica::report))
+                .map(report -> report.term() == 0 && report.log().equals(LogPosition.EMPTY))
+                .orElseGet(() -> disk.isBlank(id()));
     }
 
     /** Returns nothing if the replica counts as lost, and fails if it is too early to say. */
@@ -180,9 +184,10 @@ final class LocalVoter {
     }
 
     /** Takes the floor that an earlier process left, if any. A replica that is elected unasked commits without raising that. */
-    synchronized void recall(Fence surveyed, List<VoterId> electorate) {
+    synchronized void recall(Fence surveyed, HandshakeReplies survey) {
         if (voter != null) {
-            lease.floorOf(id()).ifPresent(floor -> lower(surveyed, floor, electorate));
+            lease.floorOf(id(), survey.showsARunningVoter())
+                    .ifPresent(floor -> lower(surveyed, floor, survey.electorate()));
         }
     }
 

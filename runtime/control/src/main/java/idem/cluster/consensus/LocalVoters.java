@@ -74,6 +74,8 @@ public final class LocalVoters implements AutoCloseable {
     private final DistinctLog log = new DistinctLog();
     private final AtomicBoolean surveying = new AtomicBoolean();
 
+    private volatile List<Address> awaited = List.of();
+    private volatile Set<Address> gone = Set.of();
     private volatile long ledAtNs;
     private volatile boolean everLed;
     private volatile boolean reopenedSinceLed;
@@ -138,6 +140,21 @@ public final class LocalVoters implements AutoCloseable {
         var _ = lease.lapses();
     }
 
+    /** See {@link Request.WhoIsAwaited}. */
+    public List<Address> awaited() {
+        return isLeaderlessFor(PATIENCE) ? awaited : List.of();
+    }
+
+    /** See {@link Request.GoOnWithout}. */
+    public void goOnWithout(List<Address> nodes) {
+        gone = Set.copyOf(nodes);
+    }
+
+    /** Returns the nodes that a recovery has given up since there was last a leader. */
+    public Set<Address> gone() {
+        return gone;
+    }
+
     /** Says why the group has no leader, if this node's surveys have shown that. */
     public Reply stalemate() {
         return noLeaderReporter.explanation();
@@ -177,11 +194,17 @@ public final class LocalVoters implements AutoCloseable {
                 .filter(replica -> replica.isEmptyAndClosed() && !unused.ids().contains(replica.id()))
                 .map(LocalVoter::id)
                 .collect(Collectors.toSet());
-        unused.are(ownAmong(answer.replicas())
-                .filter(id -> !held.containsKey(id)
-                        || lost.contains(id)
-                        || unused.ids().contains(id))
-                .collect(Collectors.toSet()));
+        unused.are(
+                ownAmong(answer.replicas())
+                        .filter(id -> !held.containsKey(id)
+                                || lost.contains(id)
+                                || unused.ids().contains(id))
+                        .collect(Collectors.toSet()),
+                ownAmong(answer.replicas())
+                        .filter(id -> Optional.ofNullable(held.get(id))
+                                .filter(replica -> replica.fence().isOpen() && replica.isEmpty())
+                                .isPresent())
+                        .collect(Collectors.toSet()));
         for (LocalVoter replica : held.values()) {
             // One that has opened meanwhile may have promised something before there was a note to take back.
             if (lost.contains(replica.id()) && !replica.isEmptyAndClosed()) {
@@ -195,6 +218,8 @@ public final class LocalVoters implements AutoCloseable {
         mark.raise(committed);
         noLeaderReporter.end();
         foreignDisks.clear();
+        awaited = List.of();
+        gone = Set.of();
         ledAtNs = loop.nanoTime();
         everLed = true;
         reopenedSinceLed = false;
@@ -373,7 +398,8 @@ public final class LocalVoters implements AutoCloseable {
             Map<LocalVoter, Fence> fences = new LinkedHashMap<>();
             held.values().forEach(replica -> fences.put(replica, replica.fence()));
             var _ = Tasks.call(this::report, disk.io())
-                    .thenCompose(own -> handshake.survey(own, disk.partner().orElse(null), isLeaderlessFor(PATIENCE)))
+                    .thenCompose(
+                            own -> handshake.survey(own, disk.partner().orElse(null), gone, isLeaderlessFor(PATIENCE)))
                     .thenComposeAsync(survey -> conclude(survey, fences), disk.io())
                     .whenComplete((_, _) ->
                             loop.after(forClosedReplica ? Duration.ZERO : SLOW_ROUND, () -> surveying.set(false)));
@@ -401,6 +427,7 @@ public final class LocalVoters implements AutoCloseable {
 
     private CompletableFuture<Void> conclude(HandshakeReplies survey, Map<LocalVoter, Fence> fences) {
         foreignDisks.putAll(survey.foreignDisks());
+        awaited = survey.awaited();
         if (!fences.values().stream().allMatch(Fence::isOpen)) {
             reopenedSinceLed = true;
         }
@@ -412,8 +439,8 @@ public final class LocalVoters implements AutoCloseable {
         found.ifPresent(floor -> fences.forEach((replica, fence) -> replica.lower(fence, floor, survey.electorate())));
         boolean overdue = isLeaderlessFor(PATIENCE);
         if (found.isEmpty() && overdue && survey.showsHistory() && !survey.isContradicted()) {
-            lease.restoreMark(survey.floorLog());
-            fences.forEach((replica, fence) -> replica.recall(fence, survey.electorate()));
+            lease.restoreMark(survey.floorLog(), survey.showsARunningVoter());
+            fences.forEach((replica, fence) -> replica.recall(fence, survey));
         }
         if (!held.isEmpty()) {
             noLeaderReporter.review(survey, overdue);
