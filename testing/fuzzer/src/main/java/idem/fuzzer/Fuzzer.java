@@ -134,10 +134,14 @@ public final class Fuzzer implements Callable<Integer> {
             verdict.coverage().counts().forEach(coverage::add);
             return verdict.violations().stream().map(Fuzzer::briefly).toList();
         } catch (IOException | RuntimeException | Error thrown) {
-            var trace = new StringWriter();
-            thrown.printStackTrace(new PrintWriter(trace));
-            return trace.toString().lines().toList();
+            return linesOf(thrown);
         }
+    }
+
+    public static List<String> linesOf(Throwable thrown) {
+        var trace = new StringWriter();
+        thrown.printStackTrace(new PrintWriter(trace));
+        return trace.toString().lines().toList();
     }
 
     /** Turns features off one by one, for as long as one of some nearby schedules still fails. */

@@ -1,0 +1,47 @@
+package idem.fuzzer.edits;
+
+import idem.testkit.simulation.Dice;
+import java.util.List;
+
+/**
+ * Hands out the choices of one part of a model, such as a constant in its code or a cell of its input. An edit changes one choice and
+ * no other, as long as the same choices are asked for in the same order.
+ */
+final class Genes {
+    private final Dice dice;
+    private final List<Integer> edited;
+    private int count;
+
+    /** Takes the number of a choice for each time that it was edited. */
+    Genes(long seed, List<Integer> edited) {
+        dice = new Dice(seed);
+        this.edited = edited;
+    }
+
+    int count() {
+        return count;
+    }
+
+    /** Returns a number of three digits. */
+    long number() {
+        return 100 + below(900);
+    }
+
+    int below(int bound) {
+        return (dice.between(0, bound - 1) + edits()) % bound;
+    }
+
+    boolean oneIn(int odds) {
+        return dice.oneIn(odds) ^ (edits() % 2 == 1);
+    }
+
+    /** Returns the text, or nothing. */
+    String maybe(String text) {
+        return oneIn(2) ? text : "";
+    }
+
+    private int edits() {
+        int gene = count++;
+        return (int) edited.stream().filter(each -> each == gene).count();
+    }
+}
