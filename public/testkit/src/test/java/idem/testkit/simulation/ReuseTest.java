@@ -93,6 +93,35 @@ class ReuseTest {
         }
     }
 
+    /** Gives each task a table of 5 MB, which differs from the others' in one entry, far from where those are compared first. */
+    public static final class Tabled implements Program {
+        private static final int ENTRY = 500_000;
+
+        @Override
+        public void wire(Wiring wiring) {
+            byte[] terms = wiring.input().bytes("terms");
+            Publisher results = wiring.publisher("sum.txt");
+            wiring.create("desk", Start.class, () -> {
+                        long sum = 0;
+                        for (byte term : terms) {
+                            long[] table = new long[640_000];
+                            table[ENTRY] = term;
+                            sum = 7 * sum + Idem.task(Tabled::stir, table).get();
+                        }
+                        results.publish("sum.txt", Long.toString(sum));
+                    })
+                    .start();
+        }
+
+        private static Long stir(long[] table) {
+            long entry = table[ENTRY];
+            for (int step = 0; step < 20_000; step++) {
+                entry = entry * 31 + step;
+            }
+            return entry;
+        }
+    }
+
     static final class Sums implements Book {
         private final String name;
         private final Publisher results;
@@ -143,6 +172,15 @@ class ReuseTest {
         var caches = new Caches(1);
         calmly(subject, 2, 3, caches);
         assertThat(calmly(subject, 2, 3, caches.next())).containsEntry(Tally.COMPUTED, 0L);
+    }
+
+    @Test
+    void aTaskIsReusedThoughItLetsGoOfALargeArgumentWhenItIsSuspended() {
+        var caches = new Caches(1);
+        calmly(tabled("abcd"), 1, 1, caches);
+        assertThat(calmly(tabled("abed"), 1, 1, caches.next()))
+                .containsEntry(Tally.REUSED, 3L)
+                .containsEntry(Tally.COMPUTED, 1L);
     }
 
     @Test
@@ -234,6 +272,10 @@ class ReuseTest {
                         .violations())
                 .isEmpty();
         return caches.tally.counters();
+    }
+
+    private static Subject tabled(String terms) {
+        return new Subject(() -> Verifier.check(ProgramSource.ofClass(Tabled.class), MemoryInput.ofText(Map.of("terms", terms))));
     }
 
     private static Subject desks(String firstTerms) {

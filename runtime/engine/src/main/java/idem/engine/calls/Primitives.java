@@ -122,6 +122,10 @@ final class Primitives {
         }
     }
 
+    static void skipArray(int type, WordReader in) {
+        in.take(sizeInWords(type, in.getInt()));
+    }
+
     static Object readArray(int type, WordReader in) {
         int length = in.getInt();
         int size = sizeInWords(type, length);

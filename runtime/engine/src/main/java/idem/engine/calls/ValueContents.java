@@ -46,7 +46,10 @@ public final class ValueContents {
 
     private boolean passOne() {
         int tag = in.peek();
-        if (Values.isPlain(tag)) {
+        if (Values.isPrimitiveArray(tag)) {
+            Primitives.skipArray(in.getInt() - Values.ARRAY_OF, in);
+            return true;
+        } else if (Values.isPlain(tag)) {
             var _ = values.decode(in);
             return true;
         }

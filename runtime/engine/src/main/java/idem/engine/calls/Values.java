@@ -74,7 +74,7 @@ public final class Values {
     static final int BRIEF_FUTURE_WORDS = 2;
 
     /** What an array of primitives adds to the tag of their box. */
-    private static final int ARRAY_OF = 21;
+    static final int ARRAY_OF = 21;
 
     private static final int RECENT_CLASSES = 256;
 

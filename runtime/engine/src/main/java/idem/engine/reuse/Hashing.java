@@ -43,9 +43,13 @@ final class Hashing {
     }
 
     Hashing add(int[] words) {
-        addLength(words.length);
-        for (int from = 0; from < words.length; from += WORDS_AT_ONCE) {
-            int count = Math.min(WORDS_AT_ONCE, words.length - from);
+        return add(words, 0, words.length);
+    }
+
+    Hashing add(int[] words, int start, int end) {
+        addLength(end - start);
+        for (int from = start; from < end; from += WORDS_AT_ONCE) {
+            int count = Math.min(WORDS_AT_ONCE, end - from);
             scratch.asIntBuffer().put(words, from, count);
             digest.update(scratch.array(), 0, Integer.BYTES * count);
         }

@@ -27,6 +27,7 @@ public final class TaskCache {
     private final Recorder recorder;
     private final Seeker seeker;
     private final AtomicLong hits;
+    private final LargeArguments largeArguments;
     private final Map<Long, AtomicLong> missesByFunction = new ConcurrentHashMap<>();
     private @Nullable CompletableFuture<ReplyIndex> index;
 
@@ -47,10 +48,11 @@ public final class TaskCache {
         recorder = new Recorder(disk);
         seeker = new Seeker(liveNodes, this::send, chance);
         hits = new AtomicLong(chance);
+        largeArguments = new LargeArguments(settings.indexBytes() / 2);
     }
 
     public TaskKeys newKeys(LoadedProgram program) {
-        return new TaskKeys(settings.build(), program);
+        return new TaskKeys(settings.build(), program, largeArguments);
     }
 
     /** Says where to file a task that an object of {@code program} has started. */
@@ -59,6 +61,10 @@ public final class TaskCache {
                 Hashing.prefixOf(key.sha256),
                 program.code().of(function).brief(),
                 program.isWired(caller) ? program.nameOf(caller).hashCode() : Long.hashCode(caller));
+    }
+
+    public boolean remembers() {
+        return settings.remembers();
     }
 
     public boolean isWorthRemembering(long costNs, int argumentWords, int replyWords) {

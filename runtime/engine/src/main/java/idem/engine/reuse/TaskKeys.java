@@ -32,11 +32,13 @@ public final class TaskKeys {
     }
 
     private final LoadedProgram program;
+    private final LargeArguments large;
     private final byte[] build;
     private final Map<String, byte[]> files = new HashMap<>();
     private final Hashing hashing = new Hashing();
 
-    public TaskKeys(String build, LoadedProgram program) {
+    TaskKeys(String build, LoadedProgram program, LargeArguments large) {
+        this.large = large;
         this.program = program;
         this.build = hashing.add(build).finish();
     }
@@ -51,11 +53,21 @@ public final class TaskKeys {
         }
         hashing.add(build);
         hashing.add(code.get().sha256());
-        hashing.add(argument);
+        addArgument(argument);
         for (String file : contents.get().files()) {
             hashing.add(files.computeIfAbsent(file, this::hashOfFile));
         }
         return new Key(hashing.finish());
+    }
+
+    /** Says whether an argument is so large that its key is worth keeping, once it is made. */
+    public static boolean isLarge(int argumentWords) {
+        return LargeArguments.isLarge(argumentWords);
+    }
+
+    /** Says whether a large argument's key would cost less than copying the argument does. */
+    public boolean isCheap(int[] argument) {
+        return large.isFamiliar(argument);
     }
 
     /** Binds a reply to its key. */
@@ -66,6 +78,15 @@ public final class TaskKeys {
     /** Says whether a reply was sealed with this very key, and is unchanged. */
     public boolean opens(Key key, SealedReply reply) {
         return reply.isSealedWith(key.sha256, hashing);
+    }
+
+    /** No argument is empty, so a large one's hash can't pass for a small one's words. */
+    private void addArgument(int[] argument) {
+        if (isLarge(argument.length)) {
+            hashing.add(new int[0]).add(large.hashOf(argument));
+        } else {
+            hashing.add(argument);
+        }
     }
 
     private byte[] hashOfFile(String name) {

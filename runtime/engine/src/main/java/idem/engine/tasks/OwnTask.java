@@ -113,6 +113,7 @@ public final class OwnTask extends Task implements Cell.Producer, Cell.Lazy {
     @Override
     void begun() {
         if (argumentWords > MOST_WORDS_KEPT && saved == null && !queue.costs.areLendable()) {
+            queue.losesArgument(this);
             super.begun();
         }
     }

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,8 @@ public final class Recall {
 
     /** Hashing so many takes the shard a few milliseconds. */
     private static final long ENOUGH_WORDS_PER_LOOKUP = 1 << 20;
+
+    private static final int WORDS_COMPARED_PER_WORD_HASHED = 8;
 
     private record Held(OwnTask task, TaskKeys.Key key, Query query) {}
 
@@ -48,6 +51,12 @@ public final class Recall {
 
     /** What the cache has said of each function in this turn. */
     private final Map<Class<?>, Boolean> isWorthAsking = new HashMap<>();
+
+    /** The keys of unfinished tasks with large arguments, which take long to make, and may outlast those. */
+    private final IdentityHashMap<OwnTask, Held> largeKeys = new IdentityHashMap<>();
+
+    /** Whether the latest task with a large argument took long enough to pay for hashing all of that. */
+    private boolean doLargeTasksPay = true;
 
     private List<Held> asked = List.of();
     private long computed;
@@ -100,9 +109,10 @@ public final class Recall {
         }
     }
 
-    /** Takes a reply that was computed in this run, while its task still has its argument. */
+    /** Takes a reply that was computed in this run, before its task lets go of its argument. */
     void computed(OwnTask task, int[] reply, long costNs, boolean hasLogged) {
         computed++;
+        Held large = TaskKeys.isLarge(task.argumentWords) ? takeLargeKey(task, costNs) : null;
         int[] remembered = expected.isEmpty() ? null : expected.remove(task);
         if (remembered != null) {
             if (!Arrays.equals(remembered, reply)) {
@@ -110,14 +120,42 @@ public final class Recall {
                         + LoadedProgram.shortName(task.function.getName()) + ", which returned another value than in"
                         + " the run that is being reused" + RunState.EITHER_IS_WRONG);
             }
-        } else if (cache.isWorthRemembering(costNs, task.argumentWords, reply.length)
-                && !hasLogged
-                && reply[0] != Values.FAILURE) {
-            Held keyed = keyed(task);
-            if (keyed != null) {
+        } else if (!hasLogged && reply[0] != Values.FAILURE) {
+            // A key that has been made costs nothing more.
+            Held keyed = large != null || !cache.isWorthRemembering(costNs, task.argumentWords, reply.length)
+                    ? large
+                    : keyed(task);
+            if (keyed != null && cache.isWorthRemembering(costNs, 0, reply.length)) {
                 cache.remember(keyed.query, keys.seal(keyed.key, reply, costNs));
             }
         }
+    }
+
+    /** Makes a large argument's key while the task still has that argument, unless it is unlikely to pay. */
+    void noteArgument(OwnTask task) {
+        int[] argument = task.argument;
+        if (argument != null
+                && TaskKeys.isLarge(argument.length)
+                && cache.remembers()
+                && !largeKeys.containsKey(task)
+                && (keys.isCheap(argument) || doLargeTasksPay)) {
+            Optional.ofNullable(keyed(task)).ifPresent(keyed -> largeKeys.put(task, keyed));
+        }
+    }
+
+    private @Nullable Held takeLargeKey(OwnTask task, long costNs) {
+        doLargeTasksPay = cache.isWorthRemembering(costNs, task.argumentWords, 0);
+        if (cache.isWorthRemembering(costNs, task.argumentWords / WORDS_COMPARED_PER_WORD_HASHED, 0)) {
+            noteArgument(task);
+        }
+        return largeKeys.remove(task);
+    }
+
+    private void release(Held held) {
+        if (TaskKeys.isLarge(held.task.argumentWords)) {
+            largeKeys.put(held.task, held);
+        }
+        queue.release(held.task);
     }
 
     private @Nullable Held keyed(OwnTask task) {
@@ -154,7 +192,7 @@ public final class Recall {
             Held held = batch.get(offer.place());
             if (!found.get(offer.place()) && keys.opens(held.key, offer.reply())) {
                 found.set(offer.place());
-                use(held.task, offer.reply());
+                use(held, offer.reply());
             }
         }
         for (int place = found.nextClearBit(0); place < batch.size(); place = found.nextClearBit(place + 1)) {
@@ -163,18 +201,18 @@ public final class Recall {
                 toAskAgain.add(held);
             } else {
                 cache.missed(held.query);
-                queue.release(held.task);
+                release(held);
             }
         }
         queue.press();
     }
 
-    private void use(OwnTask task, SealedReply hit) {
+    private void use(Held held, SealedReply hit) {
         if (cache.accepts(hit)) {
-            queue.settle(task, hit.words());
+            queue.settle(held.task, hit.words());
         } else {
-            expected.put(task, hit.words());
-            queue.release(task);
+            expected.put(held.task, hit.words());
+            release(held);
         }
     }
 }

@@ -317,6 +317,13 @@ public final class TaskQueue extends TaskSource {
         }
     }
 
+    /** Hears that a task which is half done is about to let go of its argument. */
+    void losesArgument(OwnTask task) {
+        if (recall != null) {
+            recall.noteArgument(task);
+        }
+    }
+
     /** Lets a task that was held run. */
     void release(OwnTask task) {
         task.isHeld = false;

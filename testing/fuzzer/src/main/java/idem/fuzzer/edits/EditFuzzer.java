@@ -88,8 +88,8 @@ public final class EditFuzzer implements Callable<Integer> {
             failed += fuzz(seed) ? 0 : 1;
         }
         coverage.counts().forEach((what, count) -> out.printf("%,12d  %s%n", count, what));
-        out.println(coverage.of(REUSES) + " reuses of " + (seed - firstSeed) + " programs, of which " + failed
-                + " failed");
+        out.println(
+                coverage.of(REUSES) + " reuses of " + (seed - firstSeed) + " programs, of which " + failed + " failed");
         return failed == 0 ? 0 : 1;
     }
 
@@ -106,8 +106,8 @@ public final class EditFuzzer implements Callable<Integer> {
                 if (!problems.isEmpty()) {
                     out.println("FAILED: scripts/fuzz-reuse --seed " + seed + " --programs 1");
                     walk.forEach(at -> out.println("    version " + at + ": " + versions.get(at).model.edits));
-                    problems.forEach(
-                            text -> out.println("    " + text.substring(0, Math.min(text.length(), LINE_CHARS))));
+                    problems.forEach(text ->
+                            out.println("    " + text.substring(0, Math.min(text.length(), LINE_CHARS))));
                     return false;
                 } else if (walk.size() > REUSES_PER_LINE) {
                     break;
@@ -134,7 +134,9 @@ public final class EditFuzzer implements Callable<Integer> {
         List<Version> versions = new ArrayList<>();
         for (int at = 0; at < VERSIONS; at++) {
             int parent = at == 0 || !dice.oneIn(4) ? at - 1 : dice.between(0, at - 1);
-            Model model = at == 0 ? new Model(seed, List.of()) : versions.get(parent).model.edited(dice);
+            Model model = at == 0
+                    ? new Model(seed, List.of())
+                    : versions.get(parent).model.edited(dice);
             if (keep != null) {
                 write(model, keep.resolve(seed + "-" + at));
             }

@@ -1,5 +1,6 @@
 package idem.fuzzer.edits;
 
+import java.util.ArrayList;
 import idem.testkit.simulation.Dice;
 import java.util.List;
 
@@ -10,6 +11,7 @@ import java.util.List;
 final class Genes {
     private final Dice dice;
     private final List<Integer> edited;
+    private final List<Integer> optional = new ArrayList<>();
     private int count;
 
     /** Takes the number of a choice for each time that it was edited. */
@@ -18,13 +20,14 @@ final class Genes {
         this.edited = edited;
     }
 
-    int count() {
-        return count;
+    /** Picks a choice to edit. Half of the time that is a text which comes and goes, since those are few, and the likeliest to be overlooked. */
+    int pick(Dice chance) {
+        return optional.isEmpty() || chance.oneIn(2) ? chance.between(0, count - 1) : chance.pick(optional);
     }
 
     /** Returns a number of three digits. */
     long number() {
-        return 100 + below(900);
+        return 100L + below(900);
     }
 
     int below(int bound) {
@@ -37,6 +40,7 @@ final class Genes {
 
     /** Returns the text, or nothing. */
     String maybe(String text) {
+        optional.add(count);
         return oneIn(2) ? text : "";
     }
 

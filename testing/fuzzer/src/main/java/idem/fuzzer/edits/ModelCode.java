@@ -61,24 +61,24 @@ final class ModelCode {
                 interface Zoned { boolean NOTED = Tables.ORDER.add("zoned"); %s }
                 class Auto implements Zoned { static { Tables.ORDER.add("a"); } static void touch() { String.valueOf(NOTED); } }
                 """.formatted(
-                                perils(),
-                                genes.number(),
-                                genes.number(),
-                                genes.number(),
-                                genes.number(),
-                                genes.maybe("long tax(long x) { return x - 5; }"),
-                                genes.maybe("public long fee(long x) { return x ^ 9; }"),
-                                genes.maybe("implements Fee"),
-                                genes.oneIn(2) ? "Runtime" : "IllegalState",
-                                genes.number(),
-                                genes.oneIn(2) ? "long from, long to" : "long to, long from",
-                                genes.number(),
-                                genes.number(),
-                                genes.number(),
-                                genes.number(),
-                                genes.number(),
-                                genes.maybe("extends Zulu"),
-                                genes.maybe("default void unused() {}"));
+                        perils(),
+                        genes.number(),
+                        genes.number(),
+                        genes.number(),
+                        genes.number(),
+                        genes.maybe("long tax(long x) { return x - 5; }"),
+                        genes.maybe("public long fee(long x) { return x ^ 9; }"),
+                        genes.maybe("implements Fee"),
+                        genes.oneIn(2) ? "Runtime" : "IllegalState",
+                        genes.number(),
+                        genes.oneIn(2) ? "long from, long to" : "long to, long from",
+                        genes.number(),
+                        genes.number(),
+                        genes.number(),
+                        genes.number(),
+                        genes.number(),
+                        genes.maybe("extends Zulu"),
+                        genes.maybe("default void unused() {}"));
     }
 
     private String perils() {
@@ -115,12 +115,13 @@ final class ModelCode {
                 static Long task%d(List<Object> parts) {
                     Job job = (Job) parts.get(0);
                     long x = ((Shape) parts.get(1)).area(job.x()) + job.peril().load(job.peril().factor);
+                    x += job.table()[(int) (%d * 13_001L %% job.table().length)];
                     if (job.file() != null) x += Main.read(job.file());
                     %s %s
                     return %s;
                 }
                 """.formatted(
-                        kind,
+                        kind, kind,
                         genes.oneIn(8) ? "if ((x & 3) == 0) System.out.println(x);" : "",
                         genes.oneIn(12) ? "if ((x & 3) == 1) throw new IllegalArgumentException(\"\" + x);" : "",
                         expression(FUNCTIONS, 2));
@@ -145,7 +146,8 @@ final class ModelCode {
                 + each(KINDS, kind -> "case %d -> %s;\n".formatted(kind, expression(FUNCTIONS, 1)))
                 + "default -> x; }; }\n"
                 + List.of("source", "oracle", "index", "report").stream()
-                        .map(name -> "static long %s(long x) { return %s; }\n".formatted(name, expression(FUNCTIONS, 1)))
+                        .map(name ->
+                                "static long %s(long x) { return %s; }\n".formatted(name, expression(FUNCTIONS, 1)))
                         .collect(Collectors.joining())
                 + "}\n";
     }
@@ -157,10 +159,10 @@ final class ModelCode {
         } else if (callable > 0 && dice.oneIn(4)) {
             return "Lib" + dice.between(0, callable - 1) + ".f(x)";
         }
-        return switch (dice.between(0, 17)) {
+        return switch (dice.between(0, 19)) {
             case 0 -> "(x + Tables.INLINED)";
             case 1 -> "(x * Tables.SCALE[0] + Tables.SCALE[1])";
-            case 2 -> "(x + Tables.ORDER.hashCode())";
+            case 2, 15, 16 -> "(x + Tables.ORDER.hashCode())";
             case 3 -> "Tables.LATER.applyAsLong(x)";
             case 4 -> "((Plain) new Special()).tax(x)";
             case 5 -> "((Fee) new Special()).fee(x)";

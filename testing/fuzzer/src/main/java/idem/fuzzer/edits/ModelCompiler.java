@@ -32,7 +32,8 @@ final class ModelCompiler {
         };
         var errors = new StringWriter();
         List<JavaFileObject> sources = List.of(SimpleJavaFileObject.forSource(URI.create("Main.java"), source));
-        if (!javac.getTask(errors, inMemory, null, List.of("-proc:none"), null, sources).call()) {
+        if (!javac.getTask(errors, inMemory, null, List.of("-proc:none"), null, sources)
+                .call()) {
             throw new IllegalStateException("the fuzzer wrote a model that does not compile: " + errors);
         }
         return new Originals("model.Main", classFiles, List.of());

@@ -11,7 +11,7 @@ final class ModelInput {
     /** What a node may do, by the letters that the model's source knows. One that is rare keeps most models from having it at all. */
     private static final String HABITS = "tTfFpsohidnw";
 
-    private static final String RARE_HABITS = "cl";
+    private static final String RARE_HABITS = "clL";
 
     private ModelInput() {}
 
@@ -30,8 +30,7 @@ final class ModelInput {
                 "rows.csv", rows.toString(),
                 "data0.csv", "rate\n1." + genes.number() + "\n",
                 "data1.csv", "rate\n2." + genes.number() + "5\n",
-                "csv-settings.csv",
-                        "key,value\ncsv.decimal_mark:data0," + (genes.oneIn(2) ? "point" : "comma") + "\n");
+                "csv-settings.csv", "key,value\ncsv.decimal_mark:data0," + (genes.oneIn(2) ? "point" : "comma") + "\n");
     }
 
     /** @param terms are edited apart from the graph, since they are edited most */
@@ -49,8 +48,8 @@ final class ModelInput {
             habits.chars().filter(_ -> dice.oneIn(3)).forEach(habit -> its.append((char) habit));
             String another = String.valueOf(habits.charAt(dice.between(0, habits.length() - 1)));
             its.append(graph.maybe(another));
-            String row = "n" + node + "," + graph.below(ModelCode.KINDS) + "," + terms.number() + ","
-                    + terms.number() + "," + its + "," + senders;
+            String row = "n" + node + "," + graph.below(ModelCode.KINDS) + "," + terms.number() + "," + terms.number()
+                    + "," + its + "," + senders;
             boolean isMoved = graph.oneIn(12);
             if (!graph.oneIn(6)) {
                 rows.add(row);

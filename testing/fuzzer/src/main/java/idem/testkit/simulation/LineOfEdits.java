@@ -28,7 +28,7 @@ public final class LineOfEdits {
             troubles.add("reuses on a new build");
         }
         if (!isFirst) {
-            // A recheck would end the run at a stale answer, but it would also hide most of them from the comparison.
+            // Most runs recheck nothing, so that a stale answer reaches their results.
             caches = caches.next(build == 0 ? "a build" : "build " + build, dice.oneIn(6) ? RECHECK_GAP : 0);
             if (dice.oneIn(4)) {
                 caches = caches.spoilSome();

@@ -33,7 +33,10 @@ class EditFuzzerTest {
             Model edited = model.edited(dice);
             List<String> lines = model.source.lines().toList();
 
-            assertThat(edited.source.lines().filter(line -> !lines.contains(line)).count()
+            assertThat(edited.source
+                                    .lines()
+                                    .filter(line -> !lines.contains(line))
+                                    .count()
                             + edited.input.entrySet().stream()
                                     .filter(file -> !model.input.entrySet().contains(file))
                                     .count())
