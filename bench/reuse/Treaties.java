@@ -20,12 +20,13 @@ import java.util.SplittableRandom;
 public final class Treaties implements Program {
     private static final int EVENTS = 25_000;
     private static final int YEARS = 250_000;
+    private static final double EXPOSURE = 1e9;
 
     record Loss(int programme, int event, double mean) {}
 
     record Contract(int programme, double attachment, double limit) {}
 
-    record Occurrences(long[] years, long[] events) {}
+    record Occurrences(int[] years, int[] events) {}
 
     @Override
     public void wire(Wiring wiring) {
@@ -33,38 +34,66 @@ public final class Treaties implements Program {
         Pipeline data = Pipeline.of(wiring);
         Deferred<Occurrences> occurrences = data.broadcast(() -> {
             Table rows = Table.open(file);
-            return new Occurrences(rows.longIntegers("year"), rows.longIntegers("event"));
+            return new Occurrences(ints(rows, "year"), ints(rows, "event"));
         });
-        Deferred<long[]> years = data.read("losses.parquet", Loss.class)
+        Deferred<long[]> paid = data.read("losses.parquet", Loss.class)
                 .coGroup(data.read("contracts.parquet", Contract.class), Loss::programme, Contract::programme)
                 .map(programme -> simulate(programme, occurrences.get()))
-                .reduce(new long[YEARS], Treaties::add);
-        data.publish(out -> out.publish("tail.txt", report(years.get())), "tail.txt");
+                .reduce(new long[0], Treaties::add);
+        data.publish(out -> out.publish("tail.txt", report(paid.get(), occurrences.get())), "tail.txt");
     }
 
+    private static int[] ints(Table rows, String column) {
+        return Arrays.stream(rows.longIntegers(column)).mapToInt(Math::toIntExact).toArray();
+    }
+
+    /** Returns what the programme's contracts pay for each occurrence. Its loss from one has a beta distribution. */
     private static long[] simulate(CoGroup<Integer, Loss, Contract> programme, Occurrences occurrences) {
         double[] means = new double[EVENTS];
         programme.left().forEach(loss -> means[loss.event] = loss.mean);
         var random = new SplittableRandom(programme.key());
-        long[] paid = new long[YEARS];
-        for (int at = 0; at < occurrences.events.length; at++) {
-            double mean = means[(int) occurrences.events[at]];
+        long[] paid = new long[occurrences.events.length];
+        for (int at = 0; at < paid.length; at++) {
+            double mean = means[occurrences.events[at]];
             if (mean > 0) {
-                double loss = mean * Math.exp(random.nextGaussian() / 2) * Math.pow(random.nextDouble(), -0.2);
+                double lost = gamma(random, 2);
+                double loss = EXPOSURE * lost / (lost + gamma(random, Math.max(1, 2 * EXPOSURE / mean - 2)));
                 for (Contract contract : programme.right()) {
-                    paid[(int) occurrences.years[at]] += (long) Math.clamp(loss - contract.attachment, 0, contract.limit);
+                    paid[at] += (long) Math.clamp(loss - contract.attachment, 0, contract.limit);
                 }
             }
         }
         return paid;
     }
 
+    /** Marsaglia and Tsang's method, for a shape of at least 1. */
+    private static double gamma(SplittableRandom random, double shape) {
+        double scale = shape - 1.0 / 3;
+        while (true) {
+            double normal = random.nextGaussian();
+            double root = 1 + normal / Math.sqrt(9 * scale);
+            double cube = root * root * root;
+            if (root > 0 && Math.log(random.nextDouble()) < normal * normal / 2 + scale * (1 - cube + Math.log(cube))) {
+                return scale * cube;
+            }
+        }
+    }
+
     private static long[] add(long[] sum, long[] more) {
-        Arrays.setAll(sum, year -> sum[year] + more[year]);
+        if (sum.length == 0) {
+            return more.clone();
+        }
+        for (int at = 0; at < sum.length; at++) {
+            sum[at] += more[at];
+        }
         return sum;
     }
 
-    private static String report(long[] years) {
+    private static String report(long[] paid, Occurrences occurrences) {
+        long[] years = new long[YEARS];
+        for (int at = 0; at < paid.length; at++) {
+            years[occurrences.years[at]] += paid[at];
+        }
         Arrays.sort(years);
         return "1-in-200: " + years[YEARS - YEARS / 200] + "\n";
     }

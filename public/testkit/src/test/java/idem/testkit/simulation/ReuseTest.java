@@ -77,6 +77,12 @@ class ReuseTest {
                 throw new IllegalArgumentException("deal " + deal.number);
             }
             long[] price = new long[deal.terms == 'm' ? 40_000 : 1];
+            if (deal.terms == 'h') {
+                price = new long[1_200_001];
+                for (int at = 0; at < price.length; at += 2) {
+                    price[at] = -at;
+                }
+            }
             price[0] = deal.number + deal.rates.read(0, 1)[0];
             for (int step = 0; step < 200; step++) {
                 price[0] = price[0] * 31 + deal.terms;
@@ -135,7 +141,8 @@ class ReuseTest {
 
         @Override
         public void add(Future<long[]> price) {
-            sum = 7 * sum + Desks.valueOf(price)[0];
+            long[] value = Desks.valueOf(price);
+            sum = 7 * sum + value[0] + value[value.length - 1];
             if (++count == DEALS) {
                 results.publish(name, Long.toString(sum));
             }
@@ -181,6 +188,17 @@ class ReuseTest {
         assertThat(calmly(tabled("abed"), 1, 1, caches.next()))
                 .containsEntry(Tally.REUSED, 3L)
                 .containsEntry(Tally.COMPUTED, 1L);
+    }
+
+    @Test
+    void aReplyOfSeveralPiecesIsReusedUnlessOneIsLost() {
+        Subject subject = desks("h");
+        var caches = new Caches(1);
+        calmly(subject, 2, 3, caches);
+        assertThat(calmly(subject, 2, 3, caches.next())).containsEntry(Tally.COMPUTED, 0L);
+
+        Caches cut = caches.next().change(file -> file.length > 1 << 22 ? file : new byte[0]);
+        assertThat(calmly(subject, 2, 3, cut).get(Tally.COMPUTED)).isPositive();
     }
 
     @Test
@@ -275,7 +293,8 @@ class ReuseTest {
     }
 
     private static Subject tabled(String terms) {
-        return new Subject(() -> Verifier.check(ProgramSource.ofClass(Tabled.class), MemoryInput.ofText(Map.of("terms", terms))));
+        return new Subject(
+                () -> Verifier.check(ProgramSource.ofClass(Tabled.class), MemoryInput.ofText(Map.of("terms", terms))));
     }
 
     private static Subject desks(String firstTerms) {

@@ -40,6 +40,7 @@ final class LargeArguments {
     }
 
     /** Says whether an argument seems to be mostly like an earlier one. If not, it is kept for the later ones. */
+    @SuppressWarnings("ReferenceEquality") // An argument that is its own sample is like no other.
     boolean isFamiliar(int[] argument) {
         return sampleFor(argument).words != argument;
     }

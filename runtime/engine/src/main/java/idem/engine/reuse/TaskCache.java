@@ -69,14 +69,16 @@ public final class TaskCache {
 
     public boolean isWorthRemembering(long costNs, int argumentWords, int replyWords) {
         long words = (long) WORDS_PER_LEAST_TASK + argumentWords + replyWords;
-        return costNs >= settings.leastTaskNs() * words / WORDS_PER_LEAST_TASK
-                && replyWords <= SealedReply.MOST_WORDS
-                && settings.remembers();
+        return costNs >= settings.leastTaskNs() * words / WORDS_PER_LEAST_TASK && settings.remembers();
     }
 
-    public void remember(Query task, SealedReply reply) {
+    /** Stores the {@link ReplyPieces} of a task's reply. */
+    public void remember(Query task, TaskKeys.Key key, List<int[]> pieces, long costNs, TaskKeys keys) {
         tally.remembered.increment();
-        recorder.add(task, reply);
+        for (int piece = 0; piece < pieces.size(); piece++) {
+            TaskKeys.Key its = keys.ofPiece(key, piece);
+            recorder.add(task.withKey(its), keys.seal(its, pieces.get(piece), costNs));
+        }
     }
 
     public boolean reuses() {

@@ -70,6 +70,13 @@ public final class TaskKeys {
         return large.isFamiliar(argument);
     }
 
+    /** Returns the key of one of the {@link ReplyPieces} of a task's reply. The first has the task's own. */
+    public Key ofPiece(Key task, int piece) {
+        return piece == 0
+                ? task
+                : new Key(hashing.add(task.sha256).add(new int[] {piece}).finish());
+    }
+
     /** Binds a reply to its key. */
     public SealedReply seal(Key key, int[] reply, long costNs) {
         return SealedReply.of(key.sha256, reply, costNs, hashing);

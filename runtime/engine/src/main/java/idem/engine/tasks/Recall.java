@@ -4,6 +4,7 @@ import idem.engine.calls.Values;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.reuse.Lookup;
 import idem.engine.reuse.Query;
+import idem.engine.reuse.ReplyPieces;
 import idem.engine.reuse.SealedReply;
 import idem.engine.reuse.TaskCache;
 import idem.engine.reuse.TaskKeys;
@@ -31,9 +32,16 @@ public final class Recall {
     /** Hashing so many takes the shard a few milliseconds. */
     private static final long ENOUGH_WORDS_PER_LOOKUP = 1 << 20;
 
-    private static final int WORDS_COMPARED_PER_WORD_HASHED = 8;
+    private static final int WORDS_READ_PER_WORD_HASHED = 8;
 
     private record Held(OwnTask task, TaskKeys.Key key, Query query) {}
+
+    /** A held task that is being asked for, with the key of the next piece of its reply. */
+    private record Sought(Held held, TaskKeys.Key key, ReplyPieces pieces) {
+        Query query() {
+            return held.query.withKey(key);
+        }
+    }
 
     private final TaskQueue queue;
     private final TaskCache cache;
@@ -43,8 +51,8 @@ public final class Recall {
     private final Consumer<String> failure;
     private final ArrayDeque<OwnTask> unasked = new ArrayDeque<>();
 
-    /** Those for which an answer had no room. */
-    private final ArrayDeque<Held> toAskAgain = new ArrayDeque<>();
+    /** Those for which an answer had no room, or whose replies have more pieces. */
+    private final ArrayDeque<Sought> toAskAgain = new ArrayDeque<>();
 
     /** The remembered replies of the tasks that are being computed all the same. */
     private final IdentityHashMap<OwnTask, int[]> expected = new IdentityHashMap<>();
@@ -58,7 +66,7 @@ public final class Recall {
     /** Whether the latest task with a large argument took long enough to pay for hashing all of that. */
     private boolean doLargeTasksPay = true;
 
-    private List<Held> asked = List.of();
+    private List<Sought> asked = List.of();
     private long computed;
 
     /**
@@ -92,8 +100,8 @@ public final class Recall {
     }
 
     void forEachHeld(Consumer<OwnTask> action) {
-        asked.forEach(held -> action.accept(held.task));
-        toAskAgain.forEach(held -> action.accept(held.task));
+        asked.forEach(sought -> action.accept(sought.held.task));
+        toAskAgain.forEach(sought -> action.accept(sought.held.task));
         unasked.forEach(action);
     }
 
@@ -121,12 +129,24 @@ public final class Recall {
                         + " the run that is being reused" + RunState.EITHER_IS_WRONG);
             }
         } else if (!hasLogged && reply[0] != Values.FAILURE) {
-            // A key that has been made costs nothing more.
-            Held keyed = large != null || !cache.isWorthRemembering(costNs, task.argumentWords, reply.length)
-                    ? large
-                    : keyed(task);
-            if (keyed != null && cache.isWorthRemembering(costNs, 0, reply.length)) {
-                cache.remember(keyed.query, keys.seal(keyed.key, reply, costNs));
+            remember(task, large, reply, costNs);
+        }
+    }
+
+    /** A key that has been made costs nothing more. */
+    private void remember(OwnTask task, @Nullable Held made, int[] reply, long costNs) {
+        int argumentWords = made == null ? task.argumentWords : 0;
+        int leastReplyWords =
+                ReplyPieces.isPacked(reply.length) ? reply.length / WORDS_READ_PER_WORD_HASHED : reply.length;
+        if (reply.length > ReplyPieces.MOST_REPLY_WORDS
+                || !cache.isWorthRemembering(costNs, argumentWords, leastReplyWords)) {
+            return;
+        }
+        int replyWords = ReplyPieces.wordsOf(reply);
+        if (cache.isWorthRemembering(costNs, argumentWords, replyWords)) {
+            Held keyed = made == null ? keyed(task) : made;
+            if (keyed != null) {
+                cache.remember(keyed.query, keyed.key, ReplyPieces.cut(reply, replyWords), costNs, keys);
             }
         }
     }
@@ -145,7 +165,7 @@ public final class Recall {
 
     private @Nullable Held takeLargeKey(OwnTask task, long costNs) {
         doLargeTasksPay = cache.isWorthRemembering(costNs, task.argumentWords, 0);
-        if (cache.isWorthRemembering(costNs, task.argumentWords / WORDS_COMPARED_PER_WORD_HASHED, 0)) {
+        if (cache.isWorthRemembering(costNs, task.argumentWords / WORDS_READ_PER_WORD_HASHED, 0)) {
             noteArgument(task);
         }
         return largeKeys.remove(task);
@@ -164,7 +184,7 @@ public final class Recall {
     }
 
     private void ask() {
-        List<Held> batch = new ArrayList<>(toAskAgain);
+        List<Sought> batch = new ArrayList<>(toAskAgain);
         toAskAgain.clear();
         for (long words = 0;
                 batch.size() < MOST_TASKS_PER_LOOKUP && words < ENOUGH_WORDS_PER_LOOKUP && !unasked.isEmpty(); ) {
@@ -173,45 +193,49 @@ public final class Recall {
             if (keyed == null) {
                 queue.release(task);
             } else {
-                batch.add(keyed);
+                batch.add(new Sought(keyed, keyed.key, new ReplyPieces()));
                 words += task.argumentWords;
             }
         }
         asked = batch;
         if (!batch.isEmpty()) {
-            var _ = cache.find(batch.stream().map(Held::query).toList())
+            var _ = cache.find(batch.stream().map(Sought::query).toList())
                     .thenAccept(lookup -> shard.execute(() -> take(lookup)));
         }
     }
 
     private void take(Lookup lookup) {
-        List<Held> batch = asked;
+        List<Sought> batch = asked;
         asked = List.of();
         var found = new BitSet();
         for (Lookup.Offer offer : lookup.offers()) {
-            Held held = batch.get(offer.place());
-            if (!found.get(offer.place()) && keys.opens(held.key, offer.reply())) {
+            Sought sought = batch.get(offer.place());
+            if (!found.get(offer.place()) && keys.opens(sought.key, offer.reply())) {
                 found.set(offer.place());
-                use(held, offer.reply());
+                use(sought, offer.reply());
             }
         }
         for (int place = found.nextClearBit(0); place < batch.size(); place = found.nextClearBit(place + 1)) {
-            Held held = batch.get(place);
+            Sought sought = batch.get(place);
             if (lookup.isUnexamined(place)) {
-                toAskAgain.add(held);
+                toAskAgain.add(sought);
             } else {
-                cache.missed(held.query);
-                release(held);
+                cache.missed(sought.held.query);
+                release(sought.held);
             }
         }
         queue.press();
     }
 
-    private void use(Held held, SealedReply hit) {
-        if (cache.accepts(hit)) {
-            queue.settle(held.task, hit.words());
+    private void use(Sought sought, SealedReply hit) {
+        Held held = sought.held;
+        ReplyPieces pieces = sought.pieces;
+        if (!pieces.add(hit.words())) {
+            toAskAgain.add(new Sought(held, keys.ofPiece(held.key, pieces.count()), pieces));
+        } else if (cache.accepts(hit)) {
+            queue.settle(held.task, pieces.reply());
         } else {
-            expected.put(held.task, hit.words());
+            expected.put(held.task, pieces.reply());
             release(held);
         }
     }

@@ -1,7 +1,7 @@
 package idem.fuzzer.edits;
 
-import java.util.ArrayList;
 import idem.testkit.simulation.Dice;
+import java.util.ArrayList;
 import java.util.List;
 
 /**

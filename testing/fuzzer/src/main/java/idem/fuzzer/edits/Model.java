@@ -51,7 +51,7 @@ final class Model {
 
     Model edited(Dice dice) {
         Part part = dice.pick(PARTS_TO_EDIT);
-var edit = new Edit(part, Objects.requireNonNull(genes.get(part)).pick(dice));
+        var edit = new Edit(part, Objects.requireNonNull(genes.get(part)).pick(dice));
         return new Model(seed, Stream.concat(edits.stream(), Stream.of(edit)).toList());
     }
 

@@ -121,7 +121,8 @@ final class ModelCode {
                     return %s;
                 }
                 """.formatted(
-                        kind, kind,
+                        kind,
+                        kind,
                         genes.oneIn(8) ? "if ((x & 3) == 0) System.out.println(x);" : "",
                         genes.oneIn(12) ? "if ((x & 3) == 1) throw new IllegalArgumentException(\"\" + x);" : "",
                         expression(FUNCTIONS, 2));
