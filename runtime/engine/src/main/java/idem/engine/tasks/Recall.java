@@ -4,6 +4,7 @@ import idem.engine.calls.Values;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.reuse.Lookup;
 import idem.engine.reuse.Query;
+import idem.engine.reuse.ReplyPieces;
 import idem.engine.reuse.SealedReply;
 import idem.engine.reuse.TaskCache;
 import idem.engine.reuse.TaskKeys;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +32,16 @@ public final class Recall {
     /** Hashing so many takes the shard a few milliseconds. */
     private static final long ENOUGH_WORDS_PER_LOOKUP = 1 << 20;
 
+    private static final int WORDS_READ_PER_WORD_HASHED = 8;
+
     private record Held(OwnTask task, TaskKeys.Key key, Query query) {}
+
+    /** A held task that is being asked for, with the key of the next piece of its reply. */
+    private record Sought(Held held, TaskKeys.Key key, ReplyPieces pieces) {
+        Query query() {
+            return held.query.withKey(key);
+        }
+    }
 
     private final TaskQueue queue;
     private final TaskCache cache;
@@ -40,8 +51,8 @@ public final class Recall {
     private final Consumer<String> failure;
     private final ArrayDeque<OwnTask> unasked = new ArrayDeque<>();
 
-    /** Those for which an answer had no room. */
-    private final ArrayDeque<Held> toAskAgain = new ArrayDeque<>();
+    /** Those for which an answer had no room, or whose replies have more pieces. */
+    private final ArrayDeque<Sought> toAskAgain = new ArrayDeque<>();
 
     /** The remembered replies of the tasks that are being computed all the same. */
     private final IdentityHashMap<OwnTask, int[]> expected = new IdentityHashMap<>();
@@ -49,7 +60,13 @@ public final class Recall {
     /** What the cache has said of each function in this turn. */
     private final Map<Class<?>, Boolean> isWorthAsking = new HashMap<>();
 
-    private List<Held> asked = List.of();
+    /** The keys of unfinished tasks with large arguments, which take long to make, and may outlast those. */
+    private final IdentityHashMap<OwnTask, Held> largeKeys = new IdentityHashMap<>();
+
+    /** Whether the latest task with a large argument took long enough to pay for hashing all of that. */
+    private boolean doLargeTasksPay = true;
+
+    private List<Sought> asked = List.of();
     private long computed;
 
     /**
@@ -83,8 +100,8 @@ public final class Recall {
     }
 
     void forEachHeld(Consumer<OwnTask> action) {
-        asked.forEach(held -> action.accept(held.task));
-        toAskAgain.forEach(held -> action.accept(held.task));
+        asked.forEach(sought -> action.accept(sought.held.task));
+        toAskAgain.forEach(sought -> action.accept(sought.held.task));
         unasked.forEach(action);
     }
 
@@ -100,9 +117,10 @@ public final class Recall {
         }
     }
 
-    /** Takes a reply that was computed in this run, while its task still has its argument. */
+    /** Takes a reply that was computed in this run, before its task lets go of its argument. */
     void computed(OwnTask task, int[] reply, long costNs, boolean hasLogged) {
         computed++;
+        Held large = TaskKeys.isLarge(task.argumentWords) ? takeLargeKey(task, costNs) : null;
         int[] remembered = expected.isEmpty() ? null : expected.remove(task);
         if (remembered != null) {
             if (!Arrays.equals(remembered, reply)) {
@@ -110,14 +128,54 @@ public final class Recall {
                         + LoadedProgram.shortName(task.function.getName()) + ", which returned another value than in"
                         + " the run that is being reused" + RunState.EITHER_IS_WRONG);
             }
-        } else if (cache.isWorthRemembering(costNs, task.argumentWords, reply.length)
-                && !hasLogged
-                && reply[0] != Values.FAILURE) {
-            Held keyed = keyed(task);
+        } else if (!hasLogged && reply[0] != Values.FAILURE) {
+            remember(task, large, reply, costNs);
+        }
+    }
+
+    /** A key that has been made costs nothing more. */
+    private void remember(OwnTask task, @Nullable Held made, int[] reply, long costNs) {
+        int argumentWords = made == null ? task.argumentWords : 0;
+        int leastReplyWords =
+                ReplyPieces.isPacked(reply.length) ? reply.length / WORDS_READ_PER_WORD_HASHED : reply.length;
+        if (reply.length > ReplyPieces.MOST_REPLY_WORDS
+                || !cache.isWorthRemembering(costNs, argumentWords, leastReplyWords)) {
+            return;
+        }
+        int replyWords = ReplyPieces.wordsOf(reply);
+        if (cache.isWorthRemembering(costNs, argumentWords, replyWords)) {
+            Held keyed = made == null ? keyed(task) : made;
             if (keyed != null) {
-                cache.remember(keyed.query, keys.seal(keyed.key, reply, costNs));
+                cache.remember(keyed.query, keyed.key, ReplyPieces.cut(reply, replyWords), costNs, keys);
             }
         }
+    }
+
+    /** Makes a large argument's key while the task still has that argument, unless it is unlikely to pay. */
+    void noteArgument(OwnTask task) {
+        int[] argument = task.argument;
+        if (argument != null
+                && TaskKeys.isLarge(argument.length)
+                && cache.remembers()
+                && !largeKeys.containsKey(task)
+                && (keys.isCheap(argument) || doLargeTasksPay)) {
+            Optional.ofNullable(keyed(task)).ifPresent(keyed -> largeKeys.put(task, keyed));
+        }
+    }
+
+    private @Nullable Held takeLargeKey(OwnTask task, long costNs) {
+        doLargeTasksPay = cache.isWorthRemembering(costNs, task.argumentWords, 0);
+        if (cache.isWorthRemembering(costNs, task.argumentWords / WORDS_READ_PER_WORD_HASHED, 0)) {
+            noteArgument(task);
+        }
+        return largeKeys.remove(task);
+    }
+
+    private void release(Held held) {
+        if (TaskKeys.isLarge(held.task.argumentWords)) {
+            largeKeys.put(held.task, held);
+        }
+        queue.release(held.task);
     }
 
     private @Nullable Held keyed(OwnTask task) {
@@ -126,7 +184,7 @@ public final class Recall {
     }
 
     private void ask() {
-        List<Held> batch = new ArrayList<>(toAskAgain);
+        List<Sought> batch = new ArrayList<>(toAskAgain);
         toAskAgain.clear();
         for (long words = 0;
                 batch.size() < MOST_TASKS_PER_LOOKUP && words < ENOUGH_WORDS_PER_LOOKUP && !unasked.isEmpty(); ) {
@@ -135,46 +193,50 @@ public final class Recall {
             if (keyed == null) {
                 queue.release(task);
             } else {
-                batch.add(keyed);
+                batch.add(new Sought(keyed, keyed.key, new ReplyPieces()));
                 words += task.argumentWords;
             }
         }
         asked = batch;
         if (!batch.isEmpty()) {
-            var _ = cache.find(batch.stream().map(Held::query).toList())
+            var _ = cache.find(batch.stream().map(Sought::query).toList())
                     .thenAccept(lookup -> shard.execute(() -> take(lookup)));
         }
     }
 
     private void take(Lookup lookup) {
-        List<Held> batch = asked;
+        List<Sought> batch = asked;
         asked = List.of();
         var found = new BitSet();
         for (Lookup.Offer offer : lookup.offers()) {
-            Held held = batch.get(offer.place());
-            if (!found.get(offer.place()) && keys.opens(held.key, offer.reply())) {
+            Sought sought = batch.get(offer.place());
+            if (!found.get(offer.place()) && keys.opens(sought.key, offer.reply())) {
                 found.set(offer.place());
-                use(held.task, offer.reply());
+                use(sought, offer.reply());
             }
         }
         for (int place = found.nextClearBit(0); place < batch.size(); place = found.nextClearBit(place + 1)) {
-            Held held = batch.get(place);
+            Sought sought = batch.get(place);
             if (lookup.isUnexamined(place)) {
-                toAskAgain.add(held);
+                toAskAgain.add(sought);
             } else {
-                cache.missed(held.query);
-                queue.release(held.task);
+                cache.missed(sought.held.query);
+                release(sought.held);
             }
         }
         queue.press();
     }
 
-    private void use(OwnTask task, SealedReply hit) {
-        if (cache.accepts(hit)) {
-            queue.settle(task, hit.words());
+    private void use(Sought sought, SealedReply hit) {
+        Held held = sought.held;
+        ReplyPieces pieces = sought.pieces;
+        if (!pieces.add(hit.words())) {
+            toAskAgain.add(new Sought(held, keys.ofPiece(held.key, pieces.count()), pieces));
+        } else if (cache.accepts(hit)) {
+            queue.settle(held.task, pieces.reply());
         } else {
-            expected.put(task, hit.words());
-            queue.release(task);
+            expected.put(held.task, pieces.reply());
+            release(held);
         }
     }
 }
