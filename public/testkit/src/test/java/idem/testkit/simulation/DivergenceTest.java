@@ -90,6 +90,7 @@ public class DivergenceTest {
                 "towardsALostNode",
                 "withLargeResults",
                 "ofASlowValue",
+                "ofAValueSeenFarAway",
                 "ofAValueThatIsSentLate",
                 "ofAValueThatIsPublishedFirst",
                 "ofChildrenThatAreBornLate",
@@ -107,6 +108,17 @@ public class DivergenceTest {
         String ending = PatchedIdem.run(List.of(SKEWED_VALUES), DivergenceTest.class, way);
 
         assertThat(ending).startsWith("FAILED [read-early] ").contains("not deterministic");
+    }
+
+    @Test
+    void aHomeThatSignedBeforeItHadComparedWouldLetAnotherHistoryBeSaved() throws Exception {
+        Patch signsAtOnce =
+                Patch.call("idem/engine/shard/ReplayCheck", "signIfCompared", "hasComparedSightings", "yes");
+
+        String ending =
+                PatchedIdem.run(List.of(SKEWED_VALUES, signsAtOnce), DivergenceTest.class, "ofAValueSeenFarAway");
+
+        assertThat(ending).startsWith("FAILED [read-early, own-late] ");
     }
 
     @Test
@@ -194,6 +206,15 @@ public class DivergenceTest {
 
     public static String ofASlowValue() {
         return replay(new Script(Workload.sized(Ponderer.class), 5, 2).withoutCheckpoints(), 1);
+    }
+
+    /** The home has agreed by the time that it hears of the reader's sighting, and its task ends long after that. */
+    public static String ofAValueSeenFarAway() {
+        var script = slowly(Ponderer.class, 2).withoutCheckpoints();
+        script.runUntilSaved(1);
+        Machine reader = script.machineOf("reader");
+        script.cluster.machines.forEach(other -> script.cluster.wires.slowDown(reader, other, 60 * Timeline.MS));
+        return replay(script, 1);
     }
 
     /** The replay's task ends before the reader's sighting has come, and its future is sent long after. */

@@ -23,6 +23,11 @@ public final class Hooks {
         return null;
     }
 
+    /** Stands for a question that is always answered with yes. */
+    public static boolean yes(Object receiver) {
+        return true;
+    }
+
     public static void reach(String place) {
         REACHED.count(place);
     }

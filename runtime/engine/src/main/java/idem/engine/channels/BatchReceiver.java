@@ -92,7 +92,7 @@ public final class BatchReceiver {
                 case BatchAssembler.SIGHTING -> channelTable.futures().hear(ObservedValues.Sighting.read(in));
                 case BatchAssembler.MARK -> channelTable.sendingEnds().hear(CatchUp.Mark.read(in), in.getLong());
                 case BatchAssembler.LEVEL -> channelTable.hearLevel(CatchUp.Mark.read(in));
-                case BatchAssembler.SIGN -> assembler.receipt(fromShard, in.getInt());
+                case BatchAssembler.SIGN -> channelTable.catchUp().oweReceipt(fromShard, in.getInt());
                 case BatchAssembler.RECEIPT -> channelTable.catchUp().hearReceipt(fromShard, in.getInt());
                 default -> throw new MalformedException("a batch holds an unknown note");
             }

@@ -3,17 +3,23 @@ package idem.engine.channels;
 import idem.engine.wire.WordBuffer;
 import idem.engine.wire.WordCursor;
 import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * What a shard has had from senders' earlier incarnations, and has yet to see their replays agree with.
  *
  * <p>A channel is in doubt until its sender's words reach the end of what is here, which compares the hashes. A sender that
  * starts from that very point may never send again, so it is sent a {@link Mark}, which it answers if it is level. A future's
- * value is compared at its home, so here it is in doubt only until the home has signed for its hash.
+ * value is compared at its home, so here it is in doubt only until the home has compared its hash, and has signed for that.
  */
 public final class CatchUp {
     private final BatchAssembler assembler;
     private final BitSet unsignedHomes = new BitSet();
+
+    /** For each shard that has asked this one to sign for its sightings, the latest epoch in which it did. */
+    private final Map<Integer, Integer> owedReceipts = new TreeMap<>();
+
     private int doubtedChannels;
     private int epoch;
 
@@ -46,6 +52,20 @@ public final class CatchUp {
         epoch = ownersEpoch;
         unsignedHomes.or(homes);
         unsignedHomes.stream().forEach(home -> assembler.askReceipt(home, epoch));
+    }
+
+    public boolean owesReceipts() {
+        return !owedReceipts.isEmpty();
+    }
+
+    /** Signs for all the sightings that have come. They must have been compared, since their witnesses then agree for good. */
+    public void sign() {
+        owedReceipts.forEach(assembler::receipt);
+        owedReceipts.clear();
+    }
+
+    void oweReceipt(int witness, int ofEpoch) {
+        owedReceipts.merge(witness, ofEpoch, Math::max);
     }
 
     void hearReceipt(int home, int ofEpoch) {

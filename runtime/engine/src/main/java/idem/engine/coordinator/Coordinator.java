@@ -229,6 +229,8 @@ public final class Coordinator {
         trace.hear(node, heard);
         switch (heard) {
             case Report.Status status -> hear(known, node, status);
+            case Report.Agreed agreed ->
+                results.hear(node, agreed.agreement(), known.epoch().owners());
             case Report.ChunksStored stored -> results.hear(node, stored);
             case Report.Published published -> results.hear(node, published, known.execution());
             case Report.Standbys report -> mover.hear(known, node, report);
@@ -297,7 +299,7 @@ public final class Coordinator {
             spotChecks.hear(status);
         }
         now.epoch().hear(node, status, network);
-        results.hear(node, status, now.epoch().owners());
+        results.hear(node, status.agreement(), now.epoch().owners());
         mover.hear(now, node, status);
         int epoch = now.epoch().number();
         if (status.epoch() == epoch && status.checkpointing() && !checkpointWanted) {

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -21,24 +20,26 @@ import java.util.TreeMap;
  * have done again all of which a trace is left: the words in inboxes, the values of futures, and the saved results. Objects run
  * on meanwhile, so no replay waits for this.
  *
- * <p>A home may learn that it owes a value only after it has reported that it owes none. So hosts are asked again, until two
- * rounds of their reports show the same.
+ * <p>One answer from each host is enough. A home may learn that it owes a value only after it has agreed, but the shard that saw
+ * that value does not agree until the home has compared it.
  */
 final class ReplayGate {
     private final Network network;
-    private final Map<Integer, Report.Status> statuses = new HashMap<>();
+
+    /** For each host that has agreed with the present owners, how many of its shards' results it knows to be saved. */
+    private final Map<Integer, Long> savedByNode = new HashMap<>();
+
     private final Map<String, String> savedHashes = new HashMap<>();
     /** The shards that have been refused. */
     private final Map<Integer, Owner> waiting = new TreeMap<>();
 
     private int ownersEpoch = ExecutionState.FIRST_INCARNATION;
     private boolean open = true;
-    private OptionalLong awaitedAtPoll = OptionalLong.empty();
-    private long poll;
 
-    /** Polls are numbered from the clock, so that an answer to another coordinator's does not pass for one to this one's. */
-    ReplayGate(Network network, long nowNs) {
-        poll = nowNs;
+    /** The sum of {@link #savedByNode}. */
+    private long savedAgain;
+
+    ReplayGate(Network network) {
         this.network = network;
     }
 
@@ -48,8 +49,8 @@ final class ReplayGate {
         if (latest > ownersEpoch) {
             ownersEpoch = latest;
             open = false;
-            statuses.clear();
-            awaitedAtPoll = OptionalLong.empty();
+            savedByNode.clear();
+            savedAgain = 0;
         }
     }
 
@@ -61,25 +62,20 @@ final class ReplayGate {
         return !waiting.isEmpty();
     }
 
-    void hear(int node, Report.Status status, Set<Integer> owners, int savedResults) {
-        if (open || !owners.contains(node)) {
+    /** Takes a host's answer. Its count only grows while the owners stay, so one that was overtaken does no harm. */
+    void hear(int node, ReplayAgreement agreement, Set<Integer> owners, int savedResults) {
+        if (open || !owners.contains(node) || agreement.epoch() != ownersEpoch) {
             return;
         }
-        if (status.agreement().epoch() == ownersEpoch && (awaitedAtPoll.isEmpty() || status.poll() == poll)) {
-            statuses.put(node, status);
-        } else {
-            statuses.remove(node);
-        }
-        if (awaitedAtPoll.isPresent() && status.poll() != poll) {
-            network.toHost(node, new Direction.Poll(poll).toPacket());
-        } else if (statuses.size() == owners.size()) {
-            review(owners, savedResults);
+        savedAgain -= savedByNode.getOrDefault(node, 0L);
+        savedAgain += savedByNode.merge(node, agreement.savedResults(), Math::max);
+        if (savedByNode.size() == owners.size() && savedAgain == savedResults) {
+            open();
         }
     }
 
     void open() {
         open = true;
-        statuses.clear();
         savedHashes.clear();
         waiting.forEach(this::invite);
         waiting.clear();
@@ -120,24 +116,6 @@ final class ReplayGate {
         }
         var answer = new Direction.Withheld(published.shard(), published.incarnation(), fresh, same, saved.size());
         network.toHost(owner.node(), answer.toPacket());
-    }
-
-    private void review(Set<Integer> owners, int savedResults) {
-        ReplayAgreement all = statuses.values().stream()
-                .map(Report.Status::agreement)
-                .reduce(ReplayAgreement::plus)
-                .orElseThrow();
-        if (all.savedResults() != savedResults) {
-            return;
-        }
-        if (awaitedAtPoll.equals(OptionalLong.of(all.valuesAwaited()))) {
-            open();
-        } else {
-            awaitedAtPoll = OptionalLong.of(all.valuesAwaited());
-            poll++;
-            statuses.clear();
-            owners.forEach(node -> network.toHost(node, new Direction.Poll(poll).toPacket()));
-        }
     }
 
     private void invite(int shard, Owner owner) {

@@ -4,6 +4,7 @@ import idem.engine.ports.BlobRef;
 import idem.engine.ports.Network;
 import idem.engine.ports.TooFewCopiesException;
 import idem.engine.protocol.Direction;
+import idem.engine.protocol.ReplayAgreement;
 import idem.engine.protocol.Report;
 import idem.engine.protocol.TerminationCounts;
 import idem.engine.protocol.WithheldResults;
@@ -48,7 +49,7 @@ final class ResultCommitter {
         this.network = network;
         this.proposer = proposer;
         receipts = new SaveReceipts(network);
-        gate = new ReplayGate(network, nowNs);
+        gate = new ReplayGate(network);
         savingNs = nowNs;
     }
 
@@ -68,8 +69,8 @@ final class ResultCommitter {
         gate.see(execution);
     }
 
-    void hear(int node, Report.Status status, Set<Integer> owners) {
-        gate.hear(node, status, owners, saved().size());
+    void hear(int node, ReplayAgreement agreement, Set<Integer> owners) {
+        gate.hear(node, agreement, owners, saved().size());
     }
 
     /** Proposes to save what a shard has published, or has it wait. */

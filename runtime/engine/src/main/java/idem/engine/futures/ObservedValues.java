@@ -49,7 +49,7 @@ public final class ObservedValues {
     /** Those of them that a replay may be about to settle. */
     private final ArrayDeque<FutureName> expected = new ArrayDeque<>(0);
 
-    private volatile long everExpected;
+    private volatile boolean areAnyExpected;
     private Runnable beforeHearing = () -> {};
 
     /** The hash of the value that a shard has seen for a future. */
@@ -143,17 +143,16 @@ public final class ObservedValues {
     }
 
     /** Hears of a future of this shard's. One whose caller was an unborn child was not expected until now. */
-    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the shard's thread writes it.
     void made(FutureName name) {
         if (!heard.isEmpty() && heard.containsKey(name)) {
             expected.addLast(name);
-            everExpected++;
+            areAnyExpected = true;
         }
     }
 
-    /** Counts the times that a value has come to be expected. Any thread may call it. */
-    public long everExpected() {
-        return everExpected;
+    /** Says whether a value has come to be expected since all were last found to be compared. Any thread may call it. */
+    public boolean areAnyExpected() {
+        return areAnyExpected;
     }
 
     /** Says whether all that others have seen has been compared, but for what will never get a value here again. */
@@ -164,6 +163,7 @@ public final class ObservedValues {
                 return false;
             }
         }
+        areAnyExpected = false;
         return true;
     }
 

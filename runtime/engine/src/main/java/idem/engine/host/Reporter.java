@@ -31,6 +31,9 @@ final class Reporter {
 
     private static final long MOST_LINGER_NS = 300_000_000;
 
+    /** After a loss, nearly all hosts agree at the same moment, so they may as well share their writes. */
+    private static final long AGREEMENT_LINGER_NS = 5_000_000;
+
     private final Network network;
     private final LongSupplier nanoClock;
     private final long backlogLimitBytes;
@@ -53,9 +56,10 @@ final class Reporter {
     private boolean reportedCrowded;
     private long reportedUnguarded;
     private boolean reportedCanLend;
-    private int reportedAgreedIn;
-    private int reportedEpoch;
-    private long poll;
+    private ReplayAgreement reportedAgreement = ReplayAgreement.NONE;
+
+    /** Whether results may be waiting for this host's agreement. */
+    private boolean isAgreementAwaited;
 
     private List<Integer> reportedUnreachable = List.of();
     private volatile boolean doubted;
@@ -78,6 +82,7 @@ final class Reporter {
         if (next.epoch() != standing.epoch()) {
             reportedIdle = false;
             reportedCrowded = false;
+            isAgreementAwaited = !next.replaysAgreed();
         }
 
         standing = next;
@@ -108,31 +113,33 @@ final class Reporter {
         doubted = true;
     }
 
-    /** Says whether it is another poll than the last, and so must be answered at once. */
-    boolean hearPoll(long number) {
-        doubt();
-        boolean fresh = number != poll;
-        poll = number;
-        return fresh;
+    /** Hears that the coordinator may be withholding results, though it was not when the epoch began. */
+    void hearWithheld() {
+        isAgreementAwaited = true;
+    }
+
+    /** Tells the coordinator of a new agreement without waiting for the turn of a status, which comes ever later in a larger cluster. */
+    void reportAgreement(Collection<ShardRunner> runners) {
+        ReplayAgreement agreement = isAgreementAwaited ? agreementOf(runners) : ReplayAgreement.NONE;
+        if (agreement.epoch() != 0 && !agreement.equals(reportedAgreement)) {
+            reportedAgreement = agreement;
+            network.toCoordinatorLingering(new Report.Agreed(agreement).toPacket(), AGREEMENT_LINGER_NS);
+        }
     }
 
     /** Says whether there is news for the coordinator, or it has heard nothing for too long. */
     boolean isDue(Collection<ShardRunner> runners, boolean crowded, List<Integer> unreachable) {
         long nowNs = nanoClock.getAsLong();
-        boolean agreed = agreementOf(runners).epoch() != reportedAgreedIn;
+
         boolean news = isIdle(runners) != reportedIdle
                 || doubted
-                || agreed
                 || unguarded(runners) > reportedUnguarded
                 || !unreachable.equals(reportedUnreachable);
         long gapNs = standing.reportGapNs();
         long routineNs = Math.max(LEAST_ROUTINE_NS, gaps * gapNs);
         // A restored shard may bring seconds of tasks that the run is waiting for, to a node that has never lent any.
         boolean lacksBorrowers = !reportedCanLend && borrowers == Direction.Borrowers.NONE.digest() && canLend(runners);
-        // No result is saved until the last replay has caught up. Most hosts have none, and say so with their first
-        // report.
-        boolean caughtUp = agreed && reportedEpoch == standing.epoch();
-        if (caughtUp || lacksBorrowers || (crowded && !reportedCrowded) || (news && nowNs - newsReportedNs >= gapNs)) {
+        if (lacksBorrowers || (crowded && !reportedCrowded) || (news && nowNs - newsReportedNs >= gapNs)) {
             newsReportedNs = nowNs;
             return true;
         }
@@ -165,8 +172,7 @@ final class Reporter {
         }
         List<Report.Checkpoint> stored = areAllStored(runners) ? List.copyOf(checkpoints.values()) : List.of();
         ReplayAgreement agreement = agreementOf(runners);
-        reportedAgreedIn = agreement.epoch();
-        reportedEpoch = standing.epoch();
+        reportedAgreement = lingerNs == 0 ? agreement : reportedAgreement;
         attach(new Report.Status(
                 standing.epoch(),
                 standing.checkpointWanted(),
@@ -182,7 +188,6 @@ final class Reporter {
                 reportedCanLend,
                 borrowers,
                 agreement,
-                poll,
                 stored));
     }
 

@@ -278,6 +278,8 @@ public final class RunHost implements AutoCloseable {
         inspector.tick(runners.all(), ownership.standing().committed());
         if (reporter.isDue(runners.all(), isCrowded(), unreachablePeers.unreachable())) {
             report();
+        } else {
+            reporter.reportAgreement(runners.all());
         }
     }
 
@@ -421,17 +423,10 @@ public final class RunHost implements AutoCloseable {
                 runners.tell(saved.shard(), saved.incarnation(), shard -> shard.saved(saved.last()));
             case Direction.Withheld withheld -> {
                 runners.tell(withheld.shard(), withheld.incarnation(), shard -> shard.withhold(withheld));
-                if (!withheld.alreadySaved().isEmpty()) {
-                    reporter.doubt();
-                }
+                reporter.hearWithheld();
             }
             case Direction.OfferAgain again -> runners.tell(again.shard(), again.incarnation(), Shard::offerAgain);
             case Direction.Inquire(int index, DeadlockProbe probe) -> runners.tell(index, shard -> shard.pursue(probe));
-            case Direction.Poll(long number) -> {
-                if (reporter.hearPoll(number)) {
-                    report();
-                }
-            }
         }
     }
 
@@ -483,6 +478,7 @@ public final class RunHost implements AutoCloseable {
         } else {
             // A new coordinator begins by telling every host what it probably knows.
             reporter.doubt();
+            reporter.hearWithheld();
         }
     }
 

@@ -105,9 +105,6 @@ public sealed interface Direction {
     /** The results that a shard was told to withhold may get another answer now. */
     record OfferAgain(int shard, int incarnation) implements Direction {}
 
-    /** Asks for a report, which must give this number. */
-    record Poll(long number) implements Direction {}
-
     /** Too few machines still hold these chunks of a shard's results, which were therefore not recorded. */
     record StoreAgain(int shard, int incarnation, List<BlobRef> blobs) implements Direction {}
 

@@ -5,13 +5,11 @@ package idem.engine.protocol;
  *
  * @param epoch that of the latest change of owners, if there has been one and they have nothing left to compare; otherwise 0
  * @param savedResults how many of the results that they have published they know to be saved
- * @param valuesAwaited how often they have begun to wait for a value of their own that others have seen; it never falls
  */
-public record ReplayAgreement(int epoch, long savedResults, long valuesAwaited) {
-    public static final ReplayAgreement NONE = new ReplayAgreement(0, 0, 0);
+public record ReplayAgreement(int epoch, long savedResults) {
+    public static final ReplayAgreement NONE = new ReplayAgreement(0, 0);
 
     public ReplayAgreement plus(ReplayAgreement other) {
-        return new ReplayAgreement(
-                Math.min(epoch, other.epoch), savedResults + other.savedResults, valuesAwaited + other.valuesAwaited);
+        return new ReplayAgreement(Math.min(epoch, other.epoch), savedResults + other.savedResults);
     }
 }

@@ -23,7 +23,9 @@ public sealed interface Report {
 
     /** Says, without decoding it, whether a packet is one that results are waiting for. */
     static boolean isOfResults(byte[] packet) {
-        return CODEC.isOfKind(packet, Published.class) || CODEC.isOfKind(packet, ChunksStored.class);
+        return CODEC.isOfKind(packet, Published.class)
+                || CODEC.isOfKind(packet, ChunksStored.class)
+                || CODEC.isOfKind(packet, Agreed.class);
     }
 
     /**
@@ -40,7 +42,6 @@ public sealed interface Report {
      * @param loads of the shards that have run for long enough since the last report
      * @param canLend whether it has tasks waiting that other nodes could run
      * @param borrowers the {@link Direction.Borrowers#digest} of those that it knows
-     * @param poll the latest that it has heard
      * @param checkpoints of all its shards once all are stored, and otherwise empty
      */
     record Status(
@@ -58,9 +59,12 @@ public sealed interface Report {
             boolean canLend,
             int borrowers,
             ReplayAgreement agreement,
-            long poll,
+
             List<Checkpoint> checkpoints)
             implements Report {}
+
+    /** Tells at once, while results may be waiting for it, what the host's next status will repeat. */
+    record Agreed(ReplayAgreement agreement) implements Report {}
 
     /**
      * Results whose blobs are stored, in the order published.

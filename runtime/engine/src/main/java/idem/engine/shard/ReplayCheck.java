@@ -1,5 +1,6 @@
 package idem.engine.shard;
 
+import idem.engine.channels.CatchUp;
 import idem.engine.protocol.ReplayAgreement;
 import idem.engine.run.ExecutionState;
 import idem.engine.run.Owner;
@@ -49,15 +50,20 @@ final class ReplayCheck {
         doubt(this::hasEverRestarted);
     }
 
+    /** Signs for the sightings that witnesses have sent, once the replay has agreed with them. */
+    void signIfCompared() {
+        CatchUp catchUp = parts.channelTable.catchUp();
+        if (catchUp.owesReceipts() && hasComparedSightings()) {
+            catchUp.sign();
+        }
+    }
+
     /** Brings {@link #agreement} up to date. */
     void review() {
         if (!hasAnyRestarted()) {
             return;
         }
-        var next = new ReplayAgreement(
-                hasAgreed() ? ownersEpoch : 0,
-                parts.results.savedCount(),
-                parts.futures.sightings().everExpected());
+        var next = new ReplayAgreement(hasAgreed() ? ownersEpoch : 0, parts.results.savedCount());
         if (!next.equals(agreement)) {
             agreement = next;
         }
@@ -67,8 +73,7 @@ final class ReplayCheck {
     }
 
     ReplayAgreement agreement() {
-        ReplayAgreement latest = agreement;
-        return latest.valuesAwaited() == parts.futures.sightings().everExpected() ? latest : ReplayAgreement.NONE;
+        return agreement;
     }
 
     int settledEpoch() {
@@ -76,9 +81,9 @@ final class ReplayCheck {
     }
 
     ReplayAgreement agreementAsBystander(int epoch) {
-        return parts.futures.sightings().everExpected() == 0
-                ? new ReplayAgreement(epoch, parts.results.savedCount(), 0)
-                : ReplayAgreement.NONE;
+        return parts.futures.sightings().areAnyExpected()
+                ? ReplayAgreement.NONE
+                : new ReplayAgreement(epoch, parts.results.savedCount());
     }
 
     BitSet sources() {
@@ -88,8 +93,11 @@ final class ReplayCheck {
     }
 
     boolean hasAgreed() {
-        return parts.futures.hasComparedSightings(parts.population::isYetToMake)
-                && parts.channelTable.catchUp().isDone();
+        return hasComparedSightings() && parts.channelTable.catchUp().isDone();
+    }
+
+    private boolean hasComparedSightings() {
+        return parts.futures.hasComparedSightings(parts.population::isYetToMake);
     }
 
     private void doubt(IntPredicate senders) {

@@ -319,6 +319,7 @@ public final class Shard {
     public void leave() {
         pinner.withdraw();
         parts.replayPacer.review();
+        replays.signIfCompared();
         parts.assembler.flush();
         parts.blocks.releaseEmptyPages();
         send();

@@ -29,7 +29,7 @@ class CallAfterLossTest {
             });
 
     private long nowMs;
-    private long poll;
+
     private boolean called;
     private RunState state = RunState.submitted(new BlobRef("ab", 1, List.of(0)), List.of(), 1);
     private final Coordinator coordinator =
@@ -71,8 +71,7 @@ class CallAfterLossTest {
                 List.of(),
                 false,
                 0,
-                new ReplayAgreement(caughtUp ? epoch : 0, 0, 0),
-                poll,
+                new ReplayAgreement(caughtUp ? epoch : 0, 0),
                 List.of());
         coordinator.receive(1, status.toPacket());
     }
@@ -85,10 +84,8 @@ class CallAfterLossTest {
     private final class Listening implements Network {
         @Override
         public void toHost(int node, byte[] packet) {
-            switch (Direction.CODEC.decode(PacketKind.body(packet))) {
-                case Direction.View view -> called |= view.standing().checkpointWanted();
-                case Direction.Poll(long number) -> poll = number;
-                default -> {}
+            if (Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.View view) {
+                called |= view.standing().checkpointWanted();
             }
         }
 

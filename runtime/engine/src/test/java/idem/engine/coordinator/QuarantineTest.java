@@ -113,7 +113,6 @@ class QuarantineTest {
                 false,
                 0,
                 ReplayAgreement.NONE,
-                0,
                 List.of());
     }
 }

@@ -148,7 +148,6 @@ class SpotChecksTest implements Network, SpotChecks.Machines {
                 false,
                 0,
                 ReplayAgreement.NONE,
-                0,
                 List.of());
     }
 
