@@ -36,7 +36,7 @@ class CallAfterLossTest {
             new Coordinator(new Listening(), UNUSED, this::apply, () -> nowMs * 1_000_000);
 
     @ParameterizedTest
-    @CsvSource({"1, 4000, 2500", "1000, 4000, 4100", "1000, 1000, 2500", "1000, 60000, 10000"})
+    @CsvSource({"1, 4000, 2500", "1000, 4000, 4000", "1000, 1000, 2500", "1000, 60000, 10000"})
     void checkpointsWaitForALargeReplayButNotForEver(long inflowMiB, long replayMs, long calledMs) {
         state = state.apply(new RunCommand.Reassign(1, List.of(new RunCommand.Move(0, 0, RunCommand.Cause.PLACEMENT))));
         update();
