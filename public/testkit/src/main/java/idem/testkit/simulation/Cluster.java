@@ -32,6 +32,9 @@ final class Cluster {
     /** The packets for hosts that a test wants lost. */
     Predicate<byte[]> lost = _ -> false;
 
+    /** The nodes that a test wants to miss every view. */
+    final List<Node> deafToViews = new ArrayList<>();
+
     /** The results that a test wants the leader to find too few copies of. */
     Predicate<SavedResult> lacksCopies = _ -> false;
 

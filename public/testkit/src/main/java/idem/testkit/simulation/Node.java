@@ -129,11 +129,12 @@ final class Node implements Network, Threads {
     public void toHost(int node, byte[] packet) {
         timeline.witness(Arrays.hashCode(packet));
         Node receiver = cluster.nodes.get(node);
-        if (cluster.lost.test(packet)) {
+        if (cluster.lost.test(packet)
+                || (cluster.deafToViews.contains(receiver) && isA(Direction.View.class, packet))) {
             return;
         }
         cluster.wires.send(machine, receiver, () -> {
-            receiver.bytesFromOthers += node == number || isCheckpoint(packet) ? 0 : packet.length;
+            receiver.bytesFromOthers += node == number || isA(Direction.Prefetch.class, packet) ? 0 : packet.length;
             receiver.receive(number, packet);
         });
     }
@@ -144,9 +145,9 @@ final class Node implements Network, Threads {
         return cores < 3;
     }
 
-    private static boolean isCheckpoint(byte[] packet) {
+    private static boolean isA(Class<? extends Direction> kind, byte[] packet) {
         return PacketKind.of(packet) == PacketKind.DIRECTION
-                && Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.Prefetch;
+                && kind.isInstance(Direction.CODEC.decode(PacketKind.body(packet)));
     }
 
     private void receive(int from, byte[] packet) {

@@ -187,6 +187,7 @@ public final class Simulation {
         }
         if (endOfEpoch instanceof RunCommand.Reassign reassign) {
             return switch (reassign.cause()) {
+                case HANDOVER -> "handovers";
                 case PLACEMENT -> "placements";
                 case LOST_NODE -> "recoveries from a lost node";
                 case LOST_CHECKPOINT ->

@@ -3,6 +3,7 @@ package idem.testkit.simulation;
 import idem.engine.channels.EntryCodec;
 import idem.engine.links.Batch;
 import idem.engine.links.Links;
+import idem.engine.run.Owner;
 import idem.engine.wire.ByteSource;
 import java.util.Arrays;
 import java.util.List;
@@ -26,6 +27,12 @@ public final class Hooks {
     /** Stands for a question that is always answered with yes. */
     public static boolean yes(Object receiver) {
         return true;
+    }
+
+    /** Overlooks a recovery that a handover has followed. */
+    public static int latestReplayNotHandedOn(List<Owner> owners) {
+        return Owner.latestReplay(
+                owners.stream().filter(owner -> !owner.wasHandedOver()).toList());
     }
 
     public static void reach(String place) {

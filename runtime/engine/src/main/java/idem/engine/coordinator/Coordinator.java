@@ -235,6 +235,10 @@ public final class Coordinator {
             case Report.Published published -> results.hear(node, published, known.execution());
             case Report.Standbys report -> mover.hear(known, node, report);
             case Report.Prefetched prefetched -> mover.hear(node, prefetched);
+            case Report.Handover handover -> {
+                mover.hear(known, node, handover);
+                decide(known);
+            }
             case Report.WorkersHeld held -> mover.hear(known, node, held);
             case Report.Ended ended -> hear(known, ended);
             case Report.Replayed replayed -> {
@@ -344,6 +348,8 @@ public final class Coordinator {
             }
             // Survivors that were at rest have nothing to keep, and a partial commit could not find the end.
             mover.recover(now, !wasAtRest || movedSinceCommit(now.execution()));
+        } else if (mover.hasSealedShards(now)) {
+            mover.finishHandovers(now);
         } else if (now.execution().ended()) {
             finish(now.execution());
         } else if (now.epoch().isComplete() && now.epoch().isPartial()) {
@@ -373,7 +379,7 @@ public final class Coordinator {
         }
     }
 
-    /** Shards move only between a commit and the next call, so no move costs a checkpoint. */
+    /** Shards move only between a commit and the next call, so no move costs a checkpoint. A call that is due waits only briefly for them. */
     private void moveOrCall(EpochContext now) {
         long nowNs = nanoClock.getAsLong();
         boolean yields = results.awaitsReplays() && scheduler.yieldsToReplay(pool.meanInflowBytes(), nowNs);
@@ -384,7 +390,7 @@ public final class Coordinator {
         // A move would begin the search for the end again.
         boolean isEnding = seemsOver && termination.census().held() == 0;
         boolean mayMove = !isEnding && !results.isWithholding() && !(due && movedSinceCommit(now.execution()));
-        boolean moving = mover.rebalance(now, mayMove, nowNs);
+        boolean moving = mover.rebalance(now, mayMove, due, nowNs);
         if (due && !moving) {
             callForCheckpoints(now);
         }

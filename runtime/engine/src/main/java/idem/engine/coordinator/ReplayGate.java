@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Keeps the saved results those of one history. After a change of owners nothing new is saved, by any shard, until the replays
+ * Keeps the saved results those of one history. After a change of owners, other than a handover, nothing new is saved, by any shard, until the replays
  * have done again all of which a trace is left: the words in inboxes, the values of futures, and the saved results. Objects run
  * on meanwhile, so no replay waits for this.
  *
@@ -44,11 +44,12 @@ final class ReplayGate {
     }
 
     void see(ExecutionState execution) {
-        int latest = Owner.latestIncarnation(
-                execution.shards().stream().map(ShardRecord::owner).toList());
+        List<Owner> owners = execution.shards().stream().map(ShardRecord::owner).toList();
+        int latest = Owner.latestIncarnation(owners);
         if (latest > ownersEpoch) {
+            open &= Owner.latestReplay(owners) <= ownersEpoch;
             ownersEpoch = latest;
-            open = false;
+            // A shard that was handed over must not be counted on two hosts.
             savedByNode.clear();
             savedAgain = 0;
         }

@@ -64,7 +64,7 @@ final class ResultCommitter {
         receipts.see(results);
     }
 
-    /** Takes the execution with which an epoch opens. A change of owners stops the saving of new results. */
+    /** Takes the execution with which an epoch opens. A recovery stops the saving of new results. */
     void seeEpoch(ExecutionState execution) {
         gate.see(execution);
     }

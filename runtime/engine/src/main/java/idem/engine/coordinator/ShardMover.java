@@ -75,6 +75,24 @@ final class ShardMover {
         handovers.hear(node, prefetched, nanoClock.getAsLong());
     }
 
+    void hear(EpochContext now, int node, Report.Handover report) {
+        if (now.execution().isCurrent(report.shard(), report.incarnation())) {
+            handovers.hear(node, report, nanoClock.getAsLong());
+        }
+    }
+
+    /** Says whether any shard has stopped for good. No epoch can commit until it has a new owner. */
+    boolean hasSealedShards(EpochContext now) {
+        return handovers.areAnySealed(now.execution());
+    }
+
+    void finishHandovers(EpochContext now) {
+        List<RunCommand.Move> moves = handovers.finish(now.execution(), admittedNodes(), nanoClock.getAsLong());
+        if (!moves.isEmpty()) {
+            move(now.execution(), moves);
+        }
+    }
+
     /** Moves the shards that can't start on a node, if another has a worker for them. They have done nothing there to lose. */
     void hear(EpochContext now, int node, Report.WorkersHeld held) {
         long nowNs = nanoClock.getAsLong();
@@ -192,24 +210,28 @@ final class ShardMover {
      * Takes the next step towards a better placement, and says whether a call for checkpoints must wait for it.
      *
      * @param mayBegin whether a new round of moves may begin
+     * @param isCallDue whether checkpoints are to be called for as soon as this allows
      */
-    boolean rebalance(EpochContext now, boolean mayBegin, long nowNs) {
+    boolean rebalance(EpochContext now, boolean mayBegin, boolean isCallDue, long nowNs) {
         ExecutionState execution = now.execution();
         if (handovers.areUnderWay()) {
-            handovers.review(
-                    execution, pool.admitted().stream().map(Member::node).collect(Collectors.toSet()), nowNs);
+            handovers.review(execution, admittedNodes(), nowNs);
         } else if (handovers.haveSettled() && mayBegin) {
             handovers.begin(
                     movesOf(now.rebalancer().improve(now.nodes(), pool.admitted(), nowNs), RunCommand.Cause.PLACEMENT),
                     execution,
                     nowNs);
         }
-        List<RunCommand.Move> ready = handovers.due(nowNs);
-        if (ready.isEmpty()) {
-            return handovers.areImminent(nowNs);
+        List<RunCommand.Move> replays = handovers.replays(nowNs);
+        if (replays.isEmpty()) {
+            return handovers.seal(isCallDue, nowNs);
         }
-        move(execution, ready);
+        move(execution, replays);
         return true;
+    }
+
+    private Set<Integer> admittedNodes() {
+        return pool.admitted().stream().map(Member::node).collect(Collectors.toSet());
     }
 
     private static List<RunCommand.Move> movesOf(Map<Integer, Integer> nodesByShard, RunCommand.Cause cause) {

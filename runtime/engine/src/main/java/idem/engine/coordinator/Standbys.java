@@ -74,7 +74,7 @@ final class Standbys {
                 var offer = new StandbyState(
                         expect(shard, node, execution),
                         execution.epoch(),
-                        false,
+                        StandbyState.Purpose.GUARD,
                         0,
                         execution.shards().get(shard).checkpoint(),
                         List.of());

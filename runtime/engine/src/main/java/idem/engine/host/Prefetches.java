@@ -65,6 +65,17 @@ final class Prefetches {
         return layers.stream().map(Layer::blob).map(fetches::get).toList();
     }
 
+    /** Says whether the shard's last image has come. No other offer may take its place. */
+    boolean hasSealed(int shard) {
+        Prefetch prefetch = byShard.get(shard);
+        return prefetch != null && prefetch.offer.isSealed();
+    }
+
+    /** Lists the last images of which all is here. */
+    List<StandbyState.Id> sealed() {
+        return held(StandbyState::isSealed);
+    }
+
     boolean has(int shard) {
         return byShard.containsKey(shard);
     }
@@ -76,8 +87,12 @@ final class Prefetches {
 
     /** Lists what is here of the shards that are not about to come. */
     List<StandbyState.Id> standbys() {
+        return held(offer -> !offer.moving());
+    }
+
+    private List<StandbyState.Id> held(Predicate<StandbyState> which) {
         return byShard.values().stream()
-                .filter(prefetch -> !prefetch.offer.moving() && prefetch.isComplete())
+                .filter(prefetch -> which.test(prefetch.offer) && prefetch.isComplete())
                 .map(prefetch -> prefetch.offer.id())
                 .toList();
     }

@@ -73,8 +73,8 @@ final class ReplayCheckProxy {
             int settled = running.settledEpoch();
             if (epoch > ExecutionState.FIRST_INCARNATION
                     && sources.stream()
-                            .noneMatch(source -> source.isFencedOffBy(latest)
-                                    && latest.get(source.shard()).incarnation() > settled)) {
+                            .noneMatch(source ->
+                                    latest.get(source.shard()).since() > Math.max(source.incarnation(), settled))) {
                 return running.agreementAsBystander(epoch);
             }
         }

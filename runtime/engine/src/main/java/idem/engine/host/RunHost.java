@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -412,6 +413,8 @@ public final class RunHost implements AutoCloseable {
                 named.successions()
                         .forEach(each ->
                                 runners.tell(each.shard(), shard -> shard.nameSuccessor(each.node(), named.moving())));
+            case Direction.Seal seal ->
+                runners.tell(seal.shard(), seal.incarnation(), shard -> shard.handOver(seal.successor()));
             case Direction.Prefetch(StandbyState offer) -> prefetch(offer);
             case Direction.Prefetched(StandbyState.Id id) ->
                 runners.tell(id.shard(), id.incarnation(), shard -> shard.prefetched(id.number()));
@@ -521,7 +524,9 @@ public final class RunHost implements AutoCloseable {
         if (restarts > 0) {
             network.toCoordinator(new Report.NodeRestarted(restarts, MachineErrors.fullHeap(heapBytes)).toPacket());
         }
-        stateFetcher.losses().forEach(loss -> network.toCoordinator(loss.toPacket()));
+        Stream.of(runners.sealed(), starter.handovers(), stateFetcher.losses())
+                .flatMap(List::stream)
+                .forEach(each -> network.toCoordinator(each.toPacket()));
         lifecycle
                 .trouble(ownership.epoch(), adopter::shardsToBlame)
                 .ifPresent(trouble -> network.toCoordinator(trouble.toPacket()));

@@ -1,5 +1,6 @@
 package idem.engine.host;
 
+import idem.engine.protocol.Report;
 import idem.engine.shard.Shard;
 import java.util.Collection;
 import java.util.Collections;
@@ -82,6 +83,15 @@ final class Runners {
         return byShard.entrySet().stream()
                 .filter(runner -> test.test(runner.getValue()))
                 .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Tells of the shards that have stopped for good, and wait for new owners. */
+    List<Report> sealed() {
+        return byShard.entrySet().stream()
+                .filter(runner -> runner.getValue().isSealed())
+                .<Report>map(runner -> new Report.Handover(
+                        runner.getKey(), runner.getValue().incarnation(), Report.Handover.Step.SEALED))
                 .toList();
     }
 

@@ -70,6 +70,7 @@ final class ShardRunner implements Driver, Contention.Contender {
 
     private volatile String culprit = "";
     private volatile boolean dismissed;
+    private volatile boolean sealed;
     private volatile boolean fused;
     private volatile boolean wantsTick;
 
@@ -319,6 +320,16 @@ final class ShardRunner implements Driver, Contention.Contender {
     @Override
     public void offered(long bytes, long snapshotNs) {
         overseer.offered(bytes, snapshotNs);
+    }
+
+    @Override
+    public void sealed() {
+        sealed = true;
+        dismissed = true;
+    }
+
+    boolean isSealed() {
+        return sealed;
     }
 
     @Override

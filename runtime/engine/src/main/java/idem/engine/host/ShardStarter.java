@@ -6,6 +6,7 @@ import idem.engine.ports.SharedHeap;
 import idem.engine.ports.Threads;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
+import idem.engine.protocol.Report.Handover.Step;
 import idem.engine.protocol.StandbyState;
 import idem.engine.run.ExecutionState;
 import idem.engine.run.Owner;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,9 @@ final class ShardStarter {
     private final Surges surges;
     private final long standbyBytes;
     private final List<Runnable> postponed = new ArrayList<>();
+
+    /** The incarnations that were handed to this node and can't start, by shard. Any other image would be a replay that nobody checks. */
+    private final Map<Integer, Integer> withoutImage = new TreeMap<>();
 
     /** Null unless it waits for those of an earlier host. */
     private @Nullable Threads formerWorkers;
@@ -82,6 +87,9 @@ final class ShardStarter {
     /** Fetches a checkpoint of a shard that is not here, and tells those who wait for that. */
     void prefetch(StandbyState offer, List<Owner> owners) {
         StandbyState.Id id = offer.id();
+        if (stateFetcher.prefetches().hasSealed(id.shard())) {
+            return;
+        }
         if (!offer.moving() && backlog.isSqueezed(standbyBytes)) {
             stateFetcher.prefetches().forget(id.shard());
             return;
@@ -89,6 +97,10 @@ final class ShardStarter {
         Owner owner = owners.get(id.shard());
         if (owner.incarnation() == id.incarnation()) {
             var _ = stateFetcher.prefetch(offer).thenRun(() -> {
+                if (offer.isSealed()) {
+                    network.toCoordinator(heldReport(id).toPacket());
+                    return;
+                }
                 if (id.number() != StandbyState.Id.BY_COORDINATOR) {
                     network.toHost(owner.node(), new Direction.Prefetched(id).toPacket());
                 }
@@ -111,7 +123,10 @@ final class ShardStarter {
 
     /** Launches a shard, now or when its turn comes. The run is {@code shortHanded} if some nodes are away. */
     void start(Direction.Start start, ShardRunner runner, RunView next, boolean shortHanded) {
-        if (formerWorkers != null) {
+        if (next.owners().get(start.shard()).wasHandedOver() && !stateFetcher.hasLastImage(start, next)) {
+            withoutImage.put(start.shard(), runner.incarnation());
+            network.toCoordinator(new Report.Handover(start.shard(), runner.incarnation(), Step.IMAGE_LOST).toPacket());
+        } else if (formerWorkers != null) {
             postponed.add(() -> {
                 if (!runner.isDismissed()) {
                     start(start, runner, next, shortHanded);
@@ -122,6 +137,15 @@ final class ShardStarter {
         } else {
             launch(start, runner, next);
         }
+    }
+
+    /** Lists what the coordinator must hear of the shards that are being handed to this node, until it has acted. */
+    List<Report> handovers() {
+        List<Report> reports = new ArrayList<>();
+        stateFetcher.prefetches().sealed().forEach(id -> reports.add(heldReport(id)));
+        withoutImage.forEach(
+                (shard, incarnation) -> reports.add(new Report.Handover(shard, incarnation, Step.IMAGE_LOST)));
+        return reports;
     }
 
     /** Launches the waiting shards that there is room to fetch by now. */
@@ -137,6 +161,7 @@ final class ShardStarter {
     void cancel(int shard) {
         stateFetcher.cancel(shard);
         admission.remove(shard);
+        withoutImage.remove(shard);
     }
 
     Map<String, Long> counters() {
@@ -145,6 +170,10 @@ final class ShardStarter {
                 Map.entry("shards_restored", shardsRestored),
                 Map.entry("moves_from_interims", movesFromInterims),
                 Map.entry("recoveries_from_interims", recoveriesFromInterims));
+    }
+
+    private static Report heldReport(StandbyState.Id id) {
+        return new Report.Handover(id.shard(), id.incarnation(), Step.HELD);
     }
 
     private void launchIfItFits(Direction.Start start, ShardRunner runner, RunView next) {

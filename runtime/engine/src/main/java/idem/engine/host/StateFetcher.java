@@ -6,6 +6,7 @@ import idem.engine.plan.Pack;
 import idem.engine.ports.BlobGoneException;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
+import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.protocol.StandbyState;
 import idem.engine.shard.RunView;
@@ -88,9 +89,7 @@ final class StateFetcher {
      * checkpoint here, and took that instead.
      */
     boolean launch(int index, Surges surges, ShardRunner runner, RunView runView, List<Layer> checkpoint) {
-        Optional<StandbyState> interim = prefetches
-                .complete(index)
-                .filter(offer -> offer.canReplace(checkpoint, runView.standing().committed()));
+        Optional<StandbyState> interim = interimOf(index, checkpoint, runView);
         List<Layer> layers =
                 interim.map(StandbyState::layers).orElse(checkpoint.isEmpty() ? List.of(Layer.initial(0)) : checkpoint);
         long replayNs = interim.map(StandbyState::replayNs).orElse(0L);
@@ -122,6 +121,13 @@ final class StateFetcher {
                     return shard;
                 }));
         return interim.isPresent();
+    }
+
+    /** Says whether {@link #launch} would start a shard from the image with which its last owner stopped. */
+    boolean hasLastImage(Direction.Start start, RunView runView) {
+        return interimOf(start.shard(), start.checkpoint(), runView)
+                .filter(StandbyState::isSealed)
+                .isPresent();
     }
 
     /** Estimates what {@link #launch} would fetch, for one of so many {@code shards}. */
@@ -190,6 +196,12 @@ final class StateFetcher {
         return cause instanceof BlobGoneException
                 ? "every copy of " + what + " is lost (" + cause.getMessage() + "); submit the run again"
                 : what + " could not be loaded: " + cause;
+    }
+
+    private Optional<StandbyState> interimOf(int index, List<Layer> checkpoint, RunView runView) {
+        return prefetches
+                .complete(index)
+                .filter(offer -> offer.canReplace(checkpoint, runView.standing().committed()));
     }
 
     private static void failIfLost(CompletableFuture<byte[]> initialImage, ShardRunner runner) {

@@ -58,6 +58,9 @@ public sealed interface Direction {
     /** Names successors for some of the host's shards, which are either about to move or should be guarded against a loss. */
     record Successors(List<StandbyAssignment> successions, boolean moving) implements Direction {}
 
+    /** Has a shard stop for good, and send its last image to its successor, if it can just now. */
+    record Seal(int shard, int incarnation, int successor) implements Direction {}
+
     /** From a shard, or the coordinator, to the shard's successor. */
     record Prefetch(StandbyState offer) implements Direction {}
 

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  * are packed once, and tightly.
  *
  * <pre>
- * nothing, if there are none; or else, deflated: all the shards | all their nodes | all their incarnations
+ * nothing, if there are none; or else, deflated: all the shards | all their nodes | all their incarnations | the same for {@link Owner#since}
  * </pre>
  *
  * Each number is written as its difference from the one before it. Shards are dealt out in order, so most are alike.
@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 public record NewOwners(byte[] packed) {
     private static final RecordCodec<Steps> STEPS = RecordCodec.of(Steps.class);
 
-    record Steps(int[] shards, int[] nodes, int[] incarnations) {}
+    record Steps(int[] shards, int[] nodes, int[] incarnations, int[] sinces) {}
 
     public static NewOwners since(int epoch, List<Owner> byShard) {
         int[] shards = IntStream.range(0, byShard.size())
@@ -34,7 +34,8 @@ public record NewOwners(byte[] packed) {
         return new NewOwners(Deflation.deflate(STEPS.encode(new Steps(
                 differences(shards),
                 differences(owners.stream().mapToInt(Owner::node).toArray()),
-                differences(owners.stream().mapToInt(Owner::incarnation).toArray())))));
+                differences(owners.stream().mapToInt(Owner::incarnation).toArray()),
+                differences(owners.stream().mapToInt(Owner::since).toArray())))));
     }
 
     /** Lists, by shard, those that are newer than epoch {@code known}. */
@@ -48,7 +49,10 @@ public record NewOwners(byte[] packed) {
         Owner owner = new Owner(0, 0);
         for (int i = 0; i < steps.shards.length; i++) {
             shard += steps.shards[i];
-            owner = new Owner(owner.node() + steps.nodes[i], owner.incarnation() + steps.incarnations[i]);
+            owner = new Owner(
+                    owner.node() + steps.nodes[i],
+                    owner.incarnation() + steps.incarnations[i],
+                    owner.since() + steps.sinces[i]);
             if (owner.incarnation() > known) {
                 newer.put(shard, owner);
             }

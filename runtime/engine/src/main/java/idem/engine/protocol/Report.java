@@ -114,6 +114,20 @@ public sealed interface Report {
     /** The host has what it needs to start a shard that is to move there. */
     record Prefetched(int shard) implements Report {}
 
+    /** How the handing over of one incarnation of a shard stands. */
+    record Handover(int shard, int incarnation, Step step) implements Report {
+        public enum Step {
+            /** From its owner: its last image would be too large for one offer, so it runs on. */
+            TOO_LARGE,
+            /** From its owner: it has stopped for good. */
+            SEALED,
+            /** From its successor, which has all of its last image. */
+            HELD,
+            /** From its owner, which was handed the shard, but no longer has the image to start it from. */
+            IMAGE_LOST
+        }
+    }
+
     /** A shard will store no checkpoint of {@code epoch}, since too much of its logs is in flight, or the disks are full. It can store a later one. */
     record CheckpointDeclined(int epoch) implements Report {}
 

@@ -9,16 +9,33 @@ import java.util.List;
  * other shard's help. The control group never hears of it, and it is of no use after the next commit.
  *
  * @param epoch the one that was open when it was made
- * @param moving whether the shard is about to move there, and not merely guarded against a loss
  * @param replayNs how much of the work since the commit it spares
  * @param layers oldest first
  * @param contents of the last few layers; the others are on disks, or came with earlier offers
  */
-public record StandbyState(Id id, int epoch, boolean moving, long replayNs, List<Layer> layers, List<byte[]> contents) {
+public record StandbyState(
+        Id id, int epoch, Purpose purpose, long replayNs, List<Layer> layers, List<byte[]> contents) {
     /** The offers of each incarnation are numbered. */
     public record Id(int shard, int incarnation, int number) {
         /** Numbers one that the coordinator makes for a shard whose node seems to have failed. */
         public static final int BY_COORDINATOR = -1;
+    }
+
+    public enum Purpose {
+        /** The shard comes only if its node is lost. */
+        GUARD,
+        /** The shard is about to move there, and runs on meanwhile. */
+        MOVE,
+        /** The shard has stopped for good, and this holds all that it has done. */
+        SEALED
+    }
+
+    public boolean moving() {
+        return purpose != Purpose.GUARD;
+    }
+
+    public boolean isSealed() {
+        return purpose == Purpose.SEALED;
     }
 
     public boolean isInterim() {

@@ -161,14 +161,13 @@ public record ExecutionState(
     private ExecutionState nextEpoch(List<RunCommand.Move> moves, int nextCarriedFrom) {
         List<ShardRecord> next = new ArrayList<>(shards);
         for (RunCommand.Move move : moves) {
-            next.set(
-                    move.shard(),
-                    new ShardRecord(
-                            new Owner(move.node(), epoch + 1),
-                            shards.get(move.shard()).checkpoint()));
+            ShardRecord before = shards.get(move.shard());
+            int since =
+                    move.cause() == RunCommand.Cause.HANDOVER ? before.owner().since() : epoch + 1;
+            next.set(move.shard(), new ShardRecord(new Owner(move.node(), epoch + 1, since), before.checkpoint()));
         }
         long lost = moves.stream()
-                .filter(move -> move.cause() != RunCommand.Cause.PLACEMENT)
+                .filter(move -> move.cause().compareTo(RunCommand.Cause.PLACEMENT) > 0)
                 .count();
         int owners = (int)
                 next.stream().map(shard -> shard.owner().node()).distinct().count();

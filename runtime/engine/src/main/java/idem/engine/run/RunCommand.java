@@ -129,7 +129,10 @@ public sealed interface RunCommand {
 
     /** Why a shard gets a new owner, from the mildest to the gravest. */
     enum Cause {
-        /** Their first placement, or a better one. */
+        /** The shard has stopped for good, and its new owner has its last image, so nothing is replayed. */
+        @Tag(4)
+        HANDOVER,
+        /** Their first placement, or a move that starts from a checkpoint. */
         @Tag(1)
         PLACEMENT,
         @Tag(2)

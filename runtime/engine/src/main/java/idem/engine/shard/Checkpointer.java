@@ -44,7 +44,7 @@ final class Checkpointer {
         this.replays = replays;
         shardImage = new ShardImage(parts);
         checkpoints = new Checkpoints(parts.index, parts.world, parts.driver, parts.links);
-        interims = new PreCopier(parts.index, parts.incarnation, parts.world, checkpoints);
+        interims = new PreCopier(parts.index, parts.incarnation, parts.world, parts.driver, checkpoints);
     }
 
     void start(byte[] initialImage) {
@@ -66,7 +66,7 @@ final class Checkpointer {
 
     /** Takes the epoch's checkpoint if that is due, and otherwise an interim one if a successor needs it. */
     void takeIfDue(Direction.Standing standing, boolean isCheckpointDue, long calledNs) {
-        parts.tasks.setMoving(interims.isMoving());
+
         int epoch = standing.epoch();
         if (isCheckpointDue) {
             checkpoint(standing.checkpointEpoch());
@@ -74,13 +74,23 @@ final class Checkpointer {
         } else if (interims.isDue(
                 slices.enteredNs(),
                 replayNs(),
-                parts.tasks.redoneNs(),
                 parts.links.logBytes() + queueGrowthBytes(),
                 slices.steps(),
                 parts.hasAwakeObjects())) {
-            takeInterim(epoch);
+            var _ = takeInterim(epoch);
         }
         interims.offerIfOwed(epoch, slices.enteredNs());
+    }
+
+    /**
+     * Sends the successor the shard's last image, unless that would be too large, and says whether it has. The image has every
+     * task's result, so the successor computes nothing again that anybody may have seen.
+     */
+    boolean handOver(int epoch) {
+        parts.tasks.setMoving(true);
+        boolean sent = interims.mayFit(stateBytes, parts.links.logBytes() + queueGrowthBytes()) && takeInterim(epoch);
+        parts.tasks.setMoving(false);
+        return sent;
     }
 
     void sealIfReady() {
@@ -196,7 +206,7 @@ final class Checkpointer {
     }
 
     /** It needs no pins: homes forget nothing until the next commit, and then it is no longer used. */
-    private void takeInterim(int epoch) {
+    private boolean takeInterim(int epoch) {
         long startNs = slices.beginSnapshot();
         parts.assembler.flush();
         parts.links.flush();
@@ -205,6 +215,7 @@ final class Checkpointer {
         observeImage(snapshotNs, image.newBytes());
         long bytes = interims.send(image, parts.links.logs(), epoch, slices.enteredNs(), replayNs(), slices.steps());
         parts.driver.offered(bytes, snapshotNs);
+        return bytes > 0;
     }
 
     private long replayNs() {

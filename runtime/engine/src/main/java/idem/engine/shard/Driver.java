@@ -31,6 +31,9 @@ public interface Driver {
     /** The shard has sent its successor an interim checkpoint. */
     void offered(long bytes, long snapshotNs);
 
+    /** The shard is sending its successor its last image, and must never run, send or take a packet again. */
+    void sealed();
+
     /** The shard is storing a checkpoint, whose image kept it from running for {@code snapshotNs}. */
     void wrote(long imageBytes, long batchBytes, long snapshotNs);
 

@@ -16,13 +16,16 @@ import org.jspecify.annotations.Nullable;
  * Keeps the memory of a shard's successor up to date, by {@link StandbyState}s. The first after a commit names the committed
  * checkpoint. Each later one is an interim checkpoint, of what has changed since the one before, and is taken only if it
  * costs far less than the replay that it spares. So a hub, which takes much and sends little, keeps its own replay short.
+ * A shard that moves takes only one, which is its last.
  */
 final class PreCopier {
-    /** A loss is rare, so guarding against one may take only a twentieth of a node's time. A move is certain. */
+    /** A loss is rare, so guarding against one may take only a twentieth of a node's time. */
     private static final int REPLAYS_PER_COST_FOR_A_LOSS = 20;
 
     private static final int LEAST_REPLAYS_PER_COST_FOR_A_LOSS = 4;
-    private static final int REPLAYS_PER_COST_FOR_A_MOVE = 2;
+
+    /** A shard stands still while its last image is written and sent, and about as long again while that is read. */
+    private static final int STALL_PER_COST = 2;
 
     /** A shorter replay or fetch is small beside the time that it takes to find a loss and name new owners. */
     private static final long LEAST_WORTH_SPARING_NS = 300_000_000;
@@ -41,16 +44,18 @@ final class PreCopier {
     /** A successor that takes longer has failed, or has no room. */
     private static final long PATIENCE_NS = 4_000_000_000L;
 
+    private static final long UNKNOWN_BYTES = Integer.MAX_VALUE;
     private static final int NOBODY = Owner.NOBODY.node();
 
     private final int shard;
     private final int incarnation;
     private final ShardEnvironment world;
+    private final Driver driver;
     private final Checkpoints checkpoints;
 
     private int successor = NOBODY;
     private boolean moving;
-    private boolean newMove;
+
     private boolean offerOwed;
     private boolean wantsSuccessor;
     private int offers;
@@ -58,7 +63,7 @@ final class PreCopier {
     private @Nullable Sent held;
 
     /** What the last image cost. Until there has been one, the state may be of any size. */
-    private long imageBytes = Integer.MAX_VALUE;
+    private long imageBytes = UNKNOWN_BYTES;
 
     private long snapshotNs;
     private long imagedReplayNs;
@@ -73,7 +78,8 @@ final class PreCopier {
             List<Layer> layers,
             @Nullable ImageChain chain) {}
 
-    PreCopier(int shard, int incarnation, ShardEnvironment world, Checkpoints checkpoints) {
+    PreCopier(int shard, int incarnation, ShardEnvironment world, Driver driver, Checkpoints checkpoints) {
+        this.driver = driver;
         this.shard = shard;
         this.incarnation = incarnation;
         this.world = world;
@@ -103,7 +109,7 @@ final class PreCopier {
     /** Hears who is to take the shard over. A repeat takes no further image, which the successor would chase. */
     void name(int node, boolean move) {
         if (move || successor == NOBODY) {
-            newMove |= move && !(moving && node == successor);
+
             moving = move;
             offerOwed = true;
             if (node != successor) {
@@ -119,8 +125,14 @@ final class PreCopier {
         }
     }
 
-    boolean isMoving() {
-        return moving;
+    /** Says whether the shard is to move to {@code node}, and that has all that a last image would build on. */
+    boolean isReadyFor(int node) {
+        return moving && node == successor && held != null && awaited == null;
+    }
+
+    /** Guesses whether an offer could hold an image and so much more. Before the first image, all the state would be in it. */
+    boolean mayFit(long stateBytes, long moreBytes) {
+        return (imageBytes == UNKNOWN_BYTES ? stateBytes : imageBytes) + moreBytes <= mostBytes();
     }
 
     boolean wantsSuccessor() {
@@ -136,24 +148,23 @@ final class PreCopier {
      * Says whether to take one now.
      *
      * @param replayNs from the committed checkpoint
-     * @param aheadNs the work on tasks whose results only a move's image would hold
      * @param busy whether objects would wait for it
      */
-    boolean isDue(long nowNs, long replayNs, long aheadNs, long logBytes, long steps, boolean busy) {
+    boolean isDue(long nowNs, long replayNs, long logBytes, long steps, boolean busy) {
         if (awaited != null && nowNs - awaited.atNs > PATIENCE_NS) {
             follow(moving ? successor : NOBODY);
         }
         boolean pays = world.tuning().eagerInterims()
                 ? steps != imagedSteps
-                : pays(replayNs - imagedReplayNs + (newMove ? aheadNs : 0), imageBytes + logBytes, busy);
+                : pays(replayNs - imagedReplayNs, imageBytes + logBytes, busy);
         wantsSuccessor = successor == NOBODY && (wantsSuccessor || pays || isDearToFetch());
-        return pays && successor != NOBODY && awaited == null;
+        return pays && !moving && successor != NOBODY && awaited == null;
     }
 
     /** Estimates how long the shard would stand still if it moved now. */
     long moveStallNs(long replayNs, long logBytes) {
         long bytes = imageBytes + logBytes;
-        return bytes > mostBytes() ? replayNs : Math.min(replayNs, REPLAYS_PER_COST_FOR_A_MOVE * costNs(bytes));
+        return bytes > mostBytes() ? replayNs : Math.min(replayNs, STALL_PER_COST * costNs(bytes));
     }
 
     /** Returns what the next one may build on. */
@@ -161,7 +172,7 @@ final class PreCopier {
         return held == null || held.chain == null ? checkpoints.foundation(epoch) : held.chain;
     }
 
-    /** Sends an image that was built on the {@link #foundation}, and returns how many bytes that took. */
+    /** Sends an image that was built on the {@link #foundation}, and returns how many bytes that took, or 0 if it is too large. It is the shard's last if that is moving. */
     long send(Image image, List<Links.InFlight> logs, int epoch, long nowNs, long replayNs, long steps) {
         imagedReplayNs = replayNs;
         imagedSteps = steps;
@@ -176,6 +187,9 @@ final class PreCopier {
         for (byte[] content : contents) {
             layers.add(Layer.inMemory(epoch, incarnation + "." + offers + "." + layers.size(), content.length));
         }
+        if (moving) {
+            driver.sealed();
+        }
         offer(epoch, nowNs, replayNs, layers, image.chain(), contents);
         return bytes;
     }
@@ -188,7 +202,6 @@ final class PreCopier {
             } else if (offerOwed) {
                 offer(epoch, nowNs, 0, checkpoints.committed(), null, List.of());
             }
-            newMove = false;
         }
     }
 
@@ -202,8 +215,10 @@ final class PreCopier {
         var id = new StandbyState.Id(shard, incarnation, offers++);
         awaited = new Sent(id.number(), nowNs, replayNs, layers, chain);
         offerOwed = false;
-        newMove = false;
-        var offer = new StandbyState(id, epoch, moving, replayNs, layers, contents);
+        StandbyState.Purpose purpose = !moving
+                ? StandbyState.Purpose.GUARD
+                : contents.isEmpty() ? StandbyState.Purpose.MOVE : StandbyState.Purpose.SEALED;
+        var offer = new StandbyState(id, epoch, purpose, replayNs, layers, contents);
         world.network().toHost(successor, new Direction.Prefetch(offer).toPacket());
     }
 
@@ -213,11 +228,8 @@ final class PreCopier {
             return false;
         }
         // One that waits for a pause in the work is likely to find the queues short, and to hold nobody up.
-        return newMove
-                ? sparedNs > REPLAYS_PER_COST_FOR_A_MOVE * costNs
-                : !commitsAreQuick
-                        && sparedNs / (busy ? 2 : 1)
-                                > Math.max(LEAST_WORTH_SPARING_NS, replaysPerCostForALoss() * costNs);
+        return !commitsAreQuick
+                && sparedNs / (busy ? 2 : 1) > Math.max(LEAST_WORTH_SPARING_NS, replaysPerCostForALoss() * costNs);
     }
 
     /** The cost falls on one of the node's cores, and few of its shards have successors. */

@@ -35,17 +35,19 @@ final class ReplayCheck {
         return ownersEpoch != ExecutionState.FIRST_INCARNATION;
     }
 
-    /** Doubts what came from the shards whose owners have changed. */
+    /** Doubts what came from the shards that have new owners, unless they were only handed over. */
     void follow(List<Owner> next) {
         if (!next.equals(owners)) {
             List<Owner> before = owners;
             owners = next;
             ownersEpoch = Owner.latestIncarnation(owners);
-            doubt(shard -> !owners.get(shard).equals(before.get(shard)));
+            if (Owner.latestReplay(owners) > Owner.latestReplay(before)) {
+                doubt(shard -> owners.get(shard).since() != before.get(shard).since());
+            }
         }
     }
 
-    /** Hears that the shard has gone back to a checkpoint. Any other may have gone back with it. */
+    /** Hears that the shard has started from an image, which does not say how far it had compared what others replay. */
     void restored() {
         doubt(this::hasEverRestarted);
     }
@@ -56,6 +58,11 @@ final class ReplayCheck {
         if (catchUp.owesReceipts() && hasComparedSightings()) {
             catchUp.sign();
         }
+    }
+
+    /** Says whether other shards wait for its replay to send words, or to sign for their sightings. */
+    boolean owesWitnesses() {
+        return !parts.sends.arrears().isEmpty() || parts.channelTable.catchUp().owesReceipts();
     }
 
     /** Brings {@link #agreement} up to date. */
@@ -117,6 +124,6 @@ final class ReplayCheck {
     }
 
     private boolean hasEverRestarted(int shard) {
-        return owners.get(shard).incarnation() != ExecutionState.FIRST_INCARNATION;
+        return owners.get(shard).since() != ExecutionState.FIRST_INCARNATION;
     }
 }

@@ -196,6 +196,26 @@ public final class Shard {
         checkpointer.interims.name(node, moving);
     }
 
+    /**
+     * Stops the shard for good, and sends all that it has done to its successor. It does nothing while that is not ready, while
+     * a checkpoint is called for, whose commit would outdate the image, or while it owes a witness what no image holds.
+     */
+    public void handOver(int successor) {
+        if (standing.checkpointWanted()
+                || standing.checkpointEpoch() != standing.epoch()
+                || replays.owesWitnesses()
+                || !checkpointer.interims.isReadyFor(successor)) {
+            return;
+        }
+        if (checkpointer.handOver(standing.epoch())) {
+            throw new ShardCancellation();
+        }
+        parts.world
+                .network()
+                .toCoordinator(
+                        new Report.Handover(parts.index, parts.incarnation, Report.Handover.Step.TOO_LARGE).toPacket());
+    }
+
     /** Hears that the successor has all of an offer. */
     public void prefetched(int offer) {
         checkpointer.interims.confirm(offer);

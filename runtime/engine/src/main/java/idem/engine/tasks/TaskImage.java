@@ -121,7 +121,11 @@ public final class TaskImage {
                 redoneNs += queue.costOf(task);
             }
         }
-        long mostNs = queue.isMoving ? 0 : queue.costs.areLendable() ? MOST_REDONE_NS : MOST_REDONE_ALONE_NS;
+        if (queue.isMoving) {
+            redone.forEach(OwnTask::dropArgument);
+            return;
+        }
+        long mostNs = queue.costs.areLendable() ? MOST_REDONE_NS : MOST_REDONE_ALONE_NS;
         if (redoneNs > mostNs) {
             redone.sort(OLDEST_FIRST);
         }
@@ -129,7 +133,6 @@ public final class TaskImage {
             redoneNs -= queue.costOf(redone.getLast());
             redone.removeLast().dropArgument();
         }
-        queue.redoneNs = redoneNs;
     }
 
     /** Finds or makes a block for each of the tasks. */

@@ -74,9 +74,6 @@ public final class TaskQueue extends TaskSource {
     private int size;
     private int images;
 
-    /** How long the finished tasks would take that the latest image holds as not begun. */
-    long redoneNs;
-
     /** Whether images must hold every result. */
     boolean isMoving;
 
@@ -191,14 +188,9 @@ public final class TaskQueue extends TaskSource {
         lacksRoom = lacks;
     }
 
-    /** Hears whether the shard is about to move, which would be sure to lose the results that its image lacks. */
+    /** Hears whether the next image is the last of a shard that is handed over, and so may compute nothing again. */
     public void setMoving(boolean moving) {
         isMoving = moving;
-    }
-
-    /** Estimates the work on finished tasks that a restore from the latest image would do again. */
-    public long redoneNs() {
-        return redoneNs;
     }
 
     public void commit() {

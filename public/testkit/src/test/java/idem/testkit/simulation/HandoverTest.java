@@ -1,0 +1,336 @@
+package idem.testkit.simulation;
+
+import static idem.testkit.simulation.Timeline.MS;
+import static idem.testkit.simulation.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.api.Idem;
+import idem.api.Program;
+import idem.api.Publisher;
+import idem.api.Wiring;
+import idem.engine.host.HostSettings;
+import idem.engine.protocol.Direction;
+import idem.engine.protocol.StandbyAssignment;
+import idem.engine.run.Owner;
+import idem.engine.run.Phase;
+import idem.engine.run.RunCommand;
+import idem.engine.run.SavedResult;
+import idem.engine.wire.PacketKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.InsnNode;
+
+/**
+ * A shard that is handed over replays nothing. So the machines may compute otherwise from the moment of the move, and the saved
+ * results are still of one history. Each plant breaks one of the rules that this rests on.
+ */
+public class HandoverTest {
+    private static final Patch SKEWED_VALUES = Patch.argument("idem/engine/calls/Words", "setLong", 2, "skewedMark");
+    private static final String REPLAY_CHECK = "idem/engine/shard/ReplayCheck";
+    private static final String TWO_HISTORIES = "two histories";
+
+    @Test
+    void aPlannedMoveReplaysNothingAndWithholdsNothing() throws Exception {
+        assertThat(ending("ofADrainedNode")).isEqualTo("FINISHED");
+    }
+
+    @Test
+    void aSealedShardMustNotRunOn() throws Exception {
+        Patch isNotDismissed = Patch.emptied("idem/engine/host/ShardRunner", "sealed");
+        var returns = new Patch("idem/engine/shard/Shard", "handOver", method -> {
+            for (AbstractInsnNode instruction : method.instructions.toArray()) {
+                if (instruction.getOpcode() == Opcodes.ATHROW) {
+                    method.instructions.set(instruction, new InsnNode(Opcodes.RETURN));
+                }
+            }
+        });
+
+        assertThat(ending("withALateImage")).isEqualTo("FINISHED");
+        assertThat(ending("withALateImage", isNotDismissed, returns)).isEqualTo(TWO_HISTORIES);
+    }
+
+    @Test
+    void aSuccessorWithoutTheLastImageMustNotStart() throws Exception {
+        Patch startsAnyway =
+                Patch.result("idem/engine/host/StateFetcher", "hasLastImage", new InsnNode(Opcodes.ICONST_1));
+
+        assertThat(ending("withoutAnImage")).isEqualTo("FAILED");
+        assertThat(ending("withoutAnImage", startsAnyway)).isEqualTo(TWO_HISTORIES);
+    }
+
+    @Test
+    void aSuccessorMustDoubtASenderThatWasReplacedDuringTheMove() throws Exception {
+        assertThat(ending("ofAWitness")).isEqualTo("FAILED");
+        assertThat(ending("ofAWitness", Patch.emptied(REPLAY_CHECK, "restored")))
+                .isEqualTo(TWO_HISTORIES);
+    }
+
+    @Test
+    void aHostThatMissedARecoveryMustSeeItBehindAHandover() throws Exception {
+        Patch overlooks = Patch.call(REPLAY_CHECK, "follow", "latestReplay", "latestReplayNotHandedOn");
+
+        assertThat(ending("afterAMissedRecovery")).isEqualTo("FAILED");
+        assertThat(ending("afterAMissedRecovery", overlooks)).isEqualTo(TWO_HISTORIES);
+    }
+
+    @Test
+    void aShardWhoseImageIsLostOnItsWayStartsFromItsCheckpoint() {
+        var trial = new Trial();
+        var _ = trial.sealAndKeepImage("source");
+
+        assertThat(trial.script.finish().violations()).isEmpty();
+        assertThat(trial.script.state().phase()).isEqualTo(Phase.FINISHED);
+    }
+
+    @Test
+    void aNewLeaderFinishesAHandover() {
+        var trial = new Trial();
+        Runnable delivery = trial.sealAndKeepImage("source");
+        Leader old = Objects.requireNonNull(trial.script.cluster.log.leader());
+        old.node.pause();
+        trial.script.runUntil(() -> trial.script.cluster.log.leader() instanceof Leader next && !next.equals(old));
+        old.node.resume();
+        trial.awaitHandover("source", delivery);
+
+        assertThat(trial.script.finish().violations()).isEmpty();
+    }
+
+    static Stream<Workload> workloads() {
+        return Stream.concat(
+                Workload.examples().stream().limit(Integer.getInteger("idem.examples", 0)),
+                Stream.of(
+                        Workload.tangle(10),
+                        Workload.tangleWithTasks(11),
+                        Workload.braid(0),
+                        Workload.laggingCatLoss()));
+    }
+
+    /** The properties {@code idem.schedules} and {@code idem.examples} make a longer search. */
+    @ParameterizedTest
+    @MethodSource("workloads")
+    void handoversAtAnyMomentOfARandomScheduleKeepEveryPromise(Workload workload) {
+        long handovers = 0;
+        long first = SchedulesTest.firstSeedOf(workload);
+        for (long seed = first; seed < first + Integer.getInteger("idem.schedules", 12); seed++) {
+            var dice = new Dice(seed);
+            var script = new Script(workload, Conditions.draw(dice), seed);
+            shuffle(script, dice, 40);
+
+            Verdict verdict = script.finish();
+
+            assertThat(verdict.violations()).as("seed %d", seed).isEmpty();
+            handovers += verdict.coverage().of("handovers");
+        }
+        System.out.println(workload + ": " + handovers + " handovers");
+        assertThat(handovers).isPositive();
+    }
+
+    /** Stands for a deposed leader, whose directions may come at any time. */
+    private static void shuffle(Script script, Dice dice, int moves) {
+        Cluster cluster = script.cluster;
+        cluster.timeline.after(dice.scale(MS, SECOND), () -> {
+            int shards = script.state().execution().shards().size();
+            int shard = dice.between(0, shards - 1);
+            if (script.state().ownerOf(shard) >= 0 && !cluster.running().isEmpty()) {
+                direct(script, shard, dice.pick(cluster.running()), dice.scale(MS, 100 * MS));
+            }
+            if (moves > 1) {
+                shuffle(script, dice, moves - 1);
+            }
+        });
+    }
+
+    /** Tells a shard what a coordinator would, and leaves the rest to the one that there is. */
+    private static void direct(Script script, int shard, Node successor, long gapNs) {
+        Owner owner = script.state().execution().shards().get(shard).owner();
+        Node node = script.cluster.nodes.get(owner.node());
+        var named = new Direction.Successors(List.of(new StandbyAssignment(shard, successor.number)), true);
+        var seal = new Direction.Seal(shard, owner.incarnation(), successor.number);
+        for (int step = 0; step < 12; step++) {
+            Direction direction = step % 4 == 0 ? named : seal;
+            node.post(step * gapNs, () -> node.host.receive(node.number, direction.toPacket()));
+        }
+    }
+
+    private static String ending(String way, Patch... plants) throws Exception {
+        List<Patch> patches =
+                Stream.concat(Stream.of(SKEWED_VALUES), Stream.of(plants)).toList();
+        return PatchedIdem.run(patches, HandoverTest.class, way);
+    }
+
+    public static String ofADrainedNode() {
+        var trial = new Trial();
+        trial.mayCheckpoint = true;
+ List<Direction> withheld = new ArrayList<>();
+        trial.lose(direction -> direction instanceof Direction.Withheld && !withheld.add(direction));
+        Node drained = trial.script.machineOf("source").node;
+
+        trial.awaitHandover("source", () -> drained.draining = true);
+
+        String ending = trial.endingOnOtherMachines();
+        assertThat(withheld).isEmpty();
+        return ending;
+    }
+
+    public static String withALateImage() {
+        var trial = new Trial();
+        Runnable delivery = trial.sealAndKeepImage("source");
+        trial.awaitHandover("source", () -> trial.script.cluster.timeline.after(SECOND, delivery));
+        return trial.endingOnOtherMachines();
+    }
+
+    /** The log says that the shard was handed over, as it does when the image is dropped after that was proposed. */
+    public static String withoutAnImage() {
+        var trial = new Trial();
+        trial.move("source", RunCommand.Cause.HANDOVER);
+        return trial.endingOnOtherMachines();
+    }
+
+    public static String ofAWitness() {
+        var trial = new Trial();
+        trial.script.runUntilSaved(Tally.CALLS);
+        Runnable delivery = trial.sealAndKeepImage("reader");
+        trial.move("source", RunCommand.Cause.PLACEMENT);
+        Hooks.skew = 1;
+        trial.awaitHandover("reader", delivery);
+        return trial.endingOnOtherMachines();
+    }
+
+    public static String afterAMissedRecovery() {
+        var trial = new Trial();
+        trial.script.cluster.deafToViews.add(trial.script.machineOf("reader").node);
+        trial.move("source", RunCommand.Cause.PLACEMENT);
+        Hooks.skew = 1;
+        trial.awaitHandover("source", trial.sealAndKeepImage("source"));
+        trial.script.cluster.deafToViews.clear();
+        return trial.endingOnOtherMachines();
+    }
+
+    /** A run of {@link Tally} that has saved a few results, and takes no checkpoint until it is left to end. */
+    private static final class Trial {
+        final Script script = new Script(
+                Workload.sized(Tally.class),
+                new Conditions(7, 2, new HostSettings(1, 1 << 30, Script.TUNING), MS, MS, MS, MS, SECOND, 0, 0));
+
+        boolean mayCheckpoint;
+
+ Trial() {
+            lose(_ -> false);
+            script.runUntilSaved(2);
+            assertThat(script.machineOf("source")).isNotSameAs(script.machineOf("reader"));
+        }
+
+        void lose(Predicate<Direction> which) {
+            script.cluster.lost = packet -> PacketKind.of(packet) == PacketKind.DIRECTION
+                    && switch (Direction.CODEC.decode(PacketKind.body(packet))) {
+                        case Direction.View view -> view.standing().checkpointWanted() && !mayCheckpoint;
+                        case Direction other -> which.test(other);
+                    };
+        }
+
+        
+
+        /** Has an object's shard sealed, and returns what delivers its image. */
+        Runnable sealAndKeepImage(String object) {
+            List<Direction> images = new ArrayList<>();
+            lose(direction -> direction instanceof Direction.Prefetch(var offer)
+                    && (offer.isSealed() ? images.add(direction) : !offer.moving()));
+            Node from = script.machineOf(object).node;
+            Node successor = idleNode();
+            direct(script, script.shardOf(object), successor, 50 * MS);
+            script.runUntil(() -> !images.isEmpty());
+            mayCheckpoint = true;
+            return () -> successor.host.receive(from.number, images.getFirst().toPacket());
+        }
+
+        void awaitHandover(String object, Runnable cause) {
+            Owner before = ownerOf(object);
+            cause.run();
+            script.runUntil(() -> !ownerOf(object).equals(before));
+            assertThat(ownerOf(object).since()).isEqualTo(before.since());
+        }
+
+        void move(String object, RunCommand.Cause cause) {
+            Owner before = ownerOf(object);
+            var move = new RunCommand.Move(script.shardOf(object), idleNode().number, cause);
+            var _ = Objects.requireNonNull(script.cluster.log.leader())
+                    .propose(new RunCommand.Reassign(script.state().execution().epoch(), List.of(move)));
+            script.runUntil(() -> !ownerOf(object).equals(before));
+        }
+
+        /** Has every number come out wrong from now on. */
+        String endingOnOtherMachines() {
+            Hooks.skew = 1;
+            mayCheckpoint = true;
+            var _ = script.finish();
+            List<String> names =
+                    script.state().results().stream().map(SavedResult::name).toList();
+            long read = names.stream().filter(name -> name.startsWith("read-")).count();
+            return names.stream().anyMatch(name -> name.startsWith("sent-") && !name.equals("sent-" + read))
+                    ? TWO_HISTORIES
+                    : script.state().phase().name();
+        }
+
+        private Owner ownerOf(String object) {
+            return script.state()
+                    .execution()
+                    .shards()
+                    .get(script.shardOf(object))
+                    .owner();
+        }
+
+        private Node idleNode() {
+            List<Machine> busy = List.of(
+                    script.machineOf("source"),
+                    script.machineOf("reader"),
+                    Objects.requireNonNull(script.cluster.log.leader()).node.machine);
+            return script.cluster.running().stream()
+                    .filter(node -> !busy.contains(node.machine))
+                    .findFirst()
+                    .orElseThrow();
+        }
+    }
+
+    /** A source calls a reader for each of its numbers that is right, and in the end says how often it has. */
+    public static final class Tally implements Program {
+        static final int CALLS = 40;
+
+        public interface Step {
+            void take(int number);
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher read = wiring.publisher("read-*");
+            Step reader = wiring.create("reader", Step.class, number -> read.publish("read-" + number, ""));
+            Publisher sent = wiring.publisher("sent-*");
+            wiring.create("source", Step.class, calls -> {
+                        int made = 0;
+                        long ground = 0;
+                        for (int round = 0; round < calls + calls / 2; round++) {
+                            if (round < calls
+                                    && Idem.task(seed -> seed + Hooks.MARK - 1, 1L)
+                                                    .get()
+                                            == Hooks.MARK) {
+                                reader.take(made++);
+                            }
+                            for (int step = 0; step < 20_000; step++) {
+                                for (int i = 0; i < 2; i++) {
+                                    ground = 31 * ground + i;
+                                }
+                            }
+                        }
+                        sent.publish("sent-" + made, "" + ground);
+                    })
+                    .take(CALLS);
+        }
+    }
+}
