@@ -7,6 +7,7 @@ import idem.api.Program;
 import idem.api.Wiring;
 import idem.corpus.Scenario;
 import idem.engine.frames.StackCheck;
+import idem.engine.shard.Tuning;
 import idem.examples.auction.Auction;
 import idem.examples.rollup.Rollup;
 import idem.examples.turnover.Turnover;
@@ -126,35 +127,43 @@ class StackWalksTest {
     @ParameterizedTest
     @MethodSource("bundled")
     void aBundledProgramMakesNoNeedlessWalk(Workload workload) {
-        assertThat(needlessWalks(workload)).isZero();
+        assertThat(needlessWalks(workload)).isEqualTo(Walks.NONE);
     }
 
     @ParameterizedTest
     @ValueSource(classes = {Claims.EachOperation.class, Claims.Chain.class, Claims.HotJoin.class})
     void norDoParallelCollections(Class<? extends Program> program) {
         assertThat(needlessWalks(new Workload(program, new Claims(20).input(2, 1 << 20, 2, ".csv"), "")))
-                .isZero();
+                .isEqualTo(Walks.NONE);
     }
 
     @ParameterizedTest
     @ValueSource(classes = {Namesake.class, SendsFromACallback.class, SharesAHelper.class})
     void aCallbackCostsNothingOnceItHasReturned(Class<? extends Program> program) {
-        assertThat(needlessWalks(Workload.sized(program))).isZero();
+        assertThat(needlessWalks(Workload.sized(program))).isEqualTo(Walks.NONE);
     }
 
     @Test
     void aCallbackThatTheProgramCallsItselfCostsOneWalkForEachCall() {
         assertThat(needlessWalks(Workload.sized(CallsItsOwnCallback.class)))
-                .as("the run's, and its replay's")
-                .isEqualTo(2);
+                .as("with round trips, the run's and its replay's")
+                .isEqualTo(new Walks(1, 2));
     }
 
-    private static long needlessWalks(Workload workload) {
+    /** Round trips rule out serving one request on top of another, so each program runs both ways. */
+    private record Walks(long plain, long withRoundTrips) {
+        static final Walks NONE = new Walks(0, 0);
+    }
+
+    private static Walks needlessWalks(Workload workload) {
         long before = needlessWalks();
+        var everyPoll = Conditions.calm(3, 3, new Tuning(0, 1, 1 << 20, false));
         Subject subject = workload.subject();
         assertThat(subject.outcome().requests()).isPositive();
+        assertThat(Simulation.run(subject, everyPoll, 1).violations()).isEmpty();
+        long between = needlessWalks();
         assertThat(Simulation.runWithRoundTrips(subject).violations()).isEmpty();
-        return needlessWalks() - before;
+        return new Walks(between - before, needlessWalks() - between);
     }
 
     private static long needlessWalks() {

@@ -62,15 +62,22 @@ class TaskFunctionsTest {
         var checked = CodeCheck.check(source.entryClass(), source::classFile);
         assertThat(checked.refusals()).isEmpty();
 
+        List<String> inDoubt = new ArrayList<>();
         List<String> calledInDoubt = new ArrayList<>();
+        List<String> methods = new ArrayList<>();
         for (byte[] bytes : Suspendable.transform(checked.classes()).values()) {
             var type = new ClassNode();
             new ClassReader(bytes).accept(type, 0);
-            type.methods.stream()
-                    .map(TaskFunctionsTest::callsOf)
-                    .filter(calls -> calls.contains("doubt"))
-                    .forEach(calledInDoubt::addAll);
+            for (MethodNode method : type.methods) {
+                methods.add(method.name);
+                if (callsOf(method).contains("doubt")) {
+                    inDoubt.add(method.name);
+                    calledInDoubt.addAll(callsOf(method));
+                }
+            }
         }
+        assertThat(methods).contains("onlyATask");
+        assertThat(inDoubt).isNotEmpty().noneMatch(name -> name.contains("onlyATask"));
         assertThat(calledInDoubt).containsOnlyOnce("alsoUnderTheJdk").doesNotContain("onlyATask");
     }
 
