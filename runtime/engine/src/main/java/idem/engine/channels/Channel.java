@@ -1,5 +1,6 @@
 package idem.engine.channels;
 
+import java.util.function.LongToIntFunction;
 import idem.engine.wire.WordBuffer;
 import idem.engine.wire.WordCursor;
 import idem.verifier.program.ObjectIds;
@@ -8,6 +9,9 @@ import idem.verifier.program.ObjectIds;
 public record Channel(long sender, long receiver, boolean replies) {
     /** Stands for the sender of a merge's sorted queue. */
     static final long SORTED = -2;
+
+    /** Less a shard's number, this stands for the receiver of a mark channel to that shard. */
+    private static final long MARKS = -16;
 
     private static final long SPREAD = 0x9E3779B97F4A7C15L;
 
@@ -18,6 +22,23 @@ public record Channel(long sender, long receiver, boolean replies) {
     /** Names the queue of what a merged object has taken from its senders and put in order, but not yet served. */
     public static Channel sorted(long receiver) {
         return new Channel(SORTED, receiver, false);
+    }
+
+    /** Names one of the {@link MarkChannels}. It counts as replies, since it needs no credit and no turn of a receiver. */
+    static Channel marks(long sender, int shard) {
+        return new Channel(sender, MARKS - shard, true);
+    }
+
+    public boolean isOfMarks() {
+        return isOfMarks(receiver);
+    }
+
+    static boolean isOfMarks(long receiver) {
+        return receiver <= MARKS;
+    }
+
+    int receiverShard(LongToIntFunction shardOf) {
+        return isOfMarks() ? (int) (MARKS - receiver) : shardOf.applyAsInt(receiver);
     }
 
     boolean isSorted() {

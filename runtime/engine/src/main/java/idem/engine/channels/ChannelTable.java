@@ -42,6 +42,7 @@ public final class ChannelTable implements Deliveries {
     final EntryReader entryReader = new EntryReader();
     final MergeRound mergeRound;
     final Inboxes inboxes = new Inboxes();
+    final MarkChannels markChannels = new MarkChannels(this::mergeOf);
     private final CatchUp catchUp;
 
     /** In the order of their making. None is empty. */
@@ -73,6 +74,8 @@ public final class ChannelTable implements Deliveries {
         void release(long child);
 
         boolean isReleased(long child);
+
+        Merge mergeOf(long receiver);
     }
 
     /** Makes a table whose receivers invite about {@code queueBudgetBytes} between them, and whose merges may use so many {@code threads}. */
@@ -166,6 +169,7 @@ public final class ChannelTable implements Deliveries {
         out.writeInt(groups.size());
         var queues = new QueueImage(blocks, out, held::add);
         groups.forEach(group -> group.write(queues, out));
+        markChannels.write(out);
     }
 
     /** Reads into an empty table. */
@@ -174,6 +178,7 @@ public final class ChannelTable implements Deliveries {
         for (int left = in.readInt(); left > 0; left--) {
             InboxGroup.read(this, in);
         }
+        markChannels.read(in);
     }
 
     public CatchUp catchUp() {
@@ -345,6 +350,10 @@ public final class ChannelTable implements Deliveries {
         }
         int senderShard = shardOf.applyAsInt(inbox.sender);
         return senderShard == shard ? null : nearlyDue.computeIfAbsent(senderShard, _ -> new ArrayList<>());
+    }
+
+    private Merge mergeOf(long receiver) {
+        return requireNonNull(receivers).mergeOf(receiver);
     }
 
     private InboxGroup groupWithRoom() {

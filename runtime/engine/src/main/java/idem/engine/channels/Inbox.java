@@ -71,6 +71,10 @@ public final class Inbox extends BlockQueue {
 
     boolean closed;
 
+    /** Null unless its sender is quiet. */
+    @Nullable
+    QuietSenders quietAmong;
+
     /** The low half of the number of the future that was read last, and how often in a row it has been, up to a phase's worth. */
     private int phaseNumber;
 
@@ -329,6 +333,13 @@ public final class Inbox extends BlockQueue {
         }
     }
 
+    void wakeWaiter() {
+        if (waiter != NOBODY) {
+            table.wake(waiter);
+            waiter = NOBODY;
+        }
+    }
+
     void giveCredit() {
         group.changed = true;
         awaitsCompany = false;
@@ -449,11 +460,15 @@ public final class Inbox extends BlockQueue {
         receive(positions);
         if (discarding) {
             discard();
+        } else if (Channel.isOfMarks(receiver)) {
+            table.markChannels.take(this);
         } else if (replies) {
             fillFutures();
-        } else if (waiter != NOBODY && positions > 0) {
-            table.wake(waiter);
-            waiter = NOBODY;
+        } else if (positions > 0) {
+            if (quietAmong != null) {
+                quietAmong.hear(this);
+            }
+            wakeWaiter();
         }
     }
 

@@ -22,6 +22,10 @@ public final class Merge {
         round = channelTable.mergeRound;
         tree = new MergeTree(inboxes, protocol);
         sorted = inboxes.length > 1 ? channelTable.inbox(Channel.sorted(receiver)) : null;
+        QuietSenders restored = channelTable.markChannels.restoredFor(receiver);
+        if (restored != null) {
+            restored.attachTo(tree);
+        }
     }
 
     /** Returns the inbox whose first entry is to be served, or, if it is empty, to be waited for. */
@@ -39,7 +43,13 @@ public final class Merge {
 
     /** Names the sender that holds up the rest, once all that was sorted has been served. */
     public long awaitedSender() {
-        return tree.first().sender();
+        return tree.lowest().sender();
+    }
+
+    QuietSenders newQuietSenders(int receiver) {
+        var quiet = new QuietSenders(receiver, tree.inboxes.length);
+        quiet.attachTo(tree);
+        return quiet;
     }
 
     public long countSorted() {

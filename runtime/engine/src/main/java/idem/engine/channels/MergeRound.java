@@ -86,7 +86,7 @@ final class MergeRound {
     private long join(MergeTree tree, long least) {
         joined = 0;
         swept = false;
-        long bound = tree.farthest();
+        long bound = tree.bound();
         for (long winner = least; winner <= bound; winner = tree.winnerUpTo(bound)) {
             if (joined >= Math.max(LEAST_NAMED, tree.inboxes.length / LOOKS_PER_MATCH)) {
                 return sweep(tree, bound);

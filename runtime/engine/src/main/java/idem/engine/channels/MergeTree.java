@@ -1,7 +1,7 @@
 package idem.engine.channels;
 
 import idem.engine.calls.Protocol;
-import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the sender that a merged object must serve or wait for next: the lowest by key, then by wiring order. A sender's
@@ -32,6 +32,11 @@ final class MergeTree {
     private final long[] nodes;
 
     private long base = Long.MIN_VALUE;
+    private boolean isBuilt;
+
+    /** The senders that are left out, and that bound the rest. It is null until a mark has come by a mark channel. */
+    @Nullable
+    QuietSenders quiet;
 
     /** The first rank of the senders that were last prefetched, and a sum that keeps the JIT from leaving that out. */
     private int prefetchedRank;
@@ -45,14 +50,19 @@ final class MergeTree {
         rankBits = Integer.SIZE - Integer.numberOfLeadingZeros(inboxes.length);
         tooFar = ABSENT >>> rankBits;
         nodes = new long[2 * inboxes.length];
-        // This makes the first look build the tree.
-        Arrays.fill(nodes, farthest() + 1);
     }
 
     /** Returns the inbox to serve, or, if it is empty, to wait for. */
     Inbox first() {
+        if (!isBuilt) {
+            rebuild();
+        }
         while (true) {
             long winner = winnerUpTo(farthest());
+            Inbox lagging = quiet == null ? null : quietBefore(quiet, winner);
+            if (lagging != null) {
+                return lagging;
+            }
             if (winner <= farthest()) {
                 return inboxes[rankOf(winner)];
             }
@@ -61,6 +71,17 @@ final class MergeTree {
             }
             rebuild();
         }
+    }
+
+    /** Returns the inbox of the sender that stands lowest, where {@link #first} may name any quiet one that lags. */
+    Inbox lowest() {
+        Inbox first = first();
+        return first.quietAmong == null ? first : inboxes[first.quietAmong.first()];
+    }
+
+    /** Returns the highest entrant that may be served, once {@link #first} has found a request. */
+    long bound() {
+        return quiet == null ? farthest() : Math.min(farthest(), quiet.floor());
     }
 
     /** Returns the lowest entrant, or else any number above {@code bound} if that is. */
@@ -98,13 +119,18 @@ final class MergeTree {
         return (tooFar << rankBits) - 1;
     }
 
-    /** Leaves a sender out until it is {@link #readmit}ted, which must be before the next {@link #first}. */
+    /** Leaves a sender out until it is {@link #readmit}ted, which must be before the next {@link #first} unless it is quiet. */
     void withdraw(int rank) {
         var _ = replay(rank, ABSENT);
     }
 
     void readmit(int rank) {
         var _ = replay(rank, entrant(rank));
+    }
+
+    /** Does so without a look at its inbox, given a key that it does not stand below. */
+    void readmitAt(long key, int rank) {
+        var _ = replay(rank, entrant(key, rank));
     }
 
     /** Looks at a sender again, and returns where it stands. It plays no match, so {@link #replayAll} must follow. */
@@ -136,9 +162,27 @@ final class MergeTree {
 
     /** Takes any marks from the front of a sender's queue, and returns where it then stands. */
     private long entrant(int rank) {
+        if (quiet != null && quiet.isQuiet(rank)) {
+            return ABSENT;
+        }
+        long key = nextKey(rank);
+        return inboxes[rank].closed ? ABSENT : entrant(key, rank);
+    }
+
+    private long nextKey(int rank) {
         Inbox inbox = inboxes[rank];
-        long key = inbox.nextKey(protocol);
-        return inbox.closed ? ABSENT : entrant(key, rank);
+        var _ = inbox.nextKey(protocol);
+        if (quiet != null) {
+            quiet.raise(rank, inbox);
+        }
+        return inbox.lastKey;
+    }
+
+    private @Nullable Inbox quietBefore(QuietSenders senders, long winner) {
+        if (winner == ABSENT) {
+            return senders.awaitBefore(Long.MAX_VALUE, Integer.MAX_VALUE);
+        }
+        return senders.awaitBefore(keyOf(winner), winner <= farthest() ? rankOf(winner) : 0);
     }
 
     private long touch(int from, int to) {
@@ -167,10 +211,11 @@ final class MergeTree {
     }
 
     private void rebuild() {
+        isBuilt = true;
         base = Long.MAX_VALUE;
-        for (Inbox inbox : inboxes) {
-            long key = inbox.nextKey(protocol);
-            base = inbox.closed ? base : Math.min(base, key);
+        for (int rank = 0; rank < inboxes.length; rank++) {
+            long key = nextKey(rank);
+            base = inboxes[rank].closed ? base : Math.min(base, key);
         }
         for (int rank = 0; rank < inboxes.length; rank++) {
             var _ = refresh(rank);

@@ -1,5 +1,6 @@
 package idem.engine.channels;
 
+import idem.engine.channels.MarkChannels.Route;
 import static java.util.Objects.requireNonNull;
 
 import idem.api.Future;
@@ -19,6 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The sending end of a channel. Sending changes only its numbers, and so gives the garbage collector no work. */
 public final class Outbox extends BlockChain implements Outlet {
+    private static final Route[] ROUTES = Route.values();
+
+    /** What an image has in place of a route. */
+    private static final int UNSHARED = -1;
+
+    private static final int CLOSED = -2;
+
     final Channel channel;
 
     /** Every segment needs these, and the channel would be one more cache line to fetch. */
@@ -56,6 +64,11 @@ public final class Outbox extends BlockChain implements Outlet {
     /** Whether all that has not left is one mark, of {@link #lastKey}. That takes no block, unless more follows. */
     private boolean hasLoneMark;
 
+    /** The one of the {@link MarkChannels} that its marks may take, if any, and whether the next does. */
+    private @Nullable Outbox marks;
+
+    private Route route = Route.OWN_CHANNEL;
+
     /** The number of the last batch that carried a segment. */
     long lastBatch = -1;
 
@@ -90,6 +103,9 @@ public final class Outbox extends BlockChain implements Outlet {
 
     /** Whether its new words go to that spool. */
     private boolean diverted;
+
+    /** How many it has taken, since the outbox was diverted. */
+    private long divertedWords;
 
     Outbox(SendTable sends, Channel channel, int receiverShard) {
         super(sends.blocks);
@@ -189,15 +205,11 @@ public final class Outbox extends BlockChain implements Outlet {
 
     @Override
     public void mark(long key) {
-        if (keyed) {
-            prepareToSend();
-            admit(key);
-            hasLoneMark = true;
-            if (written > position || diverted) {
-                putLoneMarkInBlock();
-            }
-            written += Entry.MARK_WORDS;
-            checkCredit();
+        if (route == Route.MARK_CHANNEL && key >= lastKey && sends.isRunningHere(sender)) {
+            lastKey = key;
+            MarkChannels.putMark(requireNonNull(marks), receiver, key);
+        } else if (keyed) {
+            markSlowly(key);
         }
     }
 
@@ -291,6 +303,39 @@ public final class Outbox extends BlockChain implements Outlet {
         }
     }
 
+    boolean isKeyed() {
+        return keyed;
+    }
+
+    /** Lets its marks take its sender's mark channel. It must have no words yet. */
+    void shareMarks() {
+        marks = sends.outbox(Channel.marks(sender, receiverShard));
+        route = Route.MARK_CHANNEL;
+    }
+
+    /** Adds a mark to a mark channel, unless its last has that key. */
+    void putKey(long key) {
+        if (key != lastKey) {
+            lastKey = key;
+            hasLoneMark = true;
+            putLoneMarkInBlock();
+            written += Entry.MARK_WORDS;
+        }
+    }
+
+    /** Adds a row to a run in a mark channel, and returns where its words go in the tail's array. */
+    int putRow(int header) {
+        sends.joinTurn(this);
+        reserve(Entry.framing(header) + Entry.stride(header));
+        int[] words = blocks.array(tail);
+        if (lastRun == NO_RUN || words[Blocks.first(tail) + lastRun] != header) {
+            openRun(words, header, null);
+        }
+        int at = Blocks.first(tail) + used;
+        lengthenRun(Entry.stride(header));
+        return at;
+    }
+
     boolean hasLoneMark() {
         return hasLoneMark;
     }
@@ -349,6 +394,7 @@ public final class Outbox extends BlockChain implements Outlet {
     /** Gives up the diverted words as if they had never been written, and returns the first of their blocks. */
     long takeDiverted() {
         closeCursor();
+        divertedWords += written - position;
         written = position;
         overrunTold = position;
         return takeBlocks();
@@ -357,6 +403,7 @@ public final class Outbox extends BlockChain implements Outlet {
     /** Call once all the diverted words have been spooled. */
     void endDiversion() {
         diverted = false;
+        divertedWords = 0;
     }
 
     /** Takes over a block of entries that were spooled. */
@@ -372,6 +419,7 @@ public final class Outbox extends BlockChain implements Outlet {
     }
 
     /** All its words must have left. */
+    @SuppressWarnings("EnumOrdinal") // An image is only read by the build that wrote it.
     void write(ImageWriter out) {
         if (written() != position) {
             throw new InternalError((written() - position) + " words of " + channel + " were written, and never left");
@@ -380,7 +428,7 @@ public final class Outbox extends BlockChain implements Outlet {
         out.writeLong(hash);
         out.writeLong(credit);
         out.writeLong(lastKey);
-        out.writeBoolean(closed);
+        out.writeInt(closed ? CLOSED : marks == null ? UNSHARED : route.ordinal());
     }
 
     void read(ImageReader in) {
@@ -389,8 +437,32 @@ public final class Outbox extends BlockChain implements Outlet {
         hash = in.readLong();
         credit = in.readLong();
         lastKey = in.readLong();
-        closed = in.readBoolean();
+        int state = in.readInt();
+        closed = state == CLOSED;
+        if (state >= 0) {
+            shareMarks();
+            route = ROUTES[state];
+        }
         var _ = spareWords();
+    }
+
+    private void markSlowly(long key) {
+        boolean followsMark = route == Route.AFTER_POSITION;
+        prepareToSend();
+        admit(key);
+        if (followsMark) {
+            MarkChannels.putPosition(requireNonNull(marks), receiver, written + divertedWords);
+            MarkChannels.putMark(marks, receiver, key);
+            route = Route.MARK_CHANNEL;
+            return;
+        }
+        route = marks == null ? Route.OWN_CHANNEL : Route.AFTER_POSITION;
+        hasLoneMark = true;
+        if (written > position || diverted) {
+            putLoneMarkInBlock();
+        }
+        written += Entry.MARK_WORDS;
+        checkCredit();
     }
 
     private void prepareToSend() {
@@ -401,6 +473,7 @@ public final class Outbox extends BlockChain implements Outlet {
             // Only a collection that is the program's own code can send while it is being encoded.
             throw Misuse.notAValue();
         }
+        route = Route.OWN_CHANNEL;
         closeCursor();
         putLoneMarkInBlock();
         if (overrunTold > 0) {

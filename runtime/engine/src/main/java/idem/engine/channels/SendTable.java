@@ -171,13 +171,18 @@ public final class SendTable extends CursorPages implements Senders {
     public Outbox outbox(Channel channel) {
         Outbox outbox = outboxes.get(channel);
         if (outbox == null) {
-            outbox = new Outbox(this, channel, shardOf.applyAsInt(channel.receiver()));
+            outbox = new Outbox(this, channel, channel.receiverShard(shardOf));
             outboxes.put(channel, outbox);
             if (isCollectable(channel)) {
                 collectable.put(channel, new ChannelCollector.Candidate(outbox));
             }
         }
         return outbox;
+    }
+
+    /** Hears that the wiring's objects have all their references, and that none has run. */
+    public void wired() {
+        MarkChannels.assign(outboxes.values());
     }
 
     /** Lets the senders that are held back overrun their credit further, and by at least {@code words}, unless that is 0. */

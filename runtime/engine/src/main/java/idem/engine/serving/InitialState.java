@@ -36,6 +36,7 @@ public final class InitialState {
                             requireNonNull(object.state),
                             object.inboxes.length);
         }
+        population.sends().wired();
         FutureTable futures = population.futures();
         for (int left = in.readInt(); left > 0; left--) {
             ActiveObject receiver = requireNonNull(population.find(in.readInt()));

@@ -113,6 +113,11 @@ public final class Population implements ChannelTable.Receivers {
     }
 
     @Override
+    public Merge mergeOf(long receiver) {
+        return requireNonNull(requireNonNull(objects.get(receiver)).merge);
+    }
+
+    @Override
     public void wake(int slot) {
         ActiveObject object = slots.get(slot);
         if (object != null) {

@@ -524,6 +524,9 @@ public final class Shard {
     }
 
     private String describe(Channel channel) {
+        if (channel.isOfMarks()) {
+            return "the marks of " + parts.nameOf(channel.sender());
+        }
         return (channel.replies() ? "the replies of " : "the requests of ") + parts.nameOf(channel.sender()) + " to "
                 + parts.nameOf(channel.receiver());
     }
