@@ -6,4 +6,9 @@ public abstract class CursorPages {
     protected long writerId;
 
     protected abstract int[] page(int number);
+
+    /** Puts a mark in one of the shard's mark channels, and says whether the calling code may. */
+    protected boolean mark(int channel, int receiver, long key) {
+        return false;
+    }
 }

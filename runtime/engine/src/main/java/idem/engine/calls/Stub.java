@@ -8,13 +8,16 @@ import org.jspecify.annotations.Nullable;
  * A reference as a program holds it. References are equal if they lead to the same object, and print as its name.
  *
  * <p>It is also its channel's write <em>cursor</em>: the end of a run, and how far that may grow before its block is full or its
- * credit is spent. So a request like the last touches only the stub and the words that it writes. A cursor is open only within
+ * credit is spent. So a request like the last touches only the stub and the words that it writes. A cursor is open for requests only within
  * its sender's turn. It names its page by number, since storing a reference would dirty the garbage collector's card.
  *
  * <p>The cursor's methods are static, and take a stub, so that none can clash with a method of a program's interface.
  */
 public abstract class Stub implements ObjectReference {
     private static final int CLOSED = -1;
+
+    /** In place of a method: the cursor is open for marks. Its page is then the number of their channel, and its place the receiver. */
+    private static final int MARKING = -2;
 
     protected final Outlet outlet;
     protected final Values values;
@@ -49,6 +52,14 @@ public abstract class Stub implements ObjectReference {
                 : askOutlet(stub, method, stride, key, future);
     }
 
+    protected static void mark(Stub stub, long key) {
+        if (stub.method == MARKING && key >= stub.lastKey && stub.pages.mark(stub.page, stub.at, key)) {
+            stub.lastKey = key;
+        } else {
+            stub.outlet.mark(key);
+        }
+    }
+
     protected static int[] pageOf(Stub stub) {
         return stub.pages.page(stub.page);
     }
@@ -65,6 +76,19 @@ public abstract class Stub implements ObjectReference {
             stub.futureCaller = (int) future.caller();
             stub.futureNumber = (int) future.number();
         }
+    }
+
+    /** Lets a stub put marks with no lower key in a mark channel, in this turn and later ones. */
+    public static void openForMarks(Stub stub, int channel, int receiver, long key) {
+        stub.page = channel;
+        stub.at = receiver;
+        stub.method = MARKING;
+        stub.lastKey = key;
+    }
+
+    /** Returns the last key that an open cursor has written. */
+    public static long lastKeyOf(Stub stub) {
+        return stub.lastKey;
     }
 
     /** Returns where in its page the next request would go. */

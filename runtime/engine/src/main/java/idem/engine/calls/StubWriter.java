@@ -81,11 +81,16 @@ final class StubWriter {
         return writer.toByteArray();
     }
 
-    /** Passes a mark or a close to the outlet's method of the same name. */
+    /** Passes on a mark or a close. */
     private void forward() {
-        pushOutlet();
-        code.loadArgs();
-        code.invokeInterface(OUTLET, method(request.getName(), void.class, request.getParameterTypes()));
+        if (request.getName().equals("mark")) {
+            code.loadThis();
+            code.loadArgs();
+            code.invokeStatic(STUB, method("mark", void.class, Stub.class, long.class));
+        } else {
+            pushOutlet();
+            code.invokeInterface(OUTLET, method("close", void.class));
+        }
         Bytecode.endMethod(code);
     }
 

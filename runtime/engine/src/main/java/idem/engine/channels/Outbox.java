@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Outbox extends BlockChain implements Outlet {
     private static final Route[] ROUTES = Route.values();
 
-    /** What an image has in place of a route. */
+    /** It has no mark channel. An image has this in place of a route, or the next if it is closed. */
     private static final int UNSHARED = -1;
 
     private static final int CLOSED = -2;
@@ -64,10 +64,13 @@ public final class Outbox extends BlockChain implements Outlet {
     /** Whether all that has not left is one mark, of {@link #lastKey}. That takes no block, unless more follows. */
     private boolean hasLoneMark;
 
-    /** The one of the {@link MarkChannels} that its marks may take, if any, and whether the next does. */
-    private @Nullable Outbox marks;
+    /** The number of the one of the {@link MarkChannels} that its marks may take, and whether the next does. */
+    private int markChannel = UNSHARED;
 
     private Route route = Route.OWN_CHANNEL;
+
+    /** Whether its stub writes those by itself, and so has the last key. */
+    private boolean stubMarks;
 
     /** The number of the last batch that carried a segment. */
     long lastBatch = -1;
@@ -134,7 +137,7 @@ public final class Outbox extends BlockChain implements Outlet {
 
     /** Returns the lowest key that may still be sent. It is up to date between turns. */
     public long lastKey() {
-        return lastKey;
+        return stubMarks ? Stub.lastKeyOf(requireNonNull(stub)) : lastKey;
     }
 
     public boolean isClosed() {
@@ -205,11 +208,18 @@ public final class Outbox extends BlockChain implements Outlet {
 
     @Override
     public void mark(long key) {
-        if (route == Route.MARK_CHANNEL && key >= lastKey && sends.isRunningHere(sender)) {
-            lastKey = key;
-            MarkChannels.putMark(requireNonNull(marks), receiver, key);
-        } else if (keyed) {
-            markSlowly(key);
+        if (!keyed) {
+            return;
+        }
+        Route taken = route;
+        if (taken != Route.MARK_CHANNEL || key < lastKey() || !sends.isRunningHere(sender)) {
+            prepareToSend();
+            admit(key);
+        }
+        if (taken == Route.OWN_CHANNEL) {
+            markHere();
+        } else {
+            markElsewhere(key, taken);
         }
     }
 
@@ -300,6 +310,9 @@ public final class Outbox extends BlockChain implements Outlet {
             cursorIsOpen = false;
             lengthenRun(wordsOfCursor());
             lastKey = Stub.closeCursor(requireNonNull(stub));
+        } else if (stubMarks) {
+            stubMarks = false;
+            lastKey = Stub.closeCursor(requireNonNull(stub));
         }
     }
 
@@ -309,7 +322,7 @@ public final class Outbox extends BlockChain implements Outlet {
 
     /** Lets its marks take its sender's mark channel. It must have no words yet. */
     void shareMarks() {
-        marks = sends.outbox(Channel.marks(sender, receiverShard));
+        markChannel = sends.markChannelNumber(sender, receiverShard);
         route = Route.MARK_CHANNEL;
     }
 
@@ -427,8 +440,8 @@ public final class Outbox extends BlockChain implements Outlet {
         out.writeLong(position);
         out.writeLong(hash);
         out.writeLong(credit);
-        out.writeLong(lastKey);
-        out.writeInt(closed ? CLOSED : marks == null ? UNSHARED : route.ordinal());
+        out.writeLong(lastKey());
+        out.writeInt(closed ? CLOSED : markChannel == UNSHARED ? UNSHARED : route.ordinal());
     }
 
     void read(ImageReader in) {
@@ -446,17 +459,19 @@ public final class Outbox extends BlockChain implements Outlet {
         var _ = spareWords();
     }
 
-    private void markSlowly(long key) {
-        boolean followsMark = route == Route.AFTER_POSITION;
-        prepareToSend();
-        admit(key);
-        if (followsMark) {
-            MarkChannels.putPosition(requireNonNull(marks), receiver, written + divertedWords);
-            MarkChannels.putMark(marks, receiver, key);
-            route = Route.MARK_CHANNEL;
-            return;
+    private void markElsewhere(long key, Route taken) {
+        Outbox marks = sends.markChannel(markChannel);
+        if (taken == Route.AFTER_POSITION) {
+            MarkChannels.putPosition(marks, receiver, written + divertedWords);
         }
-        route = marks == null ? Route.OWN_CHANNEL : Route.AFTER_POSITION;
+        MarkChannels.putMark(marks, receiver, key);
+        route = Route.MARK_CHANNEL;
+        stubMarks = true;
+        Stub.openForMarks(requireNonNull(stub), markChannel, (int) receiver, key);
+    }
+
+    private void markHere() {
+        route = markChannel == UNSHARED ? Route.OWN_CHANNEL : Route.AFTER_POSITION;
         hasLoneMark = true;
         if (written > position || diverted) {
             putLoneMarkInBlock();

@@ -23,11 +23,11 @@ final class QuietSenders {
     @Nullable
     QuietSenders successor;
 
-    // By rank: the sender's id, its last mark here, and the position in its own channel from which that holds.
-    private int[] senders = {};
-    private final long[] keys;
+    /** Two numbers for each rank, side by side so that a mark touches one cache line: its last key, and its sender's id, inverted if it is quiet. */
+    private final long[] rows;
+
+    /** By rank: the position in the sender's own channel from which that key holds. */
     private final long[] positions;
-    private final boolean[] isQuiet;
 
     private @Nullable MergeTree tree;
 
@@ -47,31 +47,42 @@ final class QuietSenders {
 
     QuietSenders(int receiver, int senderCount) {
         this.receiver = receiver;
-        keys = new long[senderCount];
+        rows = new long[2 * senderCount];
         positions = new long[senderCount];
-        isQuiet = new boolean[senderCount];
-        Arrays.fill(keys, Long.MIN_VALUE);
+        Arrays.fill(rows, Long.MIN_VALUE);
     }
 
     void attachTo(MergeTree merged) {
         tree = merged;
-        senders = Arrays.stream(merged.inboxes)
-                .mapToInt(inbox -> (int) inbox.sender)
-                .toArray();
+        for (int rank = 0; rank < positions.length; rank++) {
+            rows[2 * rank + 1] = merged.inboxes[rank].sender;
+        }
         merged.quiet = this;
     }
 
     int rankOf(int sender, int guess) {
-        return guess < senders.length && senders[guess] == sender ? guess : Arrays.binarySearch(senders, sender);
+        if (guess < rows.length / 2 && senderAt(guess) == sender) {
+            return guess;
+        }
+        int low = 0;
+        for (int high = positions.length - 1; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (senderAt(middle) < sender) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 
     boolean isQuiet(int rank) {
-        return isQuiet[rank];
+        return rows[2 * rank + 1] < 0;
     }
 
     void mark(int rank, long key) {
-        keys[rank] = key;
-        if (!isQuiet[rank]) {
+        rows[2 * rank] = key;
+        if (!isQuiet(rank)) {
             markInTree(rank);
         } else if (rank == watchedRank && awaited != null && !findLaggard()) {
             wake();
@@ -80,7 +91,7 @@ final class QuietSenders {
 
     /** Hears that a sender's next marks hold only once its own channel has reached a position. */
     void holdFrom(int rank, long position) {
-        if (isQuiet[rank]) {
+        if (isQuiet(rank)) {
             rouse(rank);
         }
         positions[rank] = position;
@@ -94,7 +105,7 @@ final class QuietSenders {
     /** Gives an inbox that is in the tree its sender's mark, if that holds and nothing is queued. */
     void raise(int rank, Inbox inbox) {
         if (inbox.isEmpty() && inbox.received >= positions[rank]) {
-            inbox.lastKey = Math.max(inbox.lastKey, keys[rank]);
+            inbox.lastKey = Math.max(inbox.lastKey, keyAt(rank));
         }
     }
 
@@ -120,8 +131,8 @@ final class QuietSenders {
     /** Returns the rank of the quiet sender that stands first. There must be one. */
     int first() {
         int first = NONE;
-        for (int rank = 0; rank < keys.length; rank++) {
-            if (isQuiet[rank] && (first == NONE || keys[rank] < keys[first])) {
+        for (int rank = 0; rank < positions.length; rank++) {
+            if (isQuiet(rank) && (first == NONE || keyAt(rank) < keyAt(first))) {
                 first = rank;
             }
         }
@@ -131,17 +142,17 @@ final class QuietSenders {
     /** A restored sender is in the tree until its next mark. */
     void write(ImageWriter out) {
         out.writeInt(receiver);
-        out.writeInt(keys.length);
-        for (int rank = 0; rank < keys.length; rank++) {
-            out.writeLong(keys[rank] - (rank == 0 ? 0 : keys[rank - 1]));
+        out.writeInt(positions.length);
+        for (int rank = 0; rank < positions.length; rank++) {
+            out.writeLong(keyAt(rank) - (rank == 0 ? 0 : keyAt(rank - 1)));
             out.writeLong(positions[rank]);
         }
     }
 
     static QuietSenders read(ImageReader in) {
         var quiet = new QuietSenders(in.readInt(), in.readInt());
-        for (int rank = 0; rank < quiet.keys.length; rank++) {
-            quiet.keys[rank] = in.readLong() + (rank == 0 ? 0 : quiet.keys[rank - 1]);
+        for (int rank = 0; rank < quiet.positions.length; rank++) {
+            quiet.rows[2 * rank] = in.readLong() + (rank == 0 ? 0 : quiet.keyAt(rank - 1));
             quiet.positions[rank] = in.readLong();
         }
         return quiet;
@@ -151,10 +162,18 @@ final class QuietSenders {
         return key < otherKey || (key == otherKey && rank < otherRank);
     }
 
+    private long keyAt(int rank) {
+        return rows[2 * rank];
+    }
+
+    private long senderAt(int rank) {
+        return Math.max(rows[2 * rank + 1], ~rows[2 * rank + 1]);
+    }
+
     private void markInTree(int rank) {
         Inbox inbox = tree().inboxes[rank];
         if (inbox.isEmpty() && inbox.received == positions[rank]) {
-            isQuiet[rank] = true;
+            rows[2 * rank + 1] = ~inbox.sender;
             inbox.quietAmong = this;
             tree().withdraw(rank);
             lowerFloorTo(rank);
@@ -164,33 +183,33 @@ final class QuietSenders {
 
     private void rouse(int rank) {
         Inbox inbox = tree().inboxes[rank];
-        isQuiet[rank] = false;
+        rows[2 * rank + 1] = inbox.sender;
         inbox.quietAmong = null;
-        inbox.lastKey = Math.max(inbox.lastKey, keys[rank]);
-        tree().readmitAt(keys[rank], rank);
+        inbox.lastKey = Math.max(inbox.lastKey, keyAt(rank));
+        tree().readmitAt(keyAt(rank), rank);
         wake();
     }
 
     /** Watches the next quiet sender that stands before what is wanted, and says whether there is one. If not, the floor is exact. */
     private boolean findLaggard() {
         int first = NONE;
-        for (int left = keys.length, rank = watchedRank; left > 0; left--, rank = rank + 1 < keys.length ? rank + 1 : 0) {
-            if (isQuiet[rank]) {
-                if (isBefore(keys[rank], rank, wantedKey, wantedRank)) {
+        for (int left = positions.length, rank = watchedRank; left > 0; left--, rank = rank + 1 < positions.length ? rank + 1 : 0) {
+            if (isQuiet(rank)) {
+                if (isBefore(keyAt(rank), rank, wantedKey, wantedRank)) {
                     watchedRank = rank;
                     return true;
                 }
-                first = first == NONE || isBefore(keys[rank], rank, keys[first], first) ? rank : first;
+                first = first == NONE || isBefore(keyAt(rank), rank, keyAt(first), first) ? rank : first;
             }
         }
-        floorKey = first == NONE ? Long.MAX_VALUE : keys[first];
+        floorKey = first == NONE ? Long.MAX_VALUE : keyAt(first);
         floorRank = first == NONE ? Integer.MAX_VALUE : first;
         return false;
     }
 
     private void lowerFloorTo(int rank) {
-        if (isBefore(keys[rank], rank, floorKey, floorRank)) {
-            floorKey = keys[rank];
+        if (isBefore(keyAt(rank), rank, floorKey, floorRank)) {
+            floorKey = keyAt(rank);
             floorRank = rank;
         }
     }

@@ -34,6 +34,11 @@ public final class SendTable extends CursorPages implements Senders {
     /** In the order of their making, which is about that of their places in memory. */
     private final Map<Channel, Outbox> outboxes = new LinkedHashMap<>();
 
+    /** Stubs name these by number. */
+    private final List<Outbox> markChannels = new ArrayList<>(0);
+
+    private final Map<Channel, Integer> markChannelNumbers = new HashMap<>();
+
     /** Those to or from a child, which alone can ever be forgotten. */
     final Map<Channel, ChannelCollector.Candidate> collectable = new HashMap<>();
 
@@ -287,6 +292,28 @@ public final class SendTable extends CursorPages implements Senders {
     @Override
     protected int[] page(int number) {
         return blocks.page(number);
+    }
+
+    @Override
+    protected boolean mark(int channel, int receiver, long key) {
+        Outbox marks = markChannels.get(channel);
+        if (!isRunningHere(marks.sender)) {
+            return false;
+        }
+        MarkChannels.putMark(marks, receiver, key);
+        return true;
+    }
+
+    /** Returns the number of one of the {@link MarkChannels}, which it makes if need be. */
+    int markChannelNumber(long sender, int receiverShard) {
+        return markChannelNumbers.computeIfAbsent(Channel.marks(sender, receiverShard), channel -> {
+            markChannels.add(outbox(channel));
+            return markChannels.size() - 1;
+        });
+    }
+
+    Outbox markChannel(int number) {
+        return markChannels.get(number);
     }
 
     @Nullable
