@@ -12,6 +12,7 @@ import idem.bench.trial.Trial;
 import idem.cli.cluster.LocalOptions;
 import idem.cli.cluster.Training;
 import idem.cluster.local.LocalCluster;
+import idem.cluster.local.LocalNode;
 import idem.cluster.local.NodeOptions;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Faults;
@@ -135,9 +136,20 @@ public final class Bench implements Callable<Integer> {
             throws IOException, InterruptedException {
         try (sick;
                 LocalCluster cluster = workspace.startCluster(local.nodes(), directUpTo, options, sick)) {
+            awaitWarmUp(cluster, options);
             Faults links = Objects.requireNonNullElse(options.faults(), Faults.NONE);
             return new Trial(cluster, links, workspace.folder(), Duration.ofSeconds(patienceSeconds), counters)
                     .run(job, schedule, sick);
+        }
+    }
+
+    private static void awaitWarmUp(LocalCluster cluster, NodeOptions options) throws InterruptedException {
+        if (options.warmUp().isPositive()) {
+            long startNs = System.nanoTime();
+            while (cluster.nodes().stream().anyMatch(LocalNode::isWarmingUp)) {
+                Thread.sleep(100);
+            }
+            Printout.line("the nodes warmed up for %.1f s", (System.nanoTime() - startNs) / 1e9);
         }
     }
 

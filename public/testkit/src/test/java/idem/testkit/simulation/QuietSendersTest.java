@@ -112,7 +112,8 @@ class QuietSendersTest {
                     try {
                         halls[hall].mark(keys[hall] - 1);
                     } catch (IllegalStateException refused) {
-                        halls[hall].say(keys[hall], String.valueOf(refused.getMessage()).hashCode());
+                        halls[hall].say(
+                                keys[hall], String.valueOf(refused.getMessage()).hashCode());
                     }
                 }
             }

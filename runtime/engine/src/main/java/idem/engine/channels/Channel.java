@@ -1,9 +1,9 @@
 package idem.engine.channels;
 
-import java.util.function.LongToIntFunction;
 import idem.engine.wire.WordBuffer;
 import idem.engine.wire.WordCursor;
 import idem.verifier.program.ObjectIds;
+import java.util.function.LongToIntFunction;
 
 /** Names a stream: the requests of one object to another, or its replies to the other's. */
 public record Channel(long sender, long receiver, boolean replies) {

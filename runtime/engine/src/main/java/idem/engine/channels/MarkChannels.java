@@ -116,10 +116,7 @@ final class MarkChannels {
 
     private static void assignByShard(List<Outbox> ofOneSender) {
         if (ofOneSender.size() >= LEAST_MERGES) {
-            ofOneSender.stream()
-                    .collect(groupingBy(outbox -> outbox.receiverShard))
-                    .values()
-                    .stream()
+            ofOneSender.stream().collect(groupingBy(outbox -> outbox.receiverShard)).values().stream()
                     .filter(toOneShard -> toOneShard.size() >= LEAST_MERGES)
                     .forEach(toOneShard -> toOneShard.forEach(Outbox::shareMarks));
         }
@@ -146,7 +143,8 @@ final class MarkChannels {
     private QuietSenders find(int receiver) {
         QuietSenders found = latest == null ? null : latest.successor;
         if (found == null || found.receiver != receiver) {
-            found = byReceiver.computeIfAbsent((long) receiver, id -> merges.apply(id).newQuietSenders(receiver));
+            found = byReceiver.computeIfAbsent(
+                    (long) receiver, id -> merges.apply(id).newQuietSenders(receiver));
             if (latest != null) {
                 latest.successor = found;
             }

@@ -1,6 +1,5 @@
 package idem.engine.channels;
 
-import idem.engine.channels.MarkChannels.Route;
 import static java.util.Objects.requireNonNull;
 
 import idem.api.Future;
@@ -13,6 +12,7 @@ import idem.engine.calls.Stub;
 import idem.engine.calls.WordList;
 import idem.engine.calls.WordWriter;
 import idem.engine.calls.Words;
+import idem.engine.channels.MarkChannels.Route;
 import idem.engine.futures.Cell;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;

@@ -193,7 +193,9 @@ final class QuietSenders {
     /** Watches the next quiet sender that stands before what is wanted, and says whether there is one. If not, the floor is exact. */
     private boolean findLaggard() {
         int first = NONE;
-        for (int left = positions.length, rank = watchedRank; left > 0; left--, rank = rank + 1 < positions.length ? rank + 1 : 0) {
+        for (int left = positions.length, rank = watchedRank;
+                left > 0;
+                left--, rank = rank + 1 < positions.length ? rank + 1 : 0) {
             if (isQuiet(rank)) {
                 if (isBefore(keyAt(rank), rank, wantedKey, wantedRank)) {
                     watchedRank = rank;

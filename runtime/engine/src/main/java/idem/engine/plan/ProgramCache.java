@@ -2,8 +2,10 @@ package idem.engine.plan;
 
 import idem.api.spi.InputReader;
 import idem.engine.ports.BlobRef;
+import idem.engine.snapshot.Scale;
 import idem.verifier.logs.LogMessage;
 import java.lang.ref.SoftReference;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -13,11 +15,18 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the classes of the program that a node loaded last, so that its next run finds them compiled. It keeps only one program,
+ * Keeps the classes of the programs that a node loaded last, so that their next runs find them compiled. It keeps only a few programs,
  * and only softly, since constants may be large and no run is charged for them. It is thread-safe.
  */
 public final class ProgramCache {
-    private volatile SoftReference<@Nullable ProgramClasses> latest = new SoftReference<>(null);
+    /** Enough for a few users to take turns, or for one to go back and forth between a model and its edits. */
+    static final int MOST_PROGRAMS = 4;
+
+    /** With more constants than this, a program is kept only until another comes. */
+    private static final long MOST_CONSTANT_BYTES = 1 << 20;
+
+    /** The one that was used last comes first. */
+    private final List<SoftReference<ProgramClasses>> kept = new ArrayList<>();
 
     private final Queue<ProgramClasses> setAside = new ConcurrentLinkedQueue<>();
 
@@ -28,8 +37,8 @@ public final class ProgramCache {
     }
 
     /** Has the next run load its classes anew, but keeps these for good. Unloading them would discard what was compiled with them. */
-    public void setAsideLatest() {
-        ProgramClasses classes = latest.get();
+    public synchronized void setAsideLatest() {
+        ProgramClasses classes = kept.isEmpty() ? null : kept.removeFirst().get();
         if (classes != null) {
             classes.retire();
             setAside.add(classes);
@@ -37,12 +46,30 @@ public final class ProgramCache {
     }
 
     private ProgramClasses classesOf(Plan plan) {
-        ProgramClasses kept = latest.get();
-        if (kept != null && kept.canServe(plan)) {
-            return kept;
-        }
-        var classes = new ProgramClasses(plan);
-        latest = new SoftReference<>(classes);
+        ProgramClasses found = find(plan);
+        // Static initializers may take long, so other runs must be able to load meanwhile.
+        ProgramClasses classes = found != null ? found : new ProgramClasses(plan);
+        keep(classes);
         return classes;
+    }
+
+    private synchronized @Nullable ProgramClasses find(Plan plan) {
+        return kept.stream()
+                .map(SoftReference::get)
+                .filter(classes -> classes != null && classes.canServe(plan))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static boolean isWorthKeeping(@Nullable ProgramClasses earlier) {
+        return earlier != null && Scale.areBelow(earlier.statics, MOST_CONSTANT_BYTES);
+    }
+
+    private synchronized void keep(ProgramClasses classes) {
+        kept.removeIf(other -> other.refersTo(classes) || !isWorthKeeping(other.get()));
+        kept.addFirst(new SoftReference<>(classes));
+        if (kept.size() > MOST_PROGRAMS) {
+            kept.removeLast();
+        }
     }
 }

@@ -11,7 +11,6 @@ public final class Scale {
     private static final int FIELD_BYTES = 8;
     private static final int ELEMENT_BYTES = 4;
 
-    private final StaticObjects statics;
     private final Predicate<Class<?>> isExternal;
     private final Predicate<Object> isShared;
 
@@ -20,9 +19,20 @@ public final class Scale {
 
     /** Makes a scale that leaves out what {@link Externals} would, and constants. */
     public Scale(StaticObjects statics, Predicate<Class<?>> isExternal, Predicate<Object> isShared) {
-        this.statics = statics;
+        this(
+                isExternal,
+                object -> (statics.includesAny(object.getClass()) && statics.numberOf(object) >= 0)
+                        || isShared.test(object));
+    }
+
+    private Scale(Predicate<Class<?>> isExternal, Predicate<Object> isShared) {
         this.isExternal = isExternal;
         this.isShared = isShared;
+    }
+
+    /** Says whether a program's constants take less than so many {@code bytes}. */
+    public static boolean areBelow(StaticObjects constants, long bytes) {
+        return new Scale(_ -> false, _ -> false).weigh(constants.roots(), bytes).bytes() < bytes;
     }
 
     /** Says, at far less cost than {@link #weigh}, whether a graph surely takes no more than a few {@code bytes}. */
@@ -66,10 +76,7 @@ public final class Scale {
     }
 
     private boolean isOwn(Object object) {
-        Class<?> type = object.getClass();
-        return !isExternal.test(type)
-                && !(statics.includesAny(type) && statics.numberOf(object) >= 0)
-                && !isShared.test(object);
+        return !isExternal.test(object.getClass()) && !isShared.test(object);
     }
 
     private static long bytesOf(Object object, Shape shape) {

@@ -8,17 +8,34 @@ import idem.api.spi.InputReader;
 import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ProgramCacheTest {
     private final ProgramCache cache = new ProgramCache();
 
-    public static final class Other implements Program {
+    public static class Other implements Program {
         @Override
         public void wire(Wiring wiring) {
             wiring.create("other", Runnable.class, () -> {}).run();
         }
     }
+
+    public static final class Bulky implements Program {
+        private static final String TABLE = "x".repeat(2 << 20);
+
+        @Override
+        public void wire(Wiring wiring) {
+            wiring.create("bulky", Runnable.class, () -> System.out.println(TABLE.length()))
+                    .run();
+        }
+    }
+
+    public static final class Third extends Other {}
+
+    public static final class Fourth extends Other {}
+
+    public static final class Fifth extends Other {}
 
     @Test
     void aProgramKeepsItsClassesFromRunToRun() {
@@ -26,10 +43,27 @@ class ProgramCacheTest {
     }
 
     @Test
-    void anotherProgramReplacesThem() {
+    void theyOutlastAFewOtherProgramsButNotMany() {
+        List<Class<? extends Program>> others =
+                List.of(SubmissionTest.Idle.class, Third.class, Fourth.class, Fifth.class);
+        assertThat(others).hasSize(ProgramCache.MOST_PROGRAMS);
         ClassLoader first = loaderOf(load(Other.class, 1));
-        assertThat(loaderOf(load(SubmissionTest.Idle.class, 1))).isNotSameAs(first);
+
+        for (Class<? extends Program> other : others.subList(1, others.size())) {
+            assertThat(loaderOf(load(other, 1))).isNotSameAs(first);
+        }
+        assertThat(loaderOf(load(Other.class, 1))).isSameAs(first);
+
+        others.forEach(other -> load(other, 1));
         assertThat(loaderOf(load(Other.class, 1))).isNotSameAs(first);
+    }
+
+    @Test
+    void anotherProgramReplacesOneWithLargeConstants() {
+        ClassLoader first = loaderOf(load(Bulky.class, 1));
+        assertThat(loaderOf(load(Bulky.class, 1))).isSameAs(first);
+        assertThat(loaderOf(load(SubmissionTest.Idle.class, 1))).isNotSameAs(first);
+        assertThat(loaderOf(load(Bulky.class, 1))).isNotSameAs(first);
     }
 
     @Test

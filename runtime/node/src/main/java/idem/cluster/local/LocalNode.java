@@ -132,6 +132,7 @@ public final class LocalNode {
         Secrets.createPrivateFolder(Objects.requireNonNull(files.data().getParent()));
         Secrets.createPrivateFolder(files.data());
         Files.deleteIfExists(files.listening());
+        Files.deleteIfExists(files.warmedUp());
         ProcessBuilder builder = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(files.log().toFile()));
@@ -145,6 +146,11 @@ public final class LocalNode {
         child = builder.start();
         process = child.toHandle();
         Files.writeString(files.process(), process.pid() + " " + mark);
+    }
+
+    /** Says whether its process is running, and has yet to end its {@linkplain NodeOptions#warmUp warm-up}. */
+    public boolean isWarmingUp() {
+        return process().isPresent() && !Files.exists(files.warmedUp());
     }
 
     /** Says whether it has opened its port yet, or throws if it never will. */

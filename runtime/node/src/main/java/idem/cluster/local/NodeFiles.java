@@ -8,8 +8,9 @@ import java.util.Arrays;
  *
  * @param process holds the id of its latest process, and a mark that is on that one's command line
  * @param listening appears when that process has opened its port
+ * @param warmedUp appears when it has no more warming up to do
  */
-record NodeFiles(Path data, Path log, Path process, Path listening) {
+record NodeFiles(Path data, Path log, Path process, Path listening, Path warmedUp) {
     private static final String PREFIX = "node-";
 
     /** A node's folder has its log too, and so outlasts its data. */
@@ -21,6 +22,10 @@ record NodeFiles(Path data, Path log, Path process, Path listening) {
     static NodeFiles of(Path cluster, int index) {
         Path folder = cluster.resolve(PREFIX + index);
         return new NodeFiles(
-                folder.resolve("data"), folder.resolve("log"), folder.resolve("process"), folder.resolve("listening"));
+                folder.resolve("data"),
+                folder.resolve("log"),
+                folder.resolve("process"),
+                folder.resolve("listening"),
+                folder.resolve("warmed-up"));
     }
 }

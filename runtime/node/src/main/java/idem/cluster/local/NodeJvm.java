@@ -18,7 +18,7 @@ public final class NodeJvm {
     private static final int PARALLEL_HEAP_MIB = 256;
 
     /** Below this, a node is one of many on its machine, and staying small matters more than pauses do. */
-    private static final int ROOMY_HEAP_MIB = 1024;
+    static final int ROOMY_HEAP_MIB = 1024;
 
     private static final int MANY_CORES = 4;
     private static final int MOST_COMPILER_THREADS = 15;

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class NodeMain {
+    static final String WARM_UP_PROPERTY = "idem.warmup.seconds";
+
     private NodeMain() {}
 
     public static void main(String[] arguments) {
@@ -44,12 +47,22 @@ public final class NodeMain {
                             true)
                     .withState(state));
             Files.writeString(files.listening(), "");
+            var _ = node.warmUp(Duration.ofSeconds(Long.getLong(WARM_UP_PROPERTY, 0)))
+                    .thenRun(() -> noteWarmedUp(files));
             System.err.println(node.refusal().join());
         } catch (IOException | UnsuitableJvmException e) {
             System.err.println(e.getMessage());
         }
         LogBuffer.drain();
         Runtime.getRuntime().halt(1);
+    }
+
+    private static void noteWarmedUp(NodeFiles files) {
+        try {
+            Files.writeString(files.warmedUp(), "");
+        } catch (IOException e) {
+            System.err.println("could not note the end of the warm-up: " + e);
+        }
     }
 
     /** The parent holds the other end of standard input, and the system closes it however the parent dies. */

@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import idem.cluster.transport.Faults;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param faults inflicted on every node's links from its start, or null if nodes must not obey requests for faults
  * @param jvmOptions added after the usual ones, which they override
+ * @param warmUp how long a node may spend on having the runtime compiled, if no run comes first
  */
-public record NodeOptions(int heapMiB, int cores, @Nullable Faults faults, List<String> jvmOptions) {
+public record NodeOptions(int heapMiB, int cores, @Nullable Faults faults, List<String> jvmOptions, Duration warmUp) {
     private static final int LEAST_HEAP_MIB = 32;
 
     /** With a smaller share than this, the rest of an ordinary JVM would not fit into the other half of the memory. */
@@ -33,6 +35,10 @@ public record NodeOptions(int heapMiB, int cores, @Nullable Faults faults, List<
         jvmOptions = List.copyOf(jvmOptions);
     }
 
+    public NodeOptions(int heapMiB, int cores, @Nullable Faults faults, List<String> jvmOptions) {
+        this(heapMiB, cores, faults, jvmOptions, Duration.ZERO);
+    }
+
     /** Shares this machine's cores, and half of its memory, among some nodes. */
     public static NodeOptions sharing(int nodes) {
         long memoryMiB =
@@ -47,20 +53,30 @@ public record NodeOptions(int heapMiB, int cores, @Nullable Faults faults, List<
     }
 
     public NodeOptions withHeapMiB(int mebibytes) {
-        return new NodeOptions(mebibytes, cores, faults, jvmOptions);
+        return new NodeOptions(mebibytes, cores, faults, jvmOptions, warmUp);
     }
 
     public NodeOptions withCores(int count) {
-        return new NodeOptions(heapMiB, count, faults, jvmOptions);
+        return new NodeOptions(heapMiB, count, faults, jvmOptions, warmUp);
     }
 
     /** Pass {@link Faults#NONE} to start without faults, and inject some later. */
     public NodeOptions withFaults(Faults initial) {
-        return new NodeOptions(heapMiB, cores, initial, jvmOptions);
+        return new NodeOptions(heapMiB, cores, initial, jvmOptions, warmUp);
     }
 
     public NodeOptions withJvmOptions(List<String> options) {
-        return new NodeOptions(heapMiB, cores, faults, options);
+        return new NodeOptions(heapMiB, cores, faults, options, warmUp);
+    }
+
+    public NodeOptions withWarmUp(Duration length) {
+        return new NodeOptions(heapMiB, cores, faults, jvmOptions, length);
+    }
+
+    /** Says whether so many such nodes should warm up unasked. Small ones are for trying things out, and the cores must be their own. */
+    public boolean suitWarmingUp(int nodes) {
+        return heapMiB >= NodeJvm.ROOMY_HEAP_MIB
+                && (long) nodes * cores <= Runtime.getRuntime().availableProcessors();
     }
 
     /** Returns the command that starts a JVM like this one, up to the name of the main class. */
@@ -69,7 +85,8 @@ public record NodeOptions(int heapMiB, int cores, @Nullable Faults faults, List<
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:ActiveProcessorCount=" + cores,
                 // A killed JVM would leave its statistics behind in the temporary folder.
-                "-XX:-UsePerfData"));
+                "-XX:-UsePerfData",
+                "-D" + NodeMain.WARM_UP_PROPERTY + "=" + warmUp.toSeconds()));
         command.addAll(NodeJvm.options(heapMiB, cores, false, jvmOptions));
         return command;
     }

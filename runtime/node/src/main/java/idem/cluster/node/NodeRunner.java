@@ -42,17 +42,19 @@ public final class NodeRunner implements NodeCondition, AutoCloseable {
         return runner;
     }
 
-    /** Spends so long on having the runtime compiled, once the node is idle, unless a run comes first. */
-    public synchronized void warmUp(Duration length) {
-        if (node != null && length.isPositive()) {
-            var _ = node.warmUp(length).whenComplete((results, failure) -> {
-                if (failure == null) {
-                    LOG.info("warmed up, on {} rounds of its own program", results);
-                } else if (!(failure instanceof CancellationException)) {
-                    LOG.warn("could not warm up, so the first run will be slower: {}", failure.toString());
-                }
-            });
+    /** Spends so long on having the runtime compiled, once the node is idle, unless a run comes first. The future says whether it got to the end. */
+    public synchronized CompletableFuture<Boolean> warmUp(Duration length) {
+        if (node == null || !length.isPositive()) {
+            return CompletableFuture.completedFuture(false);
         }
+        return node.warmUp(length).handle((results, failure) -> {
+            if (failure == null) {
+                LOG.info("warmed up, on {} rounds of its own program", results);
+            } else if (!(failure instanceof CancellationException)) {
+                LOG.warn("could not warm up, so the first run will be slower: {}", failure.toString());
+            }
+            return failure == null;
+        });
     }
 
     /** See {@link idem.cluster.membership.Membership#leave}. */

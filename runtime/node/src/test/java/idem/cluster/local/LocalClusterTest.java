@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.store.Folders;
 import idem.cluster.transport.Faults;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -45,6 +46,26 @@ class LocalClusterTest {
         }
         assertThat(processes).noneMatch(ProcessHandle::isAlive);
         assertThat(folder).doesNotExist();
+    }
+
+    @Test
+    void aNodeWarmsUpIfItIsGivenTimeToAndSaysWhenItHas() throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(1, SMALL.withHeapMiB(256).withWarmUp(Duration.ofSeconds(1)))) {
+            while (cluster.node(0).isWarmingUp()
+                    || !Files.readString(cluster.node(0).log()).matches("(?s).*warm(ed)? up.*")) {
+                Thread.sleep(20);
+            }
+            assertThat(cluster.node(0).log()).content().contains("warmed up, on");
+        }
+    }
+
+    @Test
+    void onlyRoomyNodesWithCoresOfTheirOwnWarmUpUnasked() {
+        int cores = Runtime.getRuntime().availableProcessors();
+
+        assertThat(SMALL.withHeapMiB(1024).suitWarmingUp(cores)).isTrue();
+        assertThat(SMALL.withHeapMiB(1024).suitWarmingUp(cores + 1)).isFalse();
+        assertThat(SMALL.suitWarmingUp(1)).isFalse();
     }
 
     @Test

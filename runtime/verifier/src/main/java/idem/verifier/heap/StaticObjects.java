@@ -122,6 +122,11 @@ public final class StaticObjects {
         walk(Collections.newSetFromMap(new IdentityHashMap<>()), visitor);
     }
 
+    /** Returns what the program's static fields hold. */
+    public @Nullable Object[] roots() {
+        return programFields.stream().map(RawFields::getStatic).toArray();
+    }
+
     /** Null and repeated objects use up a number too, so that one field's content can't shift the next's number. */
     private void add(@Nullable Object object) {
         if (object != null) {

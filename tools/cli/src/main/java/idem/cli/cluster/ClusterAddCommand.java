@@ -38,7 +38,7 @@ final class ClusterAddCommand extends ClientCommand {
         }
         int count = local.nodesOr(1);
         local.recallSizeFrom(cluster.folder());
-        NodeOptions options = local.forEachOf(client.status().live().size() + count);
+        NodeOptions options = local.forEachStandingOf(client.status().live().size() + count);
         List<LocalNode> added = Setup.attempt(() -> LocalCluster.grow(cluster.folder(), count, options, twin));
         json.print(
                 added.stream().map(node -> node.address() + " has joined").collect(Collectors.joining("\n")),

@@ -45,7 +45,7 @@ final class ClusterUpCommand extends Subcommand {
         Path folder = cluster.folder();
         local.recallSizeFrom(folder);
         int founders = local.foundersIn(folder);
-        NodeOptions options = local.forEachOf(founders);
+        NodeOptions options = local.forEachStandingOf(founders);
         Training.beforeStarting(founders);
         Lifetime lifetime = foreground ? Lifetime.TIED : Lifetime.DETACHED;
         List<String> failures = new ArrayList<>();

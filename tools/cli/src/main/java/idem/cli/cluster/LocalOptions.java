@@ -28,6 +28,8 @@ import picocli.CommandLine.Option;
 public final class LocalOptions {
     static final int USUAL_NODES = 3;
 
+    static final int USUAL_WARM_UP_S = 40;
+
     private static final int MOST_NODES = 1_000;
     private static final String SIZE_FILE = "node-size.properties";
     private static final Pattern SIZE = Pattern.compile("(\\d{1,6})(m|g|mib|gib)?", Pattern.CASE_INSENSITIVE);
@@ -55,6 +57,13 @@ public final class LocalOptions {
             paramLabel = "OPTION",
             description = "An option for the nodes' JVMs; may be repeated.")
     private List<String> jvmOptions = new ArrayList<>();
+
+    @Option(
+            names = "--warm-up",
+            paramLabel = "SECONDS",
+            description = "How long idle nodes may spend on having the runtime compiled (default: " + USUAL_WARM_UP_S
+                    + " for nodes that stay and have 1 GiB and cores of their own, or else 0).")
+    private @Nullable Integer warmUpS;
 
     @Option(names = "--delay", paramLabel = "MS", description = "Delay what nodes send each other, each way.")
     private double delayMs;
@@ -139,8 +148,17 @@ public final class LocalOptions {
                     heap == null ? usual.heapMiB() : mebibytes(heap),
                     cores == null ? usual.cores() : cores,
                     allowFaults || !faults.equals(Faults.NONE) ? faults : null,
-                    jvmOptions);
+                    jvmOptions,
+                    Duration.ofSeconds(warmUpS == null ? 0 : warmUpS));
         });
+    }
+
+    /** Does the same for nodes that will wait for runs, and so have time to warm up. */
+    NodeOptions forEachStandingOf(int count) {
+        NodeOptions options = forEachOf(count);
+        return warmUpS == null && options.suitWarmingUp(count)
+                ? options.withWarmUp(Duration.ofSeconds(USUAL_WARM_UP_S))
+                : options;
     }
 
     /** Another command may be making the same cluster. */

@@ -127,7 +127,7 @@ public final class NodeCommand extends Subcommand {
             paramLabel = "SECONDS",
             description =
                     "Once idle, exercise the runtime until it is compiled or a run comes, and for so long at most (default: 40).")
-    private int warmUpS = SmallHeapMode.isCrowded() ? 0 : 40;
+    private int warmUpS = SmallHeapMode.isCrowded() ? 0 : LocalOptions.USUAL_WARM_UP_S;
 
     /**
      * Lets a test cut and delay links without root; there is no gain to measure. It is off since any client of the
@@ -146,7 +146,7 @@ public final class NodeCommand extends Subcommand {
                 Runtime.getRuntime().addShutdownHook(Thread.ofPlatform().unstarted(() -> handOver(node)));
             }
             stderr().println("listening on " + address);
-            node.warmUp(Duration.ofSeconds(warmUpS));
+            var _ = node.warmUp(Duration.ofSeconds(warmUpS));
             Thread.startVirtualThread(() -> stopIfTurnedAway(config, node));
             String why = node.refusal().join();
             throw node.hasFailedToRestart() ? CommandException.runFailed(why) : CommandException.badUsage(why);
