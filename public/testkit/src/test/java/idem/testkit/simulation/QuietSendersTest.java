@@ -81,8 +81,8 @@ class QuietSendersTest {
                     for (int i = 0; i < halls.length; i++) {
                         visit((first + i) % halls.length, key, odds);
                     }
-                    if (gushes && round == ROUNDS / 2) {
-                        gush(key + 2 * step);
+                    if (round == ROUNDS / 2) {
+                        gush(key + 2 * step, gushes ? 40_000 : 1);
                     }
                     if (round % 8 == 7) {
                         listen(key + 3 * step);
@@ -118,12 +118,12 @@ class QuietSendersTest {
                 }
             }
 
-            /** It can't be suspended in here, so these requests are spooled, and the marks that follow them are not. */
-            private void gush(long key) {
+            /** It can't be suspended in here, so many requests are spooled, and the marks that follow them are not. */
+            private void gush(long key, int words) {
                 if (!closed[0]) {
-                    IntStream.range(0, 40_000).forEach(word -> {
+                    IntStream.range(0, words).forEach(word -> {
                         halls[0].say(key, word);
-                        if (word == 39_999) {
+                        if (word == words - 1) {
                             halls[0].mark(key);
                             halls[0].mark(key + step);
                         }
@@ -162,7 +162,7 @@ class QuietSendersTest {
                 halls[i] = wiring.create(name, Hall.class, new Echoes(wiring.publisher(name + "-*"), name));
             }
             long step = dice.oneIn(3) ? 1L << 57 : 1;
-            boolean gushes = dice.oneIn(3);
+            boolean gushes = dice.oneIn(2);
             for (int i = 0, speakers = 1 + dice.below(24); i < speakers; i++) {
                 int from = dice.oneIn(3) ? dice.below(halls.length) : 0;
                 Hall[] own = Arrays.copyOfRange(halls, from, halls.length);

@@ -17,6 +17,9 @@ final class QueueCycle {
     /** Or this part, where objects hold a round, since the next begins to arrive while they finish it. */
     private static final int OVERLAPPING_DIVISOR = 3;
 
+    /** Queues that never get that low have still had a trough if they fell by a third, and have since risen by this part of the peak. */
+    private static final int REBOUND_DIVISOR = 24;
+
     /** An object that waits for a future mostly holds the requests that it can't finish without it. This is a guess at their size. */
     private static final long HELD_BYTES_PER_OBJECT = 2 << 10;
 
@@ -49,6 +52,9 @@ final class QueueCycle {
 
     private long peakBytes;
 
+    /** The least since that peak. */
+    private long valleyBytes;
+
     /** Queues up to this size are as good as at their last trough. */
     private long lowBytes;
 
@@ -78,13 +84,12 @@ final class QueueCycle {
         changedNs = bytes == queuedBytes ? changedNs : nowNs;
         falling = bytes < queuedBytes;
         queuedBytes = bytes;
+        valleyBytes = bytes >= peakBytes ? bytes : Math.min(valleyBytes, bytes);
         peakBytes = Math.max(peakBytes, bytes);
         if (peakBytes > 2 * lowBytes && bytes <= peakBytes / shallowDivisor) {
-            lowBytes = Math.max(leastBytes, peakBytes / shallowDivisor);
-            cycleNs = Math.max(nowNs - troughNs, cycleNs - cycleNs / 8);
-            troughNs = nowNs;
-            peakBytes = bytes;
-            replaying &= bytes > largeBytes || nowNs - startNs < MOST_WAIT_NS;
+            noteTrough(peakBytes / shallowDivisor, nowNs);
+        } else if (hasRebounded()) {
+            noteTrough(valleyBytes + (peakBytes - valleyBytes) / 4, nowNs);
         }
     }
 
@@ -99,5 +104,21 @@ final class QueueCycle {
                 && nowNs - changedNs < mostStillNs
                 && nowNs - calledNs
                         < Math.min(MOST_CYCLES * cycleNs, overlaps ? MOST_OVERLAPPING_WAIT_NS : MOST_WAIT_NS);
+    }
+
+    /** A merge that serves one round while the next arrives never runs dry. */
+    private boolean hasRebounded() {
+        return peakBytes > 2 * leastBytes
+                && valleyBytes <= peakBytes - peakBytes / 3
+                && queuedBytes - valleyBytes >= peakBytes / REBOUND_DIVISOR;
+    }
+
+    private void noteTrough(long upToBytes, long nowNs) {
+        lowBytes = Math.max(leastBytes, upToBytes);
+        cycleNs = Math.max(nowNs - troughNs, cycleNs - cycleNs / 8);
+        troughNs = nowNs;
+        peakBytes = queuedBytes;
+        valleyBytes = queuedBytes;
+        replaying &= queuedBytes > largeBytes || nowNs - startNs < MOST_WAIT_NS;
     }
 }

@@ -38,6 +38,19 @@ class QueueCycleTest {
     }
 
     @Test
+    void evenIfThatIsFarFromEmpty() {
+        riseAndFall(1_000);
+        for (int round = 0; round < 3; round++) {
+            assertThat(waitsAfter(400, 70)).isTrue();
+            assertThat(waitsAfter(300, 100)).isTrue();
+            assertThat(waitsAfter(100, 70)).isTrue();
+            assertThat(waitsAfter(100, 40)).isTrue();
+            assertThat(waitsAfter(50, 45)).isFalse();
+            calledMs = nowMs;
+        }
+    }
+
+    @Test
     void orWhenTheQueuesStandStill() {
         riseAndFall(1_000);
         assertThat(waitsAfter(500, 50)).isTrue();
