@@ -82,7 +82,7 @@ class QuietSendersTest {
                         visit((first + i) % halls.length, key, odds);
                     }
                     if (round == ROUNDS / 2) {
-                        gush(key + 2 * step, gushes ? 40_000 : 1);
+                        gush(key + 2 * step, gushes ? 60_000 : 1);
                     }
                     if (round % 8 == 7) {
                         listen(key + 3 * step);
@@ -121,12 +121,13 @@ class QuietSendersTest {
             /** It can't be suspended in here, so many requests are spooled, and the marks that follow them are not. */
             private void gush(long key, int words) {
                 if (!closed[0]) {
-                    IntStream.range(0, words).forEach(word -> {
+                    var _ = IntStream.range(0, words).reduce(0, (_, word) -> {
                         halls[0].say(key, word);
                         if (word == words - 1) {
                             halls[0].mark(key);
                             halls[0].mark(key + step);
                         }
+                        return word;
                     });
                     keys[0] = key + step;
                 }

@@ -38,7 +38,7 @@ public final class BlockedChannels {
         }
         bySender.values().forEach(jam -> jam.overrun.clear());
         for (Outbox outbox : sends.outboxes()) {
-            long sender = outbox.channel.sender();
+            long sender = outbox.sender;
             if (outbox.overrunWords() > 0 && senders.contains(sender)) {
                 bySender.computeIfAbsent(sender, _ -> new Jam()).overrun.add(outbox);
                 lacked.add(creditFor(outbox));
@@ -57,11 +57,11 @@ public final class BlockedChannels {
         if (jam == null || outbox == null || outbox.credit != lacked.limit()) {
             return;
         }
-        if (jam.stuck.add(outbox.channel)) {
+        if (jam.stuck.add(outbox.channel())) {
             jam.stuckWords += outbox.overrunWords();
         }
         Overdraft overdraft = sends.overdraftOf(lacked.sender());
-        if (jam.stuck.contains(heldBy.channel) && (overdraft == null || jam.stuckWords > overdraft.allowedWords())) {
+        if (jam.stuck.contains(heldBy.channel()) && (overdraft == null || jam.stuckWords > overdraft.allowedWords())) {
             bySender.remove(lacked.sender());
             sends.widen(lacked.sender(), jam.overrun, ExecutionState.LEAST_SLACK_WORDS);
         }
@@ -75,7 +75,7 @@ public final class BlockedChannels {
     }
 
     public static WaitForEdge.Credit creditFor(Outbox outbox) {
-        return new WaitForEdge.Credit(outbox.channel.sender(), outbox.channel.receiver(), outbox.credit);
+        return new WaitForEdge.Credit(outbox.sender, outbox.receiver(), outbox.credit);
     }
 
     public WaitForEdge.Words wordsFor(Channel channel) {

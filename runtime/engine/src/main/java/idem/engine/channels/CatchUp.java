@@ -20,7 +20,7 @@ public final class CatchUp {
     /** How far one end of a channel has got. */
     public record Mark(Channel channel, long position, long hash) {
         static Mark of(Outbox outbox) {
-            return new Mark(outbox.channel, outbox.position, outbox.hash);
+            return new Mark(outbox.channel(), outbox.position, outbox.hash);
         }
 
         static Mark read(WordCursor in) {

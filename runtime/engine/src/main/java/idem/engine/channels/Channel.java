@@ -54,8 +54,8 @@ public record Channel(long sender, long receiver, boolean replies) {
     }
 
     /** Digests one end's view of the stream. It is zero while the stream is empty, since the other end may not exist. */
-    long digest(long length, long hash) {
-        return length == 0 || isSorted()
+    static long digest(long sender, long receiver, boolean replies, long length, long hash) {
+        return length == 0 || sender == SORTED
                 ? 0
                 : ObjectIds.mix(ObjectIds.mix(identity(sender, receiver, replies) + length) + hash);
     }

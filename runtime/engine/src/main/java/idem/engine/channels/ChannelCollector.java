@@ -51,8 +51,8 @@ public final class ChannelCollector {
         sends.overdrafts.keySet().removeIf(sender -> !isAlive.test(sender));
         for (Candidate candidate : sends.collectable.values()) {
             Outbox outbox = candidate.outbox;
-            if (ChannelTable.isFromParent(outbox.channel) && !outbox.referenced) {
-                unreferenced.add(outbox.channel);
+            if (ChannelTable.isFromParent(outbox.channel()) && !outbox.referenced) {
+                unreferenced.add(outbox.channel());
             }
             outbox.referenced = false;
             candidate.checkpointedPosition = outbox.position;
@@ -64,9 +64,9 @@ public final class ChannelCollector {
         for (Candidate candidate : List.copyOf(sends.collectable.values())) {
             Outbox outbox = candidate.outbox;
             candidate.committedPosition = candidate.checkpointedPosition;
-            long sender = outbox.channel.sender();
+            long sender = outbox.sender;
             boolean retired = ObjectIds.isChild(sender) && !isAlive.test(sender);
-            if (retired ? candidate.isAsCommitted() : unreferenced.contains(outbox.channel)) {
+            if (retired ? candidate.isAsCommitted() : unreferenced.contains(outbox.channel())) {
                 var _ = forgetIfDurable(outbox);
             }
         }

@@ -259,7 +259,7 @@ public final class ChannelTable implements Deliveries {
         inboxes.remove(channel);
         inbox.clear();
         queuedWords -= inbox.received - inbox.consumed;
-        forgottenImbalance -= channel.digest(inbox.received, inbox.hash);
+        forgottenImbalance -= inbox.digest();
         inbox.group.remove(inbox);
         if (inbox.group.isEmpty()) {
             groups.remove(inbox.group);

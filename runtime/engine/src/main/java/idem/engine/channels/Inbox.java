@@ -202,6 +202,10 @@ public final class Inbox extends BlockQueue {
         return head + receiver + lastKey + (delay == null ? 0 : 1);
     }
 
+    long digest() {
+        return Channel.digest(sender, receiver, replies, received, hash);
+    }
+
     Channel channel() {
         return new Channel(sender, receiver, replies);
     }

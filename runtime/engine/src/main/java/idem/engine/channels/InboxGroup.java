@@ -111,7 +111,7 @@ final class InboxGroup {
             inbox.requireNoneLost();
             writeCounters(inbox, age, out);
             age = inbox.age;
-            digest += inbox.channel().digest(inbox.received, inbox.hash);
+            digest += inbox.digest();
             if (!inbox.isEmpty()) {
                 withQueues.add(inbox);
             }

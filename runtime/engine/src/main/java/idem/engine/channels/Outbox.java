@@ -16,6 +16,7 @@ import idem.engine.channels.MarkChannels.Route;
 import idem.engine.futures.Cell;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
+import idem.verifier.program.ObjectIds;
 import org.jspecify.annotations.Nullable;
 
 /** The sending end of a channel. Sending changes only its numbers, and so gives the garbage collector no work. */
@@ -27,11 +28,7 @@ public final class Outbox extends BlockChain implements Outlet {
 
     private static final int CLOSED = -2;
 
-    final Channel channel;
-
-    /** Every segment needs these, and the channel would be one more cache line to fetch. */
     final long sender;
-
     private final long receiver;
     final boolean replies;
 
@@ -87,6 +84,9 @@ public final class Outbox extends BlockChain implements Outlet {
 
     boolean isInBundle;
 
+    /** Whether it has been removed from its {@link Outboxes}. */
+    boolean isForgotten;
+
     /** It is set only for a {@link ChannelTap}. */
     long writtenBeforeTurn;
 
@@ -95,7 +95,10 @@ public final class Outbox extends BlockChain implements Outlet {
 
     private @Nullable Protocol protocol;
     private @Nullable Stub stub;
-    private String receiverName = "";
+
+    /** It is kept only if the receiver is a child, since the plan has the others. */
+    private String childName = "";
+
     private boolean keyed;
     private boolean cursorIsOpen;
     private boolean entryIsOpen;
@@ -113,18 +116,17 @@ public final class Outbox extends BlockChain implements Outlet {
     Outbox(SendTable sends, Channel channel, int receiverShard) {
         super(sends.blocks);
         this.sends = sends;
-        this.channel = channel;
         this.receiverShard = receiverShard;
         sender = channel.sender();
         receiver = channel.receiver();
         replies = channel.replies();
     }
 
-    /** Returns the reference through which its sender writes here. */
+    /** Returns the reference through which its sender writes here. The name is needed only if the receiver is a child. */
     public Stub reference(Protocol receiverProtocol, String name) {
         if (stub == null) {
             protocol = receiverProtocol;
-            receiverName = name;
+            childName = ObjectIds.isChild(receiver) ? name : "";
             keyed = receiverProtocol.merged() && sender != receiver;
             stub = receiverProtocol.newStub(this, sends);
         }
@@ -155,7 +157,7 @@ public final class Outbox extends BlockChain implements Outlet {
 
     @Override
     public String receiverName() {
-        return receiverName;
+        return ObjectIds.isChild(receiver) ? childName : sends.wiredNames.apply(receiver);
     }
 
     @Override
@@ -195,7 +197,7 @@ public final class Outbox extends BlockChain implements Outlet {
         admitEntry();
         EntryWriter entry = sends.openEntry();
         Cell future =
-                sends.caller().newFuture(receiverName, protocol().methodName(entry.code()), written >= unservedFrom);
+                sends.caller().newFuture(receiverName(), protocol().methodName(entry.code()), written >= unservedFrom);
         entry.putLong(future.number());
         finishEntry();
         return future;
@@ -239,7 +241,7 @@ public final class Outbox extends BlockChain implements Outlet {
         EntryWriter entry = beginEntry(Entry.SPAWN, NO_KEY);
         entry.putString(protocol().type().getName());
         entry.putString(constructor);
-        entry.putString(receiverName);
+        entry.putString(receiverName());
         entry.put(argument);
         finishEntry();
     }
@@ -268,6 +270,18 @@ public final class Outbox extends BlockChain implements Outlet {
         if (overdraft != null) {
             overdraft.whenRaised(action);
         }
+    }
+
+    Channel channel() {
+        return new Channel(sender, receiver, replies);
+    }
+
+    boolean isOf(long otherSender, long otherReceiver, boolean ofReplies) {
+        return sender == otherSender && receiver == otherReceiver && replies == ofReplies;
+    }
+
+    long digest() {
+        return Channel.digest(sender, receiver, replies, position, hash);
     }
 
     /** Returns the position up to which the sender has written. */
@@ -435,7 +449,8 @@ public final class Outbox extends BlockChain implements Outlet {
     @SuppressWarnings("EnumOrdinal") // An image is only read by the build that wrote it.
     void write(ImageWriter out) {
         if (written() != position) {
-            throw new InternalError((written() - position) + " words of " + channel + " were written, and never left");
+            throw new InternalError(
+                    (written() - position) + " words of " + channel() + " were written, and never left");
         }
         out.writeLong(position);
         out.writeLong(hash);
@@ -482,7 +497,7 @@ public final class Outbox extends BlockChain implements Outlet {
 
     private void prepareToSend() {
         if (!sends.isRunningHere(sender)) {
-            throw Misuse.foreignReference(receiverName);
+            throw Misuse.foreignReference(receiverName());
         }
         if (entryIsOpen) {
             // Only a collection that is the program's own code can send while it is being encoded.
@@ -568,7 +583,7 @@ public final class Outbox extends BlockChain implements Outlet {
 
     private void admit(long key) {
         if (refuses(key)) {
-            throw closed ? Misuse.alreadyClosed(receiverName) : Misuse.keyDecreased(receiverName, lastKey, key);
+            throw closed ? Misuse.alreadyClosed(receiverName()) : Misuse.keyDecreased(receiverName(), lastKey, key);
         }
         lastKey = key;
     }

@@ -12,9 +12,9 @@ import idem.verifier.program.ObjectIds;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +23,7 @@ public final class SendTable extends CursorPages implements Senders {
 
     private final int shard;
     private final LongToIntFunction shardOf;
+    final LongFunction<String> wiredNames;
     private final FutureTable futures;
     final Blocks blocks;
     final Deliveries deliveries;
@@ -31,8 +32,7 @@ public final class SendTable extends CursorPages implements Senders {
     private final long queueBudgetWords;
     private final Arrears arrears = new Arrears(this);
 
-    /** In the order of their making, which is about that of their places in memory. */
-    private final Map<Channel, Outbox> outboxes = new LinkedHashMap<>();
+    private final Outboxes outboxes = new Outboxes();
 
     /** Stubs name these by number. */
     private final List<Outbox> markChannels = new ArrayList<>(0);
@@ -65,6 +65,7 @@ public final class SendTable extends CursorPages implements Senders {
     public SendTable(
             int shard,
             LongToIntFunction shardOf,
+            LongFunction<String> wiredNames,
             FutureTable futures,
             Blocks blocks,
             Deliveries deliveries,
@@ -74,6 +75,7 @@ public final class SendTable extends CursorPages implements Senders {
         this.surge = surge;
         this.shard = shard;
         this.shardOf = shardOf;
+        this.wiredNames = wiredNames;
         this.futures = futures;
         this.blocks = blocks;
         this.deliveries = deliveries;
@@ -137,8 +139,8 @@ public final class SendTable extends CursorPages implements Senders {
     /** Returns the sending ends' part of {@link idem.engine.protocol.TerminationCounts#imbalance}. */
     public long imbalance() {
         long sum = forgottenImbalance;
-        for (Outbox outbox : outboxes.values()) {
-            sum += outbox.channel.digest(outbox.position, outbox.hash);
+        for (Outbox outbox : outboxes.inOrder()) {
+            sum += outbox.digest();
         }
         return sum;
     }
@@ -152,7 +154,7 @@ public final class SendTable extends CursorPages implements Senders {
             overdraft.write(out);
         });
         out.writeInt(outboxes.size());
-        for (Outbox outbox : outboxes.values()) {
+        for (Outbox outbox : outboxes.inOrder()) {
             out.writeLong(outbox.sender);
             out.writeLong(outbox.receiver());
             out.writeBoolean(outbox.replies);
@@ -174,10 +176,10 @@ public final class SendTable extends CursorPages implements Senders {
     }
 
     public Outbox outbox(Channel channel) {
-        Outbox outbox = outboxes.get(channel);
+        Outbox outbox = outboxes.find(channel);
         if (outbox == null) {
             outbox = new Outbox(this, channel, channel.receiverShard(shardOf));
-            outboxes.put(channel, outbox);
+            outboxes.add(outbox);
             if (isCollectable(channel)) {
                 collectable.put(channel, new ChannelCollector.Candidate(outbox));
             }
@@ -187,7 +189,7 @@ public final class SendTable extends CursorPages implements Senders {
 
     /** Hears that the wiring's objects have all their references, and that none has run. */
     public void wired() {
-        MarkChannels.assign(outboxes.values());
+        MarkChannels.assign(outboxes.inOrder());
     }
 
     /** Lets the senders that are held back overrun their credit further, and by at least {@code words}, unless that is 0. */
@@ -195,15 +197,15 @@ public final class SendTable extends CursorPages implements Senders {
         if (words == 0) {
             return;
         }
-        List<Outbox> overrun = outboxes.values().stream()
+        List<Outbox> overrun = outboxes.inOrder().stream()
                 .filter(outbox -> outbox.overrunWords() > 0)
                 .toList();
         for (Outbox outbox : overrun) {
-            overdrafts.computeIfAbsent(outbox.channel.sender(), _ -> new Overdraft());
+            overdrafts.computeIfAbsent(outbox.sender, _ -> new Overdraft());
             var _ = outbox.spareWords();
         }
         overdrafts.values().forEach(overdraft -> overdraft.widenIfSpent(words, queueBudgetWords));
-        outboxes.values().forEach(outbox -> outbox.credit(0));
+        outboxes.inOrder().forEach(outbox -> outbox.credit(0));
     }
 
     /** As {@link #allowSlack}, for one sender, which has {@code overrun} the credit of these outboxes. */
@@ -224,7 +226,7 @@ public final class SendTable extends CursorPages implements Senders {
     @Override
     public void hear(CatchUp.Mark mark, long age) {
         arrears.hear(mark, age);
-        Outbox outbox = outboxes.get(mark.channel());
+        Outbox outbox = outboxes.find(mark.channel());
         if (outbox != null && outbox.position == mark.position()) {
             assembler.level(outbox.receiverShard, CatchUp.Mark.of(outbox));
         }
@@ -232,7 +234,7 @@ public final class SendTable extends CursorPages implements Senders {
 
     @Override
     public void credit(Channel channel, long limit) {
-        Outbox outbox = outboxes.get(channel);
+        Outbox outbox = outboxes.find(channel);
         if (outbox != null) {
             outbox.credit(limit);
         }
@@ -240,7 +242,7 @@ public final class SendTable extends CursorPages implements Senders {
 
     @Override
     public void halted(Channel channel, long position) {
-        Outbox outbox = outboxes.get(channel);
+        Outbox outbox = outboxes.find(channel);
         if (outbox != null) {
             outbox.unservedFrom = Math.min(outbox.unservedFrom, position);
         }
@@ -248,13 +250,13 @@ public final class SendTable extends CursorPages implements Senders {
 
     /** Drops an outbox that will never be written to or replayed again, and has its inbox dropped too. */
     void forget(Outbox outbox) {
-        outboxes.remove(outbox.channel);
-        collectable.remove(outbox.channel);
+        outboxes.remove(outbox);
+        collectable.remove(outbox.channel());
         // Its last request may have left the sender held back, and no credit could find it any more.
         outbox.credit(outbox.position);
-        forgottenImbalance += outbox.channel.digest(outbox.position, outbox.hash);
+        forgottenImbalance += outbox.digest();
         if (outbox.receiverShard == shard) {
-            deliveries.forget(outbox.channel);
+            deliveries.forget(outbox.channel());
         } else {
             assembler.forget(outbox.receiverShard, CatchUp.Mark.of(outbox));
         }
@@ -276,7 +278,7 @@ public final class SendTable extends CursorPages implements Senders {
     }
 
     Collection<Outbox> outboxes() {
-        return outboxes.values();
+        return outboxes.inOrder();
     }
 
     /** Returns how far past its credit an object may send at one go, before that is worth a {@link Spool}. */
@@ -318,7 +320,7 @@ public final class SendTable extends CursorPages implements Senders {
 
     @Nullable
     Outbox existingOutbox(Channel channel) {
-        return outboxes.get(channel);
+        return outboxes.find(channel);
     }
 
     FutureTable futures() {
@@ -397,7 +399,7 @@ public final class SendTable extends CursorPages implements Senders {
 
     private Inbox inboxOf(Outbox outbox) {
         if (outbox.localInbox == null) {
-            outbox.localInbox = deliveries.receiving(outbox.channel);
+            outbox.localInbox = deliveries.receiving(outbox.channel());
         }
         return outbox.localInbox;
     }

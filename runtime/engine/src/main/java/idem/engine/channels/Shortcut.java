@@ -38,7 +38,14 @@ final class Shortcut {
         int positions = (int) (outbox.written() - position);
         long endHash = hash + StreamHash.of(words, first + copiedWords, positions, position);
         if (!receiver.take(
-                outbox.channel, position, hash, endHash, positions, words, first + copiedWords, first + outbox.used)) {
+                outbox.channel(),
+                position,
+                hash,
+                endHash,
+                positions,
+                words,
+                first + copiedWords,
+                first + outbox.used)) {
             return false;
         }
         position += positions;

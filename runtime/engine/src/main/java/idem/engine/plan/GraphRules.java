@@ -7,6 +7,9 @@ import idem.verifier.program.WiredPublisher;
 import idem.verifier.refusal.Refusal;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /** The part of the {@link SecondCheck} that needs the objects, and so is left to their hosts. It is thread-safe. */
 public final class GraphRules {
@@ -20,19 +23,32 @@ public final class GraphRules {
     private final Interfaces interfaces = new Interfaces();
     private final Map<Integer, List<String>> patterns;
 
+    /** All a node's workers start shards at once, and would otherwise take a lock for each object. */
+    private final Set<Kind> admitted = ConcurrentHashMap.newKeySet();
+
+    private record Kind(Class<?> type, Class<?> state) {}
+
     GraphRules(Plan plan) {
         patterns = plan.patterns();
     }
 
     /** Judges an object as the wiring left it. */
-    public synchronized void admit(String name, Class<?> type, Object state, int senders) {
-        interfaces.judge(type, state.getClass(), name);
+    public void admit(Supplier<String> name, Class<?> type, Object state, int senders) {
+        var kind = new Kind(type, state.getClass());
+        if (!admitted.contains(kind)) {
+            judge(kind, name.get());
+            admitted.add(kind);
+        }
+        if (Senders.wouldRace(senders, type, state)) {
+            throw new Breach(name.get() + " serves in arrival order, but has " + senders + " senders");
+        }
+    }
+
+    private synchronized void judge(Kind kind, String name) {
+        interfaces.judge(kind.type, kind.state, name);
         List<Refusal> refusals = interfaces.refusals();
         if (!refusals.isEmpty()) {
             throw new Breach(refusals.getFirst().problem());
-        }
-        if (Senders.wouldRace(senders, type, state)) {
-            throw new Breach(name + " serves in arrival order, but has " + senders + " senders");
         }
     }
 

@@ -38,6 +38,11 @@ public final class LoadedProgram implements Naming {
     /** The hash of each wired object's name above its id, sorted. Few runs ever need it. */
     private volatile long @Nullable [] idsByName;
 
+    /** Each call with a future asks for its receiver's name, and no object or reference keeps one. Threads may race for a place. */
+    private final @Nullable Named[] recentNames = new Named[4096];
+
+    private record Named(int id, String name) {}
+
     /** Loads a program whose log is dropped, and whose objects read no input. */
     public LoadedProgram(byte[] encodedPlan) {
         this(encodedPlan, _ -> {}, _ -> InputReader.NONE);
@@ -112,7 +117,13 @@ public final class LoadedProgram implements Naming {
 
     @Override
     public String nameOf(long wiredId) {
-        return names.get((int) wiredId);
+        int place = (int) wiredId % recentNames.length;
+        Named recent = recentNames[place];
+        if (recent == null || recent.id != wiredId) {
+            recent = new Named((int) wiredId, names.get((int) wiredId));
+            recentNames[place] = recent;
+        }
+        return recent.name;
     }
 
     /** Finds the wired object of that name. */

@@ -51,7 +51,8 @@ final class ActiveObject extends Traced implements Caller, Runnable {
     @Nullable
     Inbox fromSelf;
 
-    String name = "";
+    /** Null unless it is a child. */
+    private final @Nullable Child child;
 
     /** Null until a child is born. */
     @Nullable
@@ -113,12 +114,6 @@ final class ActiveObject extends Traced implements Caller, Runnable {
     /** The commits that have found it held back since it last went on. */
     int commitsHeld;
 
-    /** For {@link ChildMemory}: the turns that have ended between requests, and the most that it has been seen to hold. */
-    long rests;
-
-    long weighedAgainAt;
-    long weighedBytes;
-
     boolean queued;
     boolean retired;
 
@@ -129,10 +124,31 @@ final class ActiveObject extends Traced implements Caller, Runnable {
     /** Whether it must stop serving a run after this request. */
     boolean interrupted;
 
+    /** What a wired object has no need of. */
+    static final class Child {
+        /** It is empty until the child is born. */
+        String name = "";
+
+        /** For {@link ChildMemory}: the turns that have ended between requests, and the most that it has been seen to hold. */
+        long rests;
+
+        long weighedAgainAt;
+        long weighedBytes;
+    }
+
     ActiveObject(long id, Inbox[] inboxes, Population population) {
         this.id = id;
         this.inboxes = inboxes;
         this.population = population;
+        child = ObjectIds.isChild(id) ? new Child() : null;
+    }
+
+    String name() {
+        return child != null ? child.name : population.program().wiredName(id);
+    }
+
+    Child asChild() {
+        return requireNonNull(child);
     }
 
     @Override

@@ -45,13 +45,14 @@ final class ChildMemory {
     }
 
     /** Hears that a child's turn has ended between two requests, so that it may never have another. */
-    void rested(ActiveObject child) {
+    void rested(ActiveObject object) {
+        ActiveObject.Child child = object.asChild();
         if (++child.rests < child.weighedAgainAt || child.weighedBytes >= mostBytes) {
             return;
         }
         long references = 0;
-        if (!scale.isWithin(child.state, SMALL_STATE_BYTES) || !scale.isWithin(child.statics, SMALL_STATE_BYTES)) {
-            Scale.Weight weight = scale.weigh(new @Nullable Object[] {child.state, child.statics}, mostBytes);
+        if (!scale.isWithin(object.state, SMALL_STATE_BYTES) || !scale.isWithin(object.statics, SMALL_STATE_BYTES)) {
+            Scale.Weight weight = scale.weigh(new @Nullable Object[] {object.state, object.statics}, mostBytes);
             if (weight.bytes() > Math.max(child.weighedBytes, SMALL_STATE_BYTES)) {
                 grownBytes += weight.bytes() - child.weighedBytes;
                 child.weighedBytes = weight.bytes();

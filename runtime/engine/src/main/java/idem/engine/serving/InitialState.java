@@ -31,7 +31,7 @@ public final class InitialState {
                     .program()
                     .rules()
                     .admit(
-                            object.name,
+                            object::name,
                             requireNonNull(object.protocol).type(),
                             requireNonNull(object.state),
                             object.inboxes.length);

@@ -30,12 +30,12 @@ public final class ObjectInspector {
         for (ActiveObject object : population.objects()) {
             Stop stop = stopOf(object, population);
             tally.add(new ObjectView(
-                    object.name,
+                    object.name(),
                     typeOf(object),
                     stop.doing(),
                     stop.cause(),
                     locationOf(object),
-                    coresByObject.getOrDefault(object.name, 0.0),
+                    coresByObject.getOrDefault(object.name(), 0.0),
                     object.served,
                     queued(object)));
         }
@@ -47,7 +47,7 @@ public final class ObjectInspector {
         ActiveObject object = services.latest();
         return object == null
                 ? new CoreActivity(CoreActivity.Stage.MESSAGES, "", "")
-                : new CoreActivity(CoreActivity.Stage.OBJECTS, object.name, typeOf(object));
+                : new CoreActivity(CoreActivity.Stage.OBJECTS, object.name(), typeOf(object));
     }
 
     private static Stop stopOf(ActiveObject object, Population population) {

@@ -91,7 +91,7 @@ final class ObjectRecording implements Externals {
                             new Stretch.Unfinished(request.future() >= 0, request.reason() == Suspended.Reason.SERVED))
                     .toList();
             start = new Stretch.Start(
-                    object.name,
+                    object.name(),
                     requireNonNull(object.protocol).type().getName(),
                     out.finishAsOneBlob(),
                     unfinished,

@@ -34,7 +34,7 @@ public final class OutcomeReporter {
             if (ObjectIds.isChild(object.id)) {
                 children = children.plus(Children.of(object.id, object.served, object.history));
             } else {
-                histories.add(new History(object.name, object.served, object.history, object.milestones));
+                histories.add(new History(object.name(), object.served, object.history, object.milestones));
             }
             Wait wait = waitOf(object, population.program());
             if (object.failure != null) {
@@ -42,7 +42,7 @@ public final class OutcomeReporter {
             } else if (wait != null) {
                 waits.add(wait);
             } else if (unpublished.containsKey(object.id)) {
-                waits.add(new Wait(object.id, object.name, Wait.unpublished(unpublished.get(object.id)), ""));
+                waits.add(new Wait(object.id, object.name(), Wait.unpublished(unpublished.get(object.id)), ""));
             }
         }
         int[] ids = population.objects().stream()
@@ -68,7 +68,7 @@ public final class OutcomeReporter {
                 .toList();
         List<History> histories = wired.stream()
                 .map(object -> new History(
-                        object.name, object.served, object.suspended == null ? object.history : 0, object.milestones))
+                        object.name(), object.served, object.suspended == null ? object.history : 0, object.milestones))
                 .toList();
         return new Report.Histories(
                 new Report.Ended(
@@ -84,7 +84,7 @@ public final class OutcomeReporter {
             String awaited = object.awaitedFuture != null
                     ? object.awaitedFuture.origin()
                     : sender(request.awaitedSender(), program);
-            return new Wait(object.id, object.name, awaited, request.frames().location());
+            return new Wait(object.id, object.name(), awaited, request.frames().location());
         }
         boolean queued = Arrays.stream(object.inboxes).anyMatch(Inbox::hasRequest)
                 || (object.fromSelf != null && object.fromSelf.hasRequest())
@@ -94,7 +94,7 @@ public final class OutcomeReporter {
             return null;
         }
         long sender = object.merge != null ? object.merge.awaitedSender() : object.chosen;
-        return new Wait(object.id, object.name, sender(sender, program), "");
+        return new Wait(object.id, object.name(), sender(sender, program), "");
     }
 
     private static String sender(long id, LoadedProgram program) {

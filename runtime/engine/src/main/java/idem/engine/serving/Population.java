@@ -24,7 +24,6 @@ import idem.verifier.outcome.Traces;
 import idem.verifier.program.ObjectIds;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -42,7 +41,7 @@ public final class Population implements ChannelTable.Receivers {
     private final ChannelCollector collector;
     private final FutureTable futures;
     private final Tracer tracer;
-    private final Map<Long, ActiveObject> objects = new LinkedHashMap<>();
+    private final ObjectsById objects = new ObjectsById();
     private final Slots<ActiveObject> slots = new Slots<>();
     private final List<ObjectGroup> groups = new ArrayList<>();
     private final TurnQueue turns = new TurnQueue(new ActiveObject(ActiveObject.NOBODY, new Inbox[0], this));
@@ -135,7 +134,7 @@ public final class Population implements ChannelTable.Receivers {
     }
 
     public boolean isAlive(long id) {
-        return objects.containsKey(id);
+        return objects.get(id) != null;
     }
 
     /** Says whether an object here has still to make a future, as one that replays may. */
@@ -227,14 +226,13 @@ public final class Population implements ChannelTable.Receivers {
         var object = new ActiveObject(id, inboxes, this);
         enrol(object);
         wake(object);
-        object.name = program.isWired(id) ? program.nameOf(id) : "";
         object.fromWiring = channelTable.existingInbox(Channel.requests(ObjectIds.WIRING, id));
         object.fromSelf = channelTable.existingInbox(Channel.requests(id, id));
         return object;
     }
 
     private void enrol(ActiveObject object) {
-        objects.put(object.id, object);
+        objects.add(object);
         object.slot = slots.add(object);
         if (groups.isEmpty() || !groups.getLast().hasRoomFor(1)) {
             groups.add(new ObjectGroup());
@@ -253,7 +251,7 @@ public final class Population implements ChannelTable.Receivers {
 
     /** Removes a child that is idle and that nobody can call again. */
     void retire(ActiveObject child) {
-        if (objects.remove(child.id) != null) {
+        if (objects.remove(child.id)) {
             retired = retired.plus(Children.of(child.id, child.served, child.history));
             channelTable.drop(child.inboxes[0]);
             slots.remove(child.slot);
@@ -323,8 +321,12 @@ public final class Population implements ChannelTable.Receivers {
         return groups;
     }
 
-    Collection<ActiveObject> objects() {
-        return objects.values();
+    /** Lists its objects in the order in which they came. */
+    List<ActiveObject> objects() {
+        return groups.stream()
+                .flatMap(group -> group.members.stream())
+                .filter(object -> !object.retired)
+                .toList();
     }
 
     LoadedProgram program() {

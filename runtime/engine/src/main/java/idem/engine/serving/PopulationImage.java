@@ -13,6 +13,7 @@ import idem.verifier.outcome.Children;
 import idem.verifier.outcome.Failure;
 import idem.verifier.outcome.Thrown;
 import idem.verifier.outcome.Traces;
+import idem.verifier.program.ObjectIds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -64,8 +65,8 @@ public final class PopulationImage {
                 ObjectGroup.Written now = writeSection(
                         group, externals, new ImageWriter(population.program().statics()));
                 if (!now.section().hasBytesOf(group.written.section())) {
-                    throw new InternalError(
-                            "an object in the group of " + group.members.getFirst().name + " has changed unnoticed");
+                    throw new InternalError("an object in the group of "
+                            + group.members.getFirst().name() + " has changed unnoticed");
                 }
             }
         }
@@ -149,7 +150,9 @@ public final class PopulationImage {
     }
 
     private static void writeCounters(ActiveObject object, ImageWriter out) {
-        out.writeString(object.name);
+        if (ObjectIds.isChild(object.id)) {
+            out.writeString(object.name());
+        }
         out.writeSymbol(object.protocol == null ? "" : object.protocol.type().getName());
         out.writeLong(object.chosen);
         out.writeBoolean(object.released);
@@ -172,7 +175,9 @@ public final class PopulationImage {
     }
 
     private static void readCounters(Population population, ActiveObject object, ImageReader in) {
-        object.name = in.readString();
+        if (ObjectIds.isChild(object.id)) {
+            object.asChild().name = in.readString();
+        }
         String type = in.readSymbol();
         if (!type.isEmpty()) {
             population.giveType(object, type);
@@ -190,7 +195,7 @@ public final class PopulationImage {
             object.publishes(in.readString());
         }
         if (in.readBoolean()) {
-            object.failure = new Failure(object.id, object.name, in.readString(), in.readString(), in.readString());
+            object.failure = new Failure(object.id, object.name(), in.readString(), in.readString(), in.readString());
             Server.discardRequests(object);
         }
     }

@@ -492,7 +492,7 @@ public final class Server {
         String name = requireNonNull(object.protocol).methodName(method);
         return ThrowSite.ofRequest(
                 object.id,
-                object.name,
+                object.name(),
                 number,
                 name,
                 sender,
@@ -500,7 +500,7 @@ public final class Server {
     }
 
     private static ThrowSite betweenRequests(ActiveObject object, String during) {
-        return ThrowSite.betweenRequests(object.id, object.name, object.served, during);
+        return ThrowSite.betweenRequests(object.id, object.name(), object.served, during);
     }
 
     @SuppressWarnings("unchecked") // The compiler matched the argument to the constructor at the call of spawn.
@@ -509,7 +509,7 @@ public final class Server {
         EntryReader entry = inbox.open();
         population.giveType(child, entry.getString());
         Object constructor = RawFields.allocate(population.program().classNamed(entry.getString()));
-        child.name = entry.getString();
+        child.asChild().name = entry.getString();
         child.history = Fold.words(Fold.of(0, BIRTH), entry.array(), entry.cursor(), entry.end());
         Throwable failure = null;
         context.pin();
@@ -532,7 +532,7 @@ public final class Server {
     private void halt(ActiveObject object, ThrowSite site, Throwable thrown) {
         RequestFailedException summary = describe(thrown);
         object.failure = new Failure(
-                object.id, object.name, site.during(), requireNonNull(summary.getMessage()), locate(thrown));
+                object.id, object.name(), site.during(), requireNonNull(summary.getMessage()), locate(thrown));
         population.traces = population.traces.plus(Traces.ofHalt(Trace.of(site, thrown, summary)));
         object.state = null;
         object.suspended = null;

@@ -137,7 +137,7 @@ public final class Services extends Activity {
     @Override
     public Object self() {
         ActiveObject object = running();
-        return reference(object, object.id, requireNonNull(object.protocol), object.name);
+        return reference(object, object.id, requireNonNull(object.protocol), object.name());
     }
 
     @Override
@@ -149,7 +149,7 @@ public final class Services extends Activity {
                 parent,
                 ObjectIds.child(parent.id, k),
                 population.program().protocol(type),
-                ObjectIds.childName(parent.id, parent.name, k));
+                ObjectIds.childName(parent.id, parent.name(), k));
         ((Outbox) child.outlet()).spawn(constructor.getClass().getName(), words);
         return child;
     }
@@ -185,7 +185,7 @@ public final class Services extends Activity {
     @Override
     public void log(String label, String text, @Nullable Throwable thrown) {
         ActiveObject object = running();
-        var author = LogMessage.Author.ofObject(object.id, object.name);
+        var author = LogMessage.Author.ofObject(object.id, object.name());
         population.program().log(author, ++object.logged, object.served, label, text, thrown);
     }
 
@@ -223,7 +223,7 @@ public final class Services extends Activity {
 
     /** Names the object that ran last, if any has. */
     public String lastRunning() {
-        return running == null ? "" : running.name;
+        return running == null ? "" : running.name();
     }
 
     /** Returns the object that is running, or that ran last. */

@@ -80,11 +80,7 @@ record ShardExternals(Population population, Services services, CellWriter held,
         LoadedProgram program = population.program();
         return switch (External.read(in)) {
             case External.Reference(long receiver, String type, String childName) ->
-                services.reference(
-                        services.running(),
-                        receiver,
-                        program.protocol(program.classNamed(type)),
-                        program.isWired(receiver) ? program.nameOf(receiver) : childName);
+                services.reference(services.running(), receiver, program.protocol(program.classNamed(type)), childName);
             case External.Future(long caller, long number) ->
                 population.futures().named(new FutureName(caller, number));
             case External.Publisher publisher ->

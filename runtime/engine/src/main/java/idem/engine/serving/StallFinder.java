@@ -148,11 +148,11 @@ public final class StallFinder {
     /** An object calls only itself, its children and wired objects, of which one may have the name of such a child. */
     private OptionalLong calleeOf(long callerId, String name) {
         ActiveObject caller = population.find(callerId);
-        if (caller != null && caller.name.equals(name)) {
+        if (caller != null && caller.name().equals(name)) {
             return OptionalLong.of(callerId);
         }
         boolean mayBeChild = ObjectIds.isChild(callerId)
-                || (caller != null && caller.children > 0 && name.startsWith(caller.name + "/"));
+                || (caller != null && caller.children > 0 && name.startsWith(caller.name() + "/"));
         OptionalLong wired = ObjectIds.isChild(callerId)
                 ? OptionalLong.empty()
                 : population.program().idOf(name);

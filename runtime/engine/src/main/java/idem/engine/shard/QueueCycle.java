@@ -52,7 +52,10 @@ final class QueueCycle {
 
     private long peakBytes;
 
-    /** The least since that peak. */
+    /** The highest of the last few, so that a ripple does not pass for the cycle. */
+    private long usualPeakBytes;
+
+    /** The least since the last peak. */
     private long valleyBytes;
 
     /** Queues up to this size are as good as at their last trough. */
@@ -89,7 +92,7 @@ final class QueueCycle {
         if (peakBytes > 2 * lowBytes && bytes <= peakBytes / shallowDivisor) {
             noteTrough(peakBytes / shallowDivisor, nowNs);
         } else if (hasRebounded()) {
-            noteTrough(valleyBytes + (peakBytes - valleyBytes) / 4, nowNs);
+            noteTrough(valleyBytes + (Math.max(peakBytes, usualPeakBytes) - valleyBytes) / 4, nowNs);
         }
     }
 
@@ -117,6 +120,7 @@ final class QueueCycle {
         lowBytes = Math.max(leastBytes, upToBytes);
         cycleNs = Math.max(nowNs - troughNs, cycleNs - cycleNs / 8);
         troughNs = nowNs;
+        usualPeakBytes = Math.max(peakBytes, usualPeakBytes - usualPeakBytes / 4);
         peakBytes = queuedBytes;
         valleyBytes = queuedBytes;
         replaying &= queuedBytes > largeBytes || nowNs - startNs < MOST_WAIT_NS;

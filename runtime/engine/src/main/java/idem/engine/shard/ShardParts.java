@@ -97,6 +97,7 @@ final class ShardParts {
         sends = new SendTable(
                 index,
                 program::shardOf,
+                program::nameOf,
                 futures,
                 blocks,
                 channelTable,
