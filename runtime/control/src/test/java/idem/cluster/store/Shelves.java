@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.index.ResultIndex;
 import idem.cluster.time.ThreadLoop;
+import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.FaultInjection;
 import idem.cluster.transport.Faults;
@@ -31,6 +32,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -189,6 +191,16 @@ final class Shelves implements DiskDirectory, BlobCatalogue, AutoCloseable {
     /** Makes all that a node sends take longer, as a narrow link does. */
     void slow(int id, Duration delay) {
         FaultInjection.set(client, disks.get(id).address(), Faults.NONE.withDelay(delay, Duration.ZERO))
+                .join();
+    }
+
+    /** Loses all that a node sends to the others. It still answers clients. */
+    void cutOff(int id) {
+        Set<Address> others = disks.stream()
+                .filter(disk -> disk.id() != id)
+                .map(Disk::address)
+                .collect(Collectors.toSet());
+        FaultInjection.set(client, disks.get(id).address(), Faults.NONE.withCuts(others, Set.of()))
                 .join();
     }
 

@@ -174,7 +174,9 @@ final class InputUpload {
     }
 
     private void put(Chunk chunk) throws ExecutionException, InterruptedException {
-        CompletableFuture<BlobClient.Stored> put = blobs.putUnlessHeld(chunk.file.read(chunk.start, chunk.size));
+        CompletableFuture<BlobClient.Stored> put = blobs.putUnlessHeld(
+                chunk.file.read(chunk.start, chunk.size),
+                blobs.routeFor(progress().totalBytes()));
         try {
             BlobClient.Stored stored = put.get();
             chunk.fingerprinted().ifPresent(part -> part.remember(stored.blob().sha256()));

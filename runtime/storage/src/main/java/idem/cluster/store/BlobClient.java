@@ -24,6 +24,20 @@ public final class BlobClient implements AutoCloseable {
     /** A disk reads its copy back before it says that it has one, unless it has done so this lately. */
     private static final Duration READ_WITHIN = Duration.ofMinutes(10);
 
+    /** From here on, sending every copy over one link would take longer than having the disks pass them on. */
+    private static final long LEAST_RELAYED_BYTES = 64 << 20;
+
+    /** How a blob's bytes get to the disks. */
+    public enum Route {
+        DIRECT,
+
+        /**
+         * They go to one disk, and the others fetch them from there. That takes twice as long, but spares the sender's link. Whatever replaces
+         * a copy that fails or stalls is sent directly.
+         */
+        RELAYED
+    }
+
     /** A put or a fetch, whose {@code progress} grows for as long as it is getting anywhere. */
     public record Transfer<T>(CompletableFuture<T> result, LongSupplier progress) {}
 
@@ -50,18 +64,25 @@ public final class BlobClient implements AutoCloseable {
                 content -> puts.admit(
                         put,
                         Math.clamp(bytes.length, LEAST_BYTES_PER_PUT, BlobRequest.PIECE_BYTES),
-                        () -> put(put, content))));
+                        () -> put(put, content, Route.DIRECT))));
     }
 
     /**
      * Stores one of a long series of blobs, unless enough of the disks that it would go to have it. It hashes the bytes on the
      * caller's thread.
      */
-    public CompletableFuture<Stored> putUnlessHeld(byte[] bytes) {
+    public CompletableFuture<Stored> putUnlessHeld(byte[] bytes, Route route) {
         Content content = Content.of(new RetentionClass.Durable(), bytes);
         return operations.start(store -> store.when(
                 findCopies(content.sha256(), bytes.length),
-                found -> ifOnQuorum(found).ifPresentOrElse(store.result::complete, () -> send(store, content))));
+                found -> ifOnQuorum(found).ifPresentOrElse(store.result::complete, () -> send(store, content, route))));
+    }
+
+    /** Chooses the route for a series of blobs of so many bytes in all. Loopback is no link worth sparing. */
+    public Route routeFor(long seriesBytes) {
+        boolean isRemote = disks.directory().live().stream()
+                .anyMatch(disk -> !disk.address().isLoopback());
+        return isRemote && seriesBytes >= LEAST_RELAYED_BYTES ? Route.RELAYED : Route.DIRECT;
     }
 
     /** Does the first half of {@link #putUnlessHeld}, which needs no bytes. It yields nothing if they must be sent. */
@@ -126,18 +147,19 @@ public final class BlobClient implements AutoCloseable {
                 : Optional.empty();
     }
 
-    private void send(Operation<Stored> store, Content content) {
+    private void send(Operation<Stored> store, Content content, Route route) {
         var put = new Operation<BlobRef>(disks.loop());
         store.atEnd(() -> put.result.cancel(false));
-        Put copies = put(put, content);
+        Put copies = put(put, content, route);
         store.when(put.result, blob -> store.result.complete(new Stored(blob, true, copies.fullyHeld())));
     }
 
-    private Put put(Operation<BlobRef> put, Content content) {
+    private Put put(Operation<BlobRef> put, Content content, Route route) {
         return new Put(
                 put,
                 disks,
                 content,
+                route,
                 () -> disks.ringFor(content.sha256()),
                 why -> put.result.completeExceptionally(new IOException(why)));
     }

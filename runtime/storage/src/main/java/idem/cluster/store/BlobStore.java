@@ -123,7 +123,7 @@ public final class BlobStore implements AutoCloseable {
 
     /** A run that has begun outlasts full disks. */
     private Put put(Operation<BlobRef> put, Content content) {
-        return new Put(put, disks, content, candidatesFor(content), why -> {
+        return new Put(put, disks, content, BlobClient.Route.DIRECT, candidatesFor(content), why -> {
             log.report("a run is waiting: " + why);
             shortages.put(put, why);
             put.atEnd(() -> shortages.remove(put));

@@ -1,5 +1,6 @@
 package idem.cluster.store;
 
+import idem.cluster.store.BlobClient.Route;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Timeouts;
 import idem.engine.ports.BlobRef;
@@ -44,6 +45,7 @@ final class Put {
     private final Consumer<String> onShortage;
     private final CompletableFuture<Boolean> fullyHeld = new CompletableFuture<>();
     private final long beganNs;
+    private Route route;
     private long patienceNs;
     private boolean wasShort;
     private @Nullable BlobRef stored;
@@ -58,11 +60,13 @@ final class Put {
             Operation<BlobRef> operation,
             Disks disks,
             Content content,
+            Route route,
             Supplier<List<Disk>> candidates,
             Consumer<String> onShortage) {
         this.operation = operation;
         this.disks = disks;
         this.content = content;
+        this.route = route;
         this.candidates = candidates;
         this.onShortage = onShortage;
         this.patienceNs = FIRST_PATIENCE_NS + content.syncAllowanceNs();
@@ -148,14 +152,27 @@ final class Put {
 
     private void startUploads(CopyRule target) {
         List<Integer> begun = idsOf(hopeful());
-        if (target.wantsMoreThan(begun)) {
-            target.additions(
-                            begun,
-                            candidates.get().stream()
-                                    .filter(this::isWorthTrying)
-                                    .toList())
-                    .forEach(disk -> uploads.put(disk.id(), new Upload(disks, disk, content, this::uploadEnded)));
+        if (!target.wantsMoreThan(begun)) {
+            return;
         }
+        List<Disk> further = target.additions(
+                begun, candidates.get().stream().filter(this::isWorthTrying).toList());
+        if (route == Route.RELAYED && uploads.isEmpty() && !further.isEmpty()) {
+            // The best is mostly the same voter, whose link must not carry every blob.
+            start(further.get(disks.loop().random().nextInt(further.size())), null);
+        } else if (route == Route.DIRECT || begun.isEmpty()) {
+            route = Route.DIRECT;
+            further.forEach(disk -> start(disk, null));
+        } else {
+            inState(Upload.State.SYNCED).findFirst().ifPresent(first -> {
+                route = Route.DIRECT;
+                further.forEach(disk -> start(disk, first.disk()));
+            });
+        }
+    }
+
+    private void start(Disk disk, @Nullable Disk source) {
+        uploads.put(disk.id(), new Upload(disks, disk, content, source, this::uploadEnded));
     }
 
     private boolean isWorthTrying(Disk disk) {

@@ -1,10 +1,12 @@
 package idem.cluster.store;
 
+import idem.engine.ports.BlobRef;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Sends one blob to one disk, a piece at a time. */
+/** Sends one blob to one disk, a piece at a time, or has that disk fetch it from another. */
 final class Upload {
     enum State {
         SENDING,
@@ -29,15 +31,23 @@ final class Upload {
     private long progressNs;
     private String why = "";
 
-    /** Begins at once. It goes on to its end even if nobody waits for it any more, unless it is stopped. */
-    Upload(Disks disks, Disk disk, Content content, Runnable onEnd) {
+    /**
+     * Begins at once. It goes on to its end even if nobody waits for it any more, unless it is stopped.
+     *
+     * @param source a disk that has the blob, or null to send it from here
+     */
+    Upload(Disks disks, Disk disk, Content content, @Nullable Disk source, Runnable onEnd) {
         this.disks = disks;
         this.disk = disk;
         this.content = content;
         this.onEnd = onEnd;
         number = disks.loop().random().nextLong();
         progressNs = disks.loop().nanoTime();
-        sendNext();
+        if (source == null) {
+            sendNext();
+        } else {
+            copyFrom(source);
+        }
     }
 
     Disk disk() {
@@ -71,6 +81,13 @@ final class Upload {
     /** Leaves what the disk has got so far to be dropped with its epoch. */
     void stop() {
         state = State.STOPPED;
+    }
+
+    private void copyFrom(Disk source) {
+        sentBytes = content.bytes().length;
+        var blob = new BlobRef(content.sha256(), sentBytes, List.of(source.id()));
+        var _ = disks.ask(disk, new BlobRequest.Replicate(blob, 0), Repairer.timeToCopy(blob))
+                .thenAcceptAsync(this::hear, disks.loop());
     }
 
     private void sendNext() {

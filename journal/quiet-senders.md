@@ -1,0 +1,40 @@
+# Marks of senders that have many merges
+
+**Problem.** A round costs its senders times the merges that each must mark. With 500 senders and 2,000 merges that is a million marks, and [a lone mark](lone-marks.md) took about 400 ns:
+a stub, an outbox, a segment with its hash, a look-up, an inbox, and nine matches in the merge's tree, nearly each a miss of the cache. The target was 20 ns, by sending one word for each receiving shard.
+
+**The floor.** The program still makes a million calls, each through a reference of its own, and a key that falls must throw. So each call reads one stub, which is a cache line that was last used a round ago.
+That alone took 20 ns on the machine below. Going lower needs the loop over the references to be compiled away.
+
+## The options
+| option | verdict |
+| --- | --- |
+| One word for each shard, when all of a sender's marks there have risen | Reasoning only. A sender may mark only some, and then wait or be held back, so the rest must leave at a moment that timing decides. They could then not be in a hashed stream. Replays, the audit at the end and `showsEndAlone` would each need a second rule for them. |
+| Packing lone marks more tightly, and leaving them in their channels | Reasoning only. It keeps the outbox, the inbox and the tree, which are most of the misses. |
+| **A channel for each sender and shard, with one word for each mark** | Chosen. It is an ordinary stream, so hashes, logs, replays and checkpoints needed no change. Its words pack to almost nothing between nodes. |
+
+A mark there may overtake the requests before it, above all ones that were spooled. So the first mark after a request stays in the request's channel, and the next is preceded by that channel's position.
+Senders with a request in every round therefore never use the new channel. Nor do senders with under four merges in a shard, which leaves the main job as it was.
+
+A merge keeps such *quiet* senders in an array beside its tree. It watches one that lags, as a SAT solver watches a literal, and is woken only when none does.
+
+## What each step gained
+`auction` with 500 bidders, 2,000 markets and 100 rounds, on two nodes that shared four cores of a busy Intel Xeon. Each is one run, under async-profiler, with the reference's bytes and receipt.
+Figures are the workers' ns a mark, and include the start and the checkpoints.
+
+| | cold | a second run on the same nodes |
+| --- | --- | --- |
+| before | 507 | BEFORE2 |
+| the mark channel, and quiet senders out of the tree | 237 | 174 |
+| the stub writes a mark without its outbox, and a quiet sender has one cache line | AFTER1 | AFTER2 |
+
+RESULT
+
+## Tests
+`QuietSendersTest` runs random senders under random faults. We planted three bugs: a round that ignores quiet senders, a mark that holds before its position, and a position that forgets spooled words.
+At first only the first was caught. The test's burst was in `IntStream.forEach`, which the check rewrites into a loop that can be suspended, so nothing was spooled. With `reduce` all three are.
+
+## What is left
+- Each time that the lowest quiet sender has passed what a merge wants, the merge looks at them all once. Thousands of quiet senders whose marks each admit one request would pay that for each request.
+- A checkpoint still writes a million outboxes and stubs, since their senders have changed.
+- A probe for a stall does not know of a mark that is on its way by such a channel, so it may widen an overdraft needlessly.
