@@ -42,6 +42,6 @@ public record Plan(
     }
 
     byte[] encode() {
-        return Deflation.deflate(CODEC.encode(this));
+        return Deflation.deflateInParts(CODEC.encode(this));
     }
 }

@@ -68,6 +68,8 @@ public record Submission(byte[] plan, List<byte[]> packs, byte[] originals, int 
         // A lost node's work can still spread, and each core has a shard to turn to while another waits.
         int forShuffle = Math.min(many, Math.max(2 * cores, cores + (SHARDS_PER_CORE - 1) * Math.max(nodes, 1)));
         boolean hasStages = stageWorkersIn(program).length > 0;
+        // Choosing takes as long as cutting does, and a large graph mostly gets many shards.
+        var inMany = CompletableFuture.supplyAsync(() -> Partition.of(senders, many, nodes));
         int wanted = Math.max(ShardGranularity.choose(senders, few, forShuffle, many), hasStages ? forShuffle : 0);
         Together together = hasStages
                 ? Together.NONE
@@ -79,7 +81,12 @@ public record Submission(byte[] plan, List<byte[]> packs, byte[] originals, int 
         int filled =
                 together == Together.NONE ? wanted : Math.min(wanted, Colocation.mostShards(senders, started, nodes));
         return inShards(
-                program, wanted, () -> Partition.of(senders, filled, nodes).paddedTo(wanted), together, onPack, input);
+                program,
+                wanted,
+                () -> (filled == many ? inMany.join() : Partition.of(senders, filled, nodes)).paddedTo(wanted),
+                together,
+                onPack,
+                input);
     }
 
     /**

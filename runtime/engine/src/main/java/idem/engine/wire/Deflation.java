@@ -5,6 +5,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
+import java.util.zip.Adler32;
 import java.util.zip.DataFormatException;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
@@ -15,7 +18,29 @@ import java.util.zip.InflaterInputStream;
 public final class Deflation {
     private static final byte[] NO_SAMPLE = {};
 
+    private static final int PART_BYTES = 1 << 20;
+    private static final byte[] ZLIB_HEADER = {0x78, 0x01};
+
     private Deflation() {}
+
+    /** Deflates parts of a large array on all cores, and joins them into one stream. The result does not depend on the cores. */
+    public static byte[] deflateInParts(byte[] bytes) {
+        if (bytes.length <= PART_BYTES) {
+            return deflate(bytes);
+        }
+        var joined = new ByteArrayOutputStream();
+        joined.writeBytes(ZLIB_HEADER);
+        IntStream.range(0, Math.ceilDiv(bytes.length, PART_BYTES))
+                .parallel()
+                .mapToObj(part -> deflatePart(bytes, part * PART_BYTES))
+                .forEachOrdered(joined::writeBytes);
+        var checksum = new Adler32();
+        checksum.update(bytes);
+        joined.writeBytes(ByteBuffer.allocate(Integer.BYTES)
+                .putInt((int) checksum.getValue())
+                .array());
+        return joined.toByteArray();
+    }
 
     public static byte[] deflate(byte[] bytes) {
         return deflate(bytes, NO_SAMPLE);
@@ -55,5 +80,23 @@ public final class Deflation {
         } catch (IOException | DataFormatException e) {
             throw new MalformedException("a page can't be inflated", e);
         }
+    }
+
+    /** A flush ends a part on a whole byte, and only the last ends the stream. */
+    private static byte[] deflatePart(byte[] bytes, int from) {
+        int length = Math.min(PART_BYTES, bytes.length - from);
+        var deflated = new ByteArrayOutputStream();
+        try (var deflater = new Deflater(Deflater.BEST_SPEED, true)) {
+            var out = new DeflaterOutputStream(deflated, deflater, PART_BYTES / 16, true);
+            out.write(bytes, from, length);
+            if (from + length == bytes.length) {
+                out.finish();
+            } else {
+                out.flush();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return deflated.toByteArray();
     }
 }

@@ -59,9 +59,14 @@ public final class Interfaces {
 
     /** Judges the objects of a graph. */
     public void judge(List<Node> nodes) {
+        Node last = null;
         for (Node node : nodes) {
-            if (node.isDefined()) {
+            boolean isLikeLast = last != null
+                    && last.type() == node.type()
+                    && last.state().getClass() == node.state().getClass();
+            if (node.isDefined() && !isLikeLast) {
                 judge(node.type(), node.state().getClass(), node.location());
+                last = node;
             }
         }
     }

@@ -91,7 +91,8 @@ final class StateCopy {
                 || original instanceof WiringInput) {
             uncopyable = original;
         } else {
-            return original instanceof WiringFuture || statics.numberOf(original) >= 0;
+            return original instanceof WiringFuture
+                    || (statics.includesAny(original.getClass()) && statics.numberOf(original) >= 0);
         }
         return true;
     }
