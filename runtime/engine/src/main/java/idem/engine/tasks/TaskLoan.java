@@ -3,6 +3,7 @@ package idem.engine.tasks;
 import idem.engine.futures.FutureName;
 import idem.engine.wire.PacketKind;
 import idem.engine.wire.RecordCodec;
+import idem.engine.wire.ValueWords;
 import idem.verifier.outcome.Trace;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,24 @@ public sealed interface TaskLoan {
 
     record Back(int shard, List<Result> results) implements TaskLoan {}
 
-    record Call(FutureName name, String function, int[] argument) {}
+    record Call(FutureName name, String function, ValueWords words) {
+        public Call(FutureName name, String function, int[] argument) {
+            this(name, function, new ValueWords(argument));
+        }
 
-    record Result(FutureName name, int[] reply, @Nullable Trace trace, long costNs, boolean hasLogged) {}
+        public int[] argument() {
+            return words.array();
+        }
+    }
+
+    record Result(
+            FutureName name, ValueWords words, @Nullable Trace trace, long costNs, boolean hasLogged) {
+        public Result(FutureName name, int[] reply, @Nullable Trace trace, long costNs, boolean hasLogged) {
+            this(name, new ValueWords(reply), trace, costNs, hasLogged);
+        }
+
+        public int[] reply() {
+            return words.array();
+        }
+    }
 }

@@ -21,7 +21,8 @@ enum Leaf implements Shape {
     BYTES(byte[].class),
     SLICE(SharedBytes.class),
     INTS(int[].class),
-    LONGS(long[].class);
+    LONGS(long[].class),
+    WORDS(ValueWords.class);
 
     @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable
     private final List<Class<?>> types;
@@ -50,6 +51,7 @@ enum Leaf implements Shape {
             case STRING -> out.insertBytes(((String) value).getBytes(UTF_8));
             case BYTES -> out.insertBytes((byte[]) value);
             case SLICE -> out.insertBytes((SharedBytes) value);
+            case WORDS -> ((ValueWords) value).write(out);
             case INTS -> {
                 out.putUnsigned(((int[]) value).length);
                 for (int element : (int[]) value) {
@@ -79,6 +81,7 @@ enum Leaf implements Shape {
             case STRING -> new String(in.bytes(), UTF_8);
             case BYTES -> in.bytes();
             case SLICE -> in.slice();
+            case WORDS -> ValueWords.read(in);
             case INTS -> {
                 int[] elements = new int[in.count()];
                 for (int i = 0; i < elements.length; i++) {
@@ -112,6 +115,7 @@ enum Leaf implements Shape {
             case SLICE -> SharedBytes.of(new byte[0], 0);
             case INTS -> new int[0];
             case LONGS -> new long[0];
+            case WORDS -> new ValueWords(new int[0]);
         };
     }
 
@@ -122,6 +126,7 @@ enum Leaf implements Shape {
             case BYTE, SHORT, INT, LONG -> ((Number) value).longValue() == 0;
             case STRING -> ((String) value).isEmpty();
             case SLICE -> ((SharedBytes) value).length() == 0;
+            case WORDS -> ((ValueWords) value).array().length == 0;
             case CHAR, FLOAT, DOUBLE, BYTES, INTS, LONGS -> Objects.deepEquals(value, absent());
         };
     }
