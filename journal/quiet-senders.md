@@ -22,13 +22,13 @@ A merge keeps such *quiet* senders in an array beside its tree. It watches one t
 `auction` with 500 bidders, 2,000 markets and 100 rounds, on two nodes that shared four cores of a busy Intel Xeon. Each is one run, under async-profiler, with the reference's bytes and receipt.
 Figures are the workers' ns a mark, and include the start and the checkpoints.
 
-| | cold | a second run on the same nodes |
-| --- | --- | --- |
-| before | 507 | BEFORE2 |
-| the mark channel, and quiet senders out of the tree | 237 | 174 |
-| the stub writes a mark without its outbox, and a quiet sender has one cache line | AFTER1 | AFTER2 |
+| | the machine's load | cold | a second run on the same nodes | bytes between nodes for each mark |
+| --- | --- | --- | --- | --- |
+| before | 44; 57 to 67 | 507; 589 | 475 | 10.9 |
+| the mark channel, and quiet senders out of the tree | 34 to 37 | 237 | 174 | 2.1 |
+| the stub writes a mark without its outbox, and a quiet sender has one cache line | 48 | 313 | 256 | 1.6 |
 
-RESULT
+The last row ran beside tests on the same cores, and reading a stub alone took 81 ns in it. So **it does not show what its change gains.** In the second row's profile, the outbox was 44 of the sender's 74 ns.
 
 ## Tests
 `QuietSendersTest` runs random senders under random faults. We planted three bugs: a round that ignores quiet senders, a mark that holds before its position, and a position that forgets spooled words.

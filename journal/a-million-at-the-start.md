@@ -1,0 +1,66 @@
+# A million objects at the start
+
+**Problem.** `million` had its first result after 14 s, against a target of 7. An idle object took 2 KB of heap, against 600 bytes. A local cluster never warmed up.
+
+## The client's link
+A client sent five copies of 503 MB of input, and of 78 MB of packs. At the 300 MB/s that those machines carry, that is 9.7 s. With 0.8 s for the check and 3.2 s from acceptance to the first result, it explains the 14 s.
+The floor, with one copy, is 1.9 s, which is less than the wiring takes.
+
+[Having the disks pass the copies on](before-and-after-a-run.md#on-separate-machines) had lost, when the wiring still took 6 to 9 s and hid the upload. It is back, for inputs of 64 MiB or more and disks that are not on loopback.
+Packs still go directly, since they are small and nothing hides a second hop.
+
+We put the client in a network namespace behind a link of 75 MB/s, with TLS. It and five nodes shared four cores, so the link is scaled down with them. Each is one `submit --detach`, cut for 512 cores.
+
+| | wired | input stored | accepted | the client sent |
+| --- | --- | --- | --- | --- |
+| before | 8.9 s | 34.0 s | 35.3 s | 2,367 MB |
+| passed on, and with the changes below | 11.6 s | by then | 18.1 s | 781 MB |
+
+**It has not been timed on separate machines.** There we expect acceptance after 5.5 s, and the first result after about 9, which would still miss.
+
+`night`'s input is 45 MB, and its client is accepted after 2 to 4 s on healthy machines. In the run that waited 25 s, one very slow machine took 18 s, and acceptance and placement 11. We did not profile its client again.
+
+## The client's cores
+These are core-seconds in one profile of `million`'s client, on a busy Intel Xeon.
+
+| step | | what was done |
+| --- | --- | --- |
+| the check | 0.4 | |
+| the wiring, of which copying states is 1.1 | 2.3 | It gave every object an identity hash, to ask whether it was a constant: 0.2. |
+| the events' validation, on another core | 3.0 | |
+| judging the graph | 0.6 | A node like the last is not judged again: 0.1. |
+| choosing the shards' size | 0.65 | The likely partition is cut meanwhile: 0.6. |
+| the partition | 0.6 | |
+| the images, on all cores; deflating them | 2.9; 2.6 | |
+| the plan, nearly all deflating the names | 0.35 | It is deflated on all cores, as one stream: 0.3. |
+
+The gains in the last column are the profile's figures for what left the serial path. They were not timed alone.
+
+## An idle object
+This is a histogram of three nodes with a million objects, each of which one driver had called once. So each has two channels, for its requests and its replies.
+
+| bytes for each object | before | after |
+| --- | --- | --- |
+| two outboxes | 416 | 448, with [the marks' fields](quiet-senders.md) |
+| two inboxes | 336 | 352 |
+| the object's record, its array of inboxes and its tracker | 232 | 208 |
+| tables, their entries and their keys | about 270 | about 130 |
+| names | about 100 | 0 |
+| the stub and the program's own object | 88 | 88 |
+| **all of those** | **1,440** | **1,230** |
+
+Arrays of bytes took another 590 MB in both runs. We did not divide those among logs' spare pages, standbys' copies and the bytes of idle groups.
+The first result came after 14 s before and 19 s after, on four shared cores. The machine was twice as busy in the second run, in which the driver's shard also moved. A third of the nodes' time was compiling.
+
+The target of 600 is **missed.** Each end of a channel has about ten numbers that are all in use, so no trimming of fields gets there. Idle groups would have to exist only as the bytes that checkpoints already keep of them, and be read back on first use.
+
+## Warming up
+`idem cluster up` and `add` now warm up nodes that have 1 GiB of heap and cores of their own. Smaller ones are mostly tests, and would only take each other's cores. `idem run` submits at once, so it does not.
+`bench/run --warm-up 40` waits for that, so cold and warm can be reported apart.
+
+A node keeps the classes of four programs, where it kept one, so users who take turns don't discard each other's compiled code. A program with over 1 MiB of constants still gives way to the next, since no run is charged for those.
+An edit makes a new program, whose classes are all loaded and compiled anew.
+
+## Lent tasks
+A loan's words were written as variable-length numbers, so a double took ten bytes. That was 13 ns a request in a profile of `evening` on two nodes, of 570 outside its sampling. Words that are mostly wide now go as they are.
+The rest of the tasks' own machinery was 28 ns there, and their checkpoints, collections and batches most of what remained.
