@@ -12,18 +12,23 @@ import idem.engine.calls.Stub;
 import idem.engine.calls.WordList;
 import idem.engine.calls.WordWriter;
 import idem.engine.calls.Words;
+import idem.engine.channels.MarkChannels.Route;
 import idem.engine.futures.Cell;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
+import idem.verifier.program.ObjectIds;
 import org.jspecify.annotations.Nullable;
 
 /** The sending end of a channel. Sending changes only its numbers, and so gives the garbage collector no work. */
 public final class Outbox extends BlockChain implements Outlet {
-    final Channel channel;
+    private static final Route[] ROUTES = Route.values();
 
-    /** Every segment needs these, and the channel would be one more cache line to fetch. */
+    /** It has no mark channel. An image has this in place of a route, or the next if it is closed. */
+    private static final int UNSHARED = -1;
+
+    private static final int CLOSED = -2;
+
     final long sender;
-
     private final long receiver;
     final boolean replies;
 
@@ -56,6 +61,14 @@ public final class Outbox extends BlockChain implements Outlet {
     /** Whether all that has not left is one mark, of {@link #lastKey}. That takes no block, unless more follows. */
     private boolean hasLoneMark;
 
+    /** The number of the one of the {@link MarkChannels} that its marks may take, and whether the next does. */
+    private int markChannel = UNSHARED;
+
+    private Route route = Route.OWN_CHANNEL;
+
+    /** Whether its stub writes those by itself, and so has the last key. */
+    private boolean stubMarks;
+
     /** The number of the last batch that carried a segment. */
     long lastBatch = -1;
 
@@ -71,6 +84,9 @@ public final class Outbox extends BlockChain implements Outlet {
 
     boolean isInBundle;
 
+    /** Whether it has been removed from its {@link Outboxes}. */
+    boolean isForgotten;
+
     /** It is set only for a {@link ChannelTap}. */
     long writtenBeforeTurn;
 
@@ -79,7 +95,10 @@ public final class Outbox extends BlockChain implements Outlet {
 
     private @Nullable Protocol protocol;
     private @Nullable Stub stub;
-    private String receiverName = "";
+
+    /** It is kept only if the receiver is a child, since the plan has the others. */
+    private String childName = "";
+
     private boolean keyed;
     private boolean cursorIsOpen;
     private boolean entryIsOpen;
@@ -91,21 +110,23 @@ public final class Outbox extends BlockChain implements Outlet {
     /** Whether its new words go to that spool. */
     private boolean diverted;
 
+    /** How many it has taken, since the outbox was diverted. */
+    private long divertedWords;
+
     Outbox(SendTable sends, Channel channel, int receiverShard) {
         super(sends.blocks);
         this.sends = sends;
-        this.channel = channel;
         this.receiverShard = receiverShard;
         sender = channel.sender();
         receiver = channel.receiver();
         replies = channel.replies();
     }
 
-    /** Returns the reference through which its sender writes here. */
+    /** Returns the reference through which its sender writes here. The name is needed only if the receiver is a child. */
     public Stub reference(Protocol receiverProtocol, String name) {
         if (stub == null) {
             protocol = receiverProtocol;
-            receiverName = name;
+            childName = ObjectIds.isChild(receiver) ? name : "";
             keyed = receiverProtocol.merged() && sender != receiver;
             stub = receiverProtocol.newStub(this, sends);
         }
@@ -118,7 +139,7 @@ public final class Outbox extends BlockChain implements Outlet {
 
     /** Returns the lowest key that may still be sent. It is up to date between turns. */
     public long lastKey() {
-        return lastKey;
+        return stubMarks ? Stub.lastKeyOf(requireNonNull(stub)) : lastKey;
     }
 
     public boolean isClosed() {
@@ -136,7 +157,7 @@ public final class Outbox extends BlockChain implements Outlet {
 
     @Override
     public String receiverName() {
-        return receiverName;
+        return ObjectIds.isChild(receiver) ? childName : sends.wiredNames.apply(receiver);
     }
 
     @Override
@@ -176,7 +197,7 @@ public final class Outbox extends BlockChain implements Outlet {
         admitEntry();
         EntryWriter entry = sends.openEntry();
         Cell future =
-                sends.caller().newFuture(receiverName, protocol().methodName(entry.code()), written >= unservedFrom);
+                sends.caller().newFuture(receiverName(), protocol().methodName(entry.code()), written >= unservedFrom);
         entry.putLong(future.number());
         finishEntry();
         return future;
@@ -189,15 +210,18 @@ public final class Outbox extends BlockChain implements Outlet {
 
     @Override
     public void mark(long key) {
-        if (keyed) {
+        if (!keyed) {
+            return;
+        }
+        Route taken = route;
+        if (taken != Route.MARK_CHANNEL || key < lastKey() || !sends.isRunningHere(sender)) {
             prepareToSend();
             admit(key);
-            hasLoneMark = true;
-            if (written > position || diverted) {
-                putLoneMarkInBlock();
-            }
-            written += Entry.MARK_WORDS;
-            checkCredit();
+        }
+        if (taken == Route.OWN_CHANNEL) {
+            markHere();
+        } else {
+            markElsewhere(key, taken);
         }
     }
 
@@ -217,7 +241,7 @@ public final class Outbox extends BlockChain implements Outlet {
         EntryWriter entry = beginEntry(Entry.SPAWN, NO_KEY);
         entry.putString(protocol().type().getName());
         entry.putString(constructor);
-        entry.putString(receiverName);
+        entry.putString(receiverName());
         entry.put(argument);
         finishEntry();
     }
@@ -246,6 +270,18 @@ public final class Outbox extends BlockChain implements Outlet {
         if (overdraft != null) {
             overdraft.whenRaised(action);
         }
+    }
+
+    Channel channel() {
+        return new Channel(sender, receiver, replies);
+    }
+
+    boolean isOf(long otherSender, long otherReceiver, boolean ofReplies) {
+        return sender == otherSender && receiver == otherReceiver && replies == ofReplies;
+    }
+
+    long digest() {
+        return Channel.digest(sender, receiver, replies, position, hash);
     }
 
     /** Returns the position up to which the sender has written. */
@@ -288,7 +324,43 @@ public final class Outbox extends BlockChain implements Outlet {
             cursorIsOpen = false;
             lengthenRun(wordsOfCursor());
             lastKey = Stub.closeCursor(requireNonNull(stub));
+        } else if (stubMarks) {
+            stubMarks = false;
+            lastKey = Stub.closeCursor(requireNonNull(stub));
         }
+    }
+
+    boolean isKeyed() {
+        return keyed;
+    }
+
+    /** Lets its marks take its sender's mark channel. It must have no words yet. */
+    void shareMarks() {
+        markChannel = sends.markChannelNumber(sender, receiverShard);
+        route = Route.MARK_CHANNEL;
+    }
+
+    /** Adds a mark to a mark channel, unless its last has that key. */
+    void putKey(long key) {
+        if (key != lastKey) {
+            lastKey = key;
+            hasLoneMark = true;
+            putLoneMarkInBlock();
+            written += Entry.MARK_WORDS;
+        }
+    }
+
+    /** Adds a row to a run in a mark channel, and returns where its words go in the tail's array. */
+    int putRow(int header) {
+        sends.joinTurn(this);
+        reserve(Entry.framing(header) + Entry.stride(header));
+        int[] words = blocks.array(tail);
+        if (lastRun == NO_RUN || words[Blocks.first(tail) + lastRun] != header) {
+            openRun(words, header, null);
+        }
+        int at = Blocks.first(tail) + used;
+        lengthenRun(Entry.stride(header));
+        return at;
     }
 
     boolean hasLoneMark() {
@@ -349,6 +421,7 @@ public final class Outbox extends BlockChain implements Outlet {
     /** Gives up the diverted words as if they had never been written, and returns the first of their blocks. */
     long takeDiverted() {
         closeCursor();
+        divertedWords += written - position;
         written = position;
         overrunTold = position;
         return takeBlocks();
@@ -357,6 +430,7 @@ public final class Outbox extends BlockChain implements Outlet {
     /** Call once all the diverted words have been spooled. */
     void endDiversion() {
         diverted = false;
+        divertedWords = 0;
     }
 
     /** Takes over a block of entries that were spooled. */
@@ -372,15 +446,17 @@ public final class Outbox extends BlockChain implements Outlet {
     }
 
     /** All its words must have left. */
+    @SuppressWarnings("EnumOrdinal") // An image is only read by the build that wrote it.
     void write(ImageWriter out) {
         if (written() != position) {
-            throw new InternalError((written() - position) + " words of " + channel + " were written, and never left");
+            throw new InternalError(
+                    (written() - position) + " words of " + channel() + " were written, and never left");
         }
         out.writeLong(position);
         out.writeLong(hash);
         out.writeLong(credit);
-        out.writeLong(lastKey);
-        out.writeBoolean(closed);
+        out.writeLong(lastKey());
+        out.writeInt(closed ? CLOSED : markChannel == UNSHARED ? UNSHARED : route.ordinal());
     }
 
     void read(ImageReader in) {
@@ -389,18 +465,45 @@ public final class Outbox extends BlockChain implements Outlet {
         hash = in.readLong();
         credit = in.readLong();
         lastKey = in.readLong();
-        closed = in.readBoolean();
+        int state = in.readInt();
+        closed = state == CLOSED;
+        if (state >= 0) {
+            shareMarks();
+            route = ROUTES[state];
+        }
         var _ = spareWords();
+    }
+
+    private void markElsewhere(long key, Route taken) {
+        Outbox marks = sends.markChannel(markChannel);
+        if (taken == Route.AFTER_POSITION) {
+            MarkChannels.putPosition(marks, receiver, written + divertedWords);
+        }
+        MarkChannels.putMark(marks, receiver, key);
+        route = Route.MARK_CHANNEL;
+        stubMarks = true;
+        Stub.openForMarks(requireNonNull(stub), markChannel, (int) receiver, key);
+    }
+
+    private void markHere() {
+        route = markChannel == UNSHARED ? Route.OWN_CHANNEL : Route.AFTER_POSITION;
+        hasLoneMark = true;
+        if (written > position || diverted) {
+            putLoneMarkInBlock();
+        }
+        written += Entry.MARK_WORDS;
+        checkCredit();
     }
 
     private void prepareToSend() {
         if (!sends.isRunningHere(sender)) {
-            throw Misuse.foreignReference(receiverName);
+            throw Misuse.foreignReference(receiverName());
         }
         if (entryIsOpen) {
             // Only a collection that is the program's own code can send while it is being encoded.
             throw Misuse.notAValue();
         }
+        route = Route.OWN_CHANNEL;
         closeCursor();
         putLoneMarkInBlock();
         if (overrunTold > 0) {
@@ -480,7 +583,7 @@ public final class Outbox extends BlockChain implements Outlet {
 
     private void admit(long key) {
         if (refuses(key)) {
-            throw closed ? Misuse.alreadyClosed(receiverName) : Misuse.keyDecreased(receiverName, lastKey, key);
+            throw closed ? Misuse.alreadyClosed(receiverName()) : Misuse.keyDecreased(receiverName(), lastKey, key);
         }
         lastKey = key;
     }

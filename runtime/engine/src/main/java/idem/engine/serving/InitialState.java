@@ -31,11 +31,12 @@ public final class InitialState {
                     .program()
                     .rules()
                     .admit(
-                            object.name,
+                            object::name,
                             requireNonNull(object.protocol).type(),
                             requireNonNull(object.state),
                             object.inboxes.length);
         }
+        population.sends().wired();
         FutureTable futures = population.futures();
         for (int left = in.readInt(); left > 0; left--) {
             ActiveObject receiver = requireNonNull(population.find(in.readInt()));
