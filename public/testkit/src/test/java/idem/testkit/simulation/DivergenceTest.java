@@ -210,11 +210,14 @@ public class DivergenceTest {
 
     /** The home has agreed by the time that it hears of the reader's sighting, and its task ends long after that. */
     public static String ofAValueSeenFarAway() {
-        var script = slowly(Ponderer.class, 2).withoutCheckpoints();
+        var script = slowly(Dawdler.class, 2).withoutCheckpoints();
         script.runUntilSaved(1);
         Machine reader = script.machineOf("reader");
-        script.cluster.machines.forEach(other -> script.cluster.wires.slowDown(reader, other, 60 * Timeline.MS));
-        return replay(script, 1);
+        script.cluster.machines.forEach(other -> script.cluster.wires.slowDown(reader, other, 200 * Timeline.MS));
+        script.move("source", script.nodeWithout("source", "reader"), RunCommand.Cause.PLACEMENT);
+        script.cluster.lost = _ -> false;
+        Hooks.skew = 1;
+        return endingOf(script);
     }
 
     /** The replay's task ends before the reader's sighting has come, and its future is sent long after. */
@@ -555,6 +558,26 @@ public class DivergenceTest {
             wiring.create("source", Mirror.Job.class, () -> {
                         long number = Mirror.fragileNumber();
                         Future<Long> slow = Idem.task((Integer low) -> low + Mirror.grind(SLOW_STEPS), (int) number);
+                        own.publish("own-late", number + " " + reader.read(slow).get());
+                    })
+                    .run();
+        }
+    }
+
+    /** As {@link Ponderer}, but its first task is long enough that the second does not run in its caller's turn. */
+    public static final class Dawdler implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher read = wiring.publisher("read-early");
+            Ponderer.Reader reader = wiring.create("reader", Ponderer.Reader.class, number -> {
+                read.publish("read-early", "" + number.get());
+                return Future.of(Mirror.grind(SLOW_STEPS / 100));
+            });
+            Publisher own = wiring.publisher("own-late");
+            wiring.create("source", Mirror.Job.class, () -> {
+                        long number = LateParent.ponder().get();
+                        Future<Long> slow =
+                                Idem.task((Integer low) -> low + Mirror.grind(SLOW_STEPS / 4), (int) number);
                         own.publish("own-late", number + " " + reader.read(slow).get());
                     })
                     .run();

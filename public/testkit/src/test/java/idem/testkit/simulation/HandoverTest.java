@@ -18,7 +18,6 @@ import idem.engine.run.SavedResult;
 import idem.engine.wire.PacketKind;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -94,7 +93,7 @@ public class HandoverTest {
     void aNewLeaderFinishesAHandover() {
         var trial = new Trial();
         Runnable delivery = trial.sealAndKeepImage("source");
-        Leader old = Objects.requireNonNull(trial.script.cluster.log.leader());
+        Leader old = trial.script.leader();
         old.node.pause();
         trial.script.runUntil(() -> trial.script.cluster.log.leader() instanceof Leader next && !next.equals(old));
         old.node.resume();
@@ -169,7 +168,7 @@ public class HandoverTest {
     public static String ofADrainedNode() {
         var trial = new Trial();
         trial.mayCheckpoint = true;
- List<Direction> withheld = new ArrayList<>();
+        List<Direction> withheld = new ArrayList<>();
         trial.lose(direction -> direction instanceof Direction.Withheld && !withheld.add(direction));
         Node drained = trial.script.machineOf("source").node;
 
@@ -222,7 +221,7 @@ public class HandoverTest {
 
         boolean mayCheckpoint;
 
- Trial() {
+        Trial() {
             lose(_ -> false);
             script.runUntilSaved(2);
             assertThat(script.machineOf("source")).isNotSameAs(script.machineOf("reader"));
@@ -235,8 +234,6 @@ public class HandoverTest {
                         case Direction other -> which.test(other);
                     };
         }
-
-        
 
         /** Has an object's shard sealed, and returns what delivers its image. */
         Runnable sealAndKeepImage(String object) {
@@ -259,11 +256,7 @@ public class HandoverTest {
         }
 
         void move(String object, RunCommand.Cause cause) {
-            Owner before = ownerOf(object);
-            var move = new RunCommand.Move(script.shardOf(object), idleNode().number, cause);
-            var _ = Objects.requireNonNull(script.cluster.log.leader())
-                    .propose(new RunCommand.Reassign(script.state().execution().epoch(), List.of(move)));
-            script.runUntil(() -> !ownerOf(object).equals(before));
+            script.move(object, idleNode(), cause);
         }
 
         /** Has every number come out wrong from now on. */
@@ -288,14 +281,7 @@ public class HandoverTest {
         }
 
         private Node idleNode() {
-            List<Machine> busy = List.of(
-                    script.machineOf("source"),
-                    script.machineOf("reader"),
-                    Objects.requireNonNull(script.cluster.log.leader()).node.machine);
-            return script.cluster.running().stream()
-                    .filter(node -> !busy.contains(node.machine))
-                    .findFirst()
-                    .orElseThrow();
+            return script.nodeWithout("source", "reader");
         }
     }
 

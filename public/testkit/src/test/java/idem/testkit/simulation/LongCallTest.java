@@ -11,7 +11,6 @@ import idem.bugs.OpenBug;
 import idem.engine.host.HostSettings;
 import idem.engine.run.BlockedReason;
 import idem.engine.run.RunCommand;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -102,11 +101,7 @@ class LongCallTest {
     }
 
     private void move(String object, Node target) {
-        int epoch = script.state().execution().epoch();
-        var move = new RunCommand.Move(script.shardOf(object), target.number, RunCommand.Cause.PLACEMENT);
-        var _ = Objects.requireNonNull(script.cluster.log.leader())
-                .propose(new RunCommand.Reassign(epoch, List.of(move)));
-        script.runUntil(() -> script.state().execution().isCurrent(move.shard(), epoch + 1));
+        script.move(object, target, RunCommand.Cause.PLACEMENT);
     }
 
     private void killDuringTheCall(String victim) {

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.host.HostSettings;
 import idem.engine.protocol.Direction;
+import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.shard.Tuning;
 import idem.engine.wire.PacketKind;
 import idem.verifier.outcome.History;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** A calm simulation, in which a test strikes at the moments that it chooses. */
 final class Script {
@@ -95,6 +98,27 @@ final class Script {
                 subject.outcome().histories().stream().map(History::name).toList();
         assertThat(names).contains(object);
         return cluster.layout.loadedOn(0).shardOf(names.indexOf(object));
+    }
+
+    /** Returns a node that has none of these objects, and is not the leader. */
+    Node nodeWithout(String... objects) {
+        List<Machine> taken = Stream.of(objects).map(this::machineOf).toList();
+        return cluster.running().stream()
+                .filter(node -> !taken.contains(node.machine) && node != leader().node)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Has the leader give an object's shard to a node, with no preparation. */
+    void move(String object, Node target, RunCommand.Cause cause) {
+        int epoch = state().execution().epoch();
+        var move = new RunCommand.Move(shardOf(object), target.number, cause);
+        var _ = leader().propose(new RunCommand.Reassign(epoch, List.of(move)));
+        runUntil(() -> state().execution().isCurrent(move.shard(), epoch + 1));
+    }
+
+    Leader leader() {
+        return Objects.requireNonNull(cluster.log.leader());
     }
 
     /** Sums a counter over every node that there has been. */
