@@ -140,7 +140,7 @@ public final class OldBugs {
         });
     }
 
-    private static CompletableFuture<Reply> callUntilAnswered(Server caller, Server callee) {
+    static CompletableFuture<Reply> callUntilAnswered(Server caller, Server callee) {
         return new Calls(caller.node.transport)
                 .send(callee.address, new Request.Locate(""), Duration.ofSeconds(30))
                 .exceptionallyCompose(_ -> caller.node

@@ -1,5 +1,7 @@
 package idem.cluster.overlay;
 
+import idem.cluster.time.AdaptiveTimeout;
+
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Envelope;
 import idem.cluster.transport.Frame;
@@ -44,7 +46,8 @@ final class PeerSession {
     private Grid grid;
     private Path usual;
     private Path path;
-    private @Nullable PathSearch search;
+    private AdaptiveTimeout pathTimeout;
+ private @Nullable PathSearch search;
     /** The path whose silence began the last search, until it is heard from. */
     private @Nullable Path doubted;
 
@@ -75,6 +78,7 @@ final class PeerSession {
         this.hops = hops;
         this.limits = limits;
         calls = new PendingCalls(links.loop());
+ pathTimeout = limits.newTimeout();
         lossReportedNs = links.loop().nanoTime() - LOSS_REPORT_GAP_NS;
         usual = grid.usual(self, peer);
         path = usual;
@@ -257,7 +261,11 @@ final class PeerSession {
     private boolean scoutCameBack(Path by) {
         if (by.equals(doubted)) {
             doubted = null;
-            limits.timeout().observe(limits.nowMs() - doubtedSinceMs);
+            long delayMs = limits.nowMs() - doubtedSinceMs;
+            limits.wasLate(peer, delayMs);
+            if (by.equals(path)) {
+                pathTimeout.observe(delayMs);
+            }
         }
         if (by.equals(path)) {
             return true;
@@ -273,7 +281,8 @@ final class PeerSession {
     /** Skips a number, so that both ends report a loss: what took the old path may come late, or never. */
     private void change(Path next) {
         path = next;
-        search = null;
+ pathTimeout = limits.newTimeout();
+ search = null;
         changedMs = limits.nowMs();
         shortcutTriedMs = changedMs;
         silentSinceMs = changedMs;
@@ -320,7 +329,7 @@ final class PeerSession {
     }
 
     private long patienceMs() {
-        return limits.timeout().millis() + recentPenaltyMs() + allowanceMs + lingerMs;
+        return Math.max(limits.timeoutMs(), pathTimeout.millis()) + recentPenaltyMs() + allowanceMs + lingerMs;
     }
 
     private long recentPenaltyMs() {

@@ -52,7 +52,7 @@ public final class Router {
         this.links = links;
         this.handlers = handlers;
         hops = new NeighbourSender(links);
-        limits = new SearchLimits(links.loop());
+        limits = new SearchLimits(links.loop(), pairs::size);
     }
 
     public Grid grid() {

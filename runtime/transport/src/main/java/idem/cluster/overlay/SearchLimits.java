@@ -1,5 +1,15 @@
 package idem.cluster.overlay;
 
+import idem.cluster.transport.Address;
+
+import java.util.function.IntSupplier;
+
+import java.util.Map;
+
+import java.util.HashMap;
+
+import java.util.Comparator;
+
 import idem.cluster.time.AdaptiveTimeout;
 import idem.cluster.time.Loop;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -19,7 +29,15 @@ final class SearchLimits {
     private static final long LAST_RESORT_EVERY_MS = 2_000;
     private static final long SWEEP_EVERY_MS = 20_000;
 
+    /** One sick node makes a path or a row of them late. That must not make this node slow to leave a corner that has died. */
+    private static final int PEERS_PER_LATE_ONE = 4;
+
+    private static final long LATELY_MS = 10_000;
+
+    private final Loop loop;
+    private final IntSupplier peers;
     private final AdaptiveTimeout timeout;
+    private final Map<Address, Late> lateByPeer = new HashMap<>();
     private final AtomicBoolean detour = new AtomicBoolean();
     private final AtomicLong nowMs = new AtomicLong();
 
@@ -27,8 +45,18 @@ final class SearchLimits {
     private long nextLastResortMs;
     private long nextSweepMs;
 
-    SearchLimits(Loop loop) {
-        timeout = new AdaptiveTimeout(LEAST_TIMEOUT_MS, loop);
+    private record Late(long atMs, long delayMs) {}
+
+    /** @param peers counts the nodes that this one has a session with */
+    SearchLimits(Loop loop, IntSupplier peers) {
+        this.loop = loop;
+        this.peers = peers;
+        timeout = newTimeout();
+    }
+
+    /** Makes the timeout of one path, which has yet to learn how slow that is. */
+    AdaptiveTimeout newTimeout() {
+        return new AdaptiveTimeout(LEAST_TIMEOUT_MS, loop);
     }
 
     void tick() {
@@ -40,9 +68,21 @@ final class SearchLimits {
         return nowMs.get();
     }
 
-    /** Returns how long a path may be silent, which learns from those that turn out to be only slow. */
-    AdaptiveTimeout timeout() {
-        return timeout;
+    /** Returns how long any path may be silent. */
+    long timeoutMs() {
+        return timeout.millis();
+    }
+
+    /** Hears of a path that turned out to be only slow. Once many have, the cluster or this node is overloaded, and all paths get longer. */
+    synchronized void wasLate(Address peer, long delayMs) {
+        lateByPeer.values().removeIf(late -> nowMs() - late.atMs > LATELY_MS);
+        lateByPeer.put(peer, new Late(nowMs(), delayMs));
+        lateByPeer.values().stream()
+                .map(Late::delayMs)
+                .sorted(Comparator.reverseOrder())
+                .skip(peers.getAsInt() / PEERS_PER_LATE_ONE)
+                .findFirst()
+                .ifPresent(timeout::observe);
     }
 
     /** Notes that this node or a peer had to leave the usual path between them. */
