@@ -122,6 +122,10 @@ final class Rivals {
             world.coverage.count(run.state().committedEpoch() > 0 ? "requeues with a checkpoint" : "requeues");
         } else if (change.from().queued() && run.isAdmitted()) {
             world.coverage.count("admissions");
+            if (change.to().terms() != QueueTicket.Terms.REGULAR) {
+                world.coverage.count("admissions out of turn");
+                return;
+            }
             int priority = run.origin().booking().priority();
             ledger.running().stream()
                     .filter(other -> other.isQueued() && !other.ticket().isHungry())

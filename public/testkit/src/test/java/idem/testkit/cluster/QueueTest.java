@@ -2,10 +2,10 @@ package idem.testkit.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.RunOptions;
 import idem.cluster.ledger.RunRecord;
+import idem.cluster.protocol.QueueReason;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
@@ -31,7 +31,7 @@ class QueueTest {
         world.history.observe(entry -> entry.ledger.running().stream()
                 .filter(run -> run.isAdmitted() && !begun.contains(run.id()))
                 .forEach(run -> begun.add(run.id())));
-        for (int priority : new int[] {0, 0, 1, 0}) {
+        for (int priority : new int[] {-1, -1, 0, -1}) {
             submit("run " + world.history.ledger().lastRun(), new RunOptions("", "", priority));
         }
         var _ = scene.simulation.client.ask(new Request.Cancel(3), Reply.Done.class);
@@ -147,12 +147,12 @@ class QueueTest {
         }
 
         assertThat(run(2).state().error()).isEqualTo("the heap is full");
-        assertThat(run(1).isAdmitted()).isTrue();
-        assertThat(run(1).ticket().attempt()).isZero();
+        assertThat(run(1).ticket().suspensions()).isOne();
+        assertThat(run(1).ticket().requeues()).isZero();
+        scene.await("the other's return", 1, () -> run(1).isAdmitted());
     }
 
     @Test
-    @OpenBug(name = "greedy-run-stays-queued", symptom = "its neighbour still runs")
     void soDoesOneBesideARunThatHoldsMuch() {
         begin(600);
         world.heapPercentPerRun = 40;
@@ -164,6 +164,27 @@ class QueueTest {
 
         assertThat(run(2).state().error()).isEqualTo("the heap is full");
         assertThat(run(1).isRunning()).as("its neighbour still runs").isTrue();
+    }
+
+    @Test
+    void aHigherPriorityTakesTheMemoryOfARunWhichGoesOnLaterFromItsCheckpoint() {
+        begin(300);
+        world.heapPercentPerRun = 70;
+        scene.await("a checkpoint", 60, () -> run(1).state().committedEpoch() > 0);
+        long committed = run(1).state().committedEpoch();
+
+        submit("urgent", new RunOptions("", "", 10));
+        scene.await("its start", 3, () -> run(2).isAdmitted());
+
+        assertThat(run(1).isQueued()).isTrue();
+        assertThat(run(1).state().committedEpoch()).isGreaterThan(committed);
+        scene.pass(2);
+        RunStatus waiting =
+                scene.simulation.client.cluster().orElseThrow().runs().getFirst();
+        assertThat(waiting.scheduling().reason().kind()).isEqualTo(QueueReason.Kind.MEMORY);
+        assertThat(waiting.requeues()).isZero();
+        scene.finish();
+        assertThat(run(1).state().phase()).isEqualTo(Phase.FINISHED);
     }
 
     @Test

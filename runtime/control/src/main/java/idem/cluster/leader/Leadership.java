@@ -49,6 +49,7 @@ import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.LedgerPosition;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.protocol.RunShare;
 import idem.cluster.store.BlobCatalogue;
 import idem.cluster.store.Holders;
 import idem.cluster.time.Loop;
@@ -152,8 +153,14 @@ public final class Leadership implements BlobCatalogue {
         this.confirmations = new SaveConfirmer(term, holders, policy, replicas, calls);
         this.health = membership.health();
 
-        this.registrar = new Registrar(term, calls, replicas, recovery, membership::publish);
-        this.queue = new RunQueue(term, clock, calls);
+        this.queue = new RunQueue(term, clock, calls, ports::ratings);
+        this.registrar = new Registrar(
+                term,
+                calls,
+                replicas,
+                recovery,
+                queue.review(term.ledger(), replicas.addresses()),
+                membership::publish);
         this.coordinators = new Coordinators(term, replicationCheck, queue, ports, coordinating);
         health.preside(new Court(term, coordinators));
         var indexes = new VoterIndexes(replicas, calls);
@@ -204,8 +211,9 @@ public final class Leadership implements BlobCatalogue {
         Ledger ledger = term.ledger();
         deletedBlobs.follow(ledger);
         replicas.tick(ledger.roster());
-        registrar.tick(ledger);
-        coordinators.tick(ledger, replicas.addresses(), clock.millis());
+        Map<Long, RunShare> shares = queue.review(ledger, replicas.addresses());
+        registrar.tick(ledger, shares);
+        coordinators.tick(ledger, replicas.addresses(), shares, clock.millis());
         confirmations.tick(ledger);
         var _ = notes.read();
         if (hasAskedAround() && !recovery.isUnderWay()) {

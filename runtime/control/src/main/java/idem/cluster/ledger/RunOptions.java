@@ -8,7 +8,7 @@ import java.util.Objects;
  *
  * @param name what to call it, or empty to call it after its program
  * @param key which at most one of the cluster's runs has, or empty
- * @param priority the highest leaves the queue first
+ * @param priority the highest leaves the queue first, and takes cores and memory from the others
  */
 public record RunOptions(
         @Tag(1) String name,

@@ -76,7 +76,7 @@ public record RunRecord(
                 listing.identity(), Objects.requireNonNull(listing.origin()), Objects.requireNonNull(start.state()));
         return submitted(id, submit, submit.origin(), false)
                 .with(listing.lifecycle())
-                .with(new QueueTicket(true, start.attempt(), false, 0));
+                .with(new QueueTicket(true, start.attempt(), false));
     }
 
     /** Makes a stopped run. Its checkpoints are no use: its senders have trimmed their logs up to a later one. */

@@ -45,6 +45,7 @@ public record RunStatus(
         List<Integer> owners,
         int placeInQueue,
         int requeues,
+        Scheduling scheduling,
         String hold) {
     public boolean isQueued() {
         return placeInQueue > 0;

@@ -22,6 +22,7 @@ import java.util.Map;
  * @param tags of the runs that are to have hosts; see {@link idem.cluster.transport.RunTag}
  * @param builds the {@link idem.cluster.ledger.Origin#buildId} of each of those
  * @param caches of those of them that remember or reuse tasks
+ * @param shares of those of them that are not twins
  * @param lastRun the highest number that a run has had
  * @param applied a position in the log that has been committed
  * @param lineage the latest of the leaders that wrote the ledger
@@ -39,6 +40,7 @@ public record View(
         Map<Long, Long> tags,
         Map<Long, String> builds,
         Map<Long, CacheUse> caches,
+        Map<Long, RunShare> shares,
         long lastRun,
         LogPosition applied,
         LeaderHistory lineage) {
@@ -61,6 +63,10 @@ public record View(
 
     public Leader leader() {
         return stamp.leader();
+    }
+
+    public RunShare shareOf(long run) {
+        return shares.getOrDefault(run, RunShare.ALL);
     }
 
     public CommitWatermark mark() {
@@ -90,6 +96,7 @@ public record View(
                 tags,
                 builds,
                 caches,
+                shares,
                 lastRun,
                 applied,
                 lineage);

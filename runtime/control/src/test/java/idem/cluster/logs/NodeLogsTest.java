@@ -118,6 +118,7 @@ class NodeLogsTest {
                         Map.of(),
                         Map.of(),
                         Map.of(),
+                        Map.of(),
                         1,
                         LogPosition.EMPTY,
                         LeaderHistory.EMPTY),

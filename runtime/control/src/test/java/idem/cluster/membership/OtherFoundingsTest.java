@@ -86,6 +86,7 @@ class OtherFoundingsTest {
                 Map.of(),
                 Map.of(),
                 Map.of(),
+                Map.of(),
                 0,
                 LogPosition.EMPTY,
                 lineage);

@@ -15,6 +15,7 @@ import idem.engine.run.Phase;
 import idem.engine.run.Progress;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
+import idem.engine.run.RunUsage;
 import idem.engine.run.ShardRecord;
 import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Outcome;
@@ -51,6 +52,7 @@ public final class Coordinator {
     private final ResultCommitter results;
     private final MemoryPolicy memory;
     private final CheckpointScheduler scheduler;
+    private final UsageMeter meter;
     private final OutcomeCollector outcomes = new OutcomeCollector(Direction.SendFindings::new);
     private final ChurnDetector churn = new ChurnDetector();
     private final OutageTimer outage = new OutageTimer();
@@ -67,6 +69,7 @@ public final class Coordinator {
     private TerminationDetector termination = TerminationDetector.UNKNOWN;
     private boolean checkpointWanted;
     private boolean mayFinish = true;
+    private boolean isCommitAwaited;
 
     /** It is null until {@link #survey} is first called. */
     private @Nullable HistorySurvey survey;
@@ -94,6 +97,7 @@ public final class Coordinator {
         results = new ResultCommitter(network, proposer, nowNs);
         memory = new MemoryPolicy(network, proposer, pool, mover);
         scheduler = new CheckpointScheduler(nowNs);
+        meter = new UsageMeter(pool);
         runningSinceNs = nowNs;
     }
 
@@ -110,6 +114,16 @@ public final class Coordinator {
     /** Names the live nodes that must compute nothing of this run, though their disks may keep its checkpoints. */
     public synchronized void setBystanders(List<Member> nodes) {
         pool.setBystanders(nodes);
+    }
+
+    /** Has it call for checkpoints as soon as it can, since the run is to leave its nodes. */
+    public synchronized void setCommitAwaited(boolean awaited) {
+        isCommitAwaited = awaited;
+    }
+
+    /** Call it at regular times. */
+    public synchronized RunUsage sampleUsage() {
+        return meter.sample();
     }
 
     /** While it may not, a run that has ended keeps its shards, and only gathers its {@link #outcome}. */
@@ -278,6 +292,7 @@ public final class Coordinator {
 
     private void hear(EpochContext now, int node, Report.Status status) {
         pool.hear(node, status);
+        meter.hear(node, status);
         if (spotChecks != null) {
             spotChecks.hear(status);
         }
@@ -356,7 +371,7 @@ public final class Coordinator {
         // A shard is busy just after its restore, so a run that was at rest is given time to come to rest again.
         boolean awaitsRest = wasAtRest && movedSinceCommit(now.execution());
         boolean hurries = !awaitsRest && (seemsOver || (!yields && churn.wantsCheckpoint()));
-        boolean due = hurries || now.epoch().isUrgent() || (!yields && scheduler.isDue(nowNs));
+        boolean due = hurries || isCommitAwaited || now.epoch().isUrgent() || (!yields && scheduler.isDue(nowNs));
         // A move would begin the search for the end again.
         boolean isEnding = seemsOver && termination.census().held() == 0;
         boolean mayMove = !isEnding && !results.isWithholding() && !(due && movedSinceCommit(now.execution()));
@@ -380,7 +395,7 @@ public final class Coordinator {
 
     /** A partial commit shows nothing of the run as a whole, so it can neither end the run nor find a stall. */
     private void commitSurvivors(EpochContext now) {
-        if (now.epoch().hasFrailLayer(NodePool.disksOf(pool.live()))) {
+        if (now.epoch().hasFrailLayer(NodePool.disksOf(pool.hosts()))) {
             // Moving nothing abandons the epoch.
             proposer.decide(new RunCommand.Reassign(now.epoch().number(), List.of()));
             return;
@@ -397,6 +412,7 @@ public final class Coordinator {
             seemsOver = termination.streak() > (now.epoch().isIdle() ? 0 : 1);
             wasAtRest = seemsOver || now.epoch().isIdle();
             now.rebalancer().hearSizes(now.epoch().byShard(Report.Usage::heapBytes));
+            meter.hearSizes(now.epoch().byShard(Report.Usage::heapBytes));
             now.rebalancer().hearQueues(now.epoch().byShard(Report.Usage::waitingBytes));
             DoubleSummaryStatistics busy = now.epoch().busyShares(pool.coresByNode());
 

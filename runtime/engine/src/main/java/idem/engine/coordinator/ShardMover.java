@@ -147,7 +147,7 @@ final class ShardMover {
                 mayCarry
                         && now.epoch().hasBegunCheckpoints()
                         && now.epoch().hasSurvivorsOf(moves)
-                        && !now.epoch().hasFrailLayer(NodePool.disksOf(pool.live())),
+                        && !now.epoch().hasFrailLayer(NodePool.disksOf(pool.hosts())),
                 false,
                 lossesBehind(moves, now)));
     }

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  */
 public final class Rebalancer {
     /** From this size on, the control group's nodes run no shards: they cost little, and the leader needs its core. */
-    private static final int SPARE_VOTERS_FROM = 100;
+    public static final int SPARE_VOTERS_FROM = 100;
 
     /** The time between two measurements, and between two searches. After moves, a search waits for twice as long. */
     private static final long ROUND_NS = 1_000_000_000;

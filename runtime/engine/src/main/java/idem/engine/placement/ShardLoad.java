@@ -8,6 +8,7 @@ package idem.engine.placement;
  * @param steps how often it started or resumed a request
  * @param lendableNs how long it held one besides, for tasks that could have been lent
  * @param moveStallNs how long it would stand still if it moved now, for a replay or an interim checkpoint
+ * @param deniedNs the part of {@code busyNs} and {@code lendableNs} for which it only waited, since other runs had the workers
  */
 public record ShardLoad(
         int shard,
@@ -17,18 +18,19 @@ public record ShardLoad(
         long steps,
         long lendableNs,
         Traffic traffic,
-        long moveStallNs) {
+        long moveStallNs,
+        long deniedNs) {
     public ShardLoad(
             int shard, long elapsedNs, long busyNs, long receivingNs, long steps, long lendableNs, Traffic traffic) {
-        this(shard, elapsedNs, busyNs, receivingNs, steps, lendableNs, traffic, 0);
+        this(shard, elapsedNs, busyNs, receivingNs, steps, lendableNs, traffic, 0, 0);
     }
 
     /** Returns the load of a shard in a call that can't be suspended, which holds a core and would be lost by a move. */
     public ShardLoad inLongCall() {
-        return new ShardLoad(shard, elapsedNs, elapsedNs, receivingNs, steps, lendableNs, traffic, Long.MAX_VALUE);
+        return new ShardLoad(shard, elapsedNs, elapsedNs, receivingNs, steps, lendableNs, traffic, Long.MAX_VALUE, 0);
     }
 
     public ShardLoad withMoveStall(long stallNs) {
-        return new ShardLoad(shard, elapsedNs, busyNs, receivingNs, steps, lendableNs, traffic, stallNs);
+        return new ShardLoad(shard, elapsedNs, busyNs, receivingNs, steps, lendableNs, traffic, stallNs, deniedNs);
     }
 }

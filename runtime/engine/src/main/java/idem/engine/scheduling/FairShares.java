@@ -52,7 +52,13 @@ public final class FairShares {
         }
 
         public void charge(long tookNs) {
-            mostUsedNs.accumulateAndGet(usedNs.addAndGet(Math.min(tookNs, MOST_CHARGE_NS)), Math::max);
+            charge(tookNs, 1);
+        }
+
+        /** An account that pays twice the {@code price} of another gets half its time. */
+        public void charge(long tookNs, double price) {
+            long chargeNs = (long) (price * (double) Math.min(tookNs, MOST_CHARGE_NS));
+            mostUsedNs.accumulateAndGet(usedNs.addAndGet(chargeNs), Math::max);
         }
     }
 }

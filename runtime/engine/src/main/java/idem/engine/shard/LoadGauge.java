@@ -80,6 +80,8 @@ final class LoadGauge {
                 (long) (stretch * (double) done.receivingNs),
                 done.steps,
                 lendableNs,
-                sent);
+                sent,
+                0,
+                lostNs);
     }
 }

@@ -25,7 +25,7 @@ class LoadGaugeTest {
         assertThat(gauge.take(1000 * MS, 0)).isNull();
         gauge.update(2000 * MS, new LoadGauge.Totals(210 * MS, 0, 5, 200 * MS));
         assertThat(gauge.take(2000 * MS, 210 * MS))
-                .isEqualTo(new ShardLoad(0, 1000 * MS, 20 * MS, 0, 5, 400 * MS, Traffic.NONE));
+                .isEqualTo(new ShardLoad(0, 1000 * MS, 20 * MS, 0, 5, 400 * MS, Traffic.NONE, 0, 210 * MS));
     }
 
     @Test

@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.function.Function;
 
 /**
- * The runs that are pinned to other builds than this node's. It has no host for them, and never loads their classes. Its disk keeps
+ * The runs that are pinned to other builds than this node's, or are allotted other nodes. It has no host for them, and never loads their classes. Its disk keeps
  * their checkpoints as any other does, so it follows their coordinators' views for that. The {@link Hosts}' lock guards it.
  */
 final class ForeignRuns {

@@ -26,7 +26,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The runs that a node hosts under one number: every run of its build that has left the queue, whether or not it has shards here. */
+/** The runs that a node hosts under one number: every run of its build that has left the queue and may use this node, whether or not it
+ * has shards here. A host stays until its attempt ends, even if the node is allotted to another run. */
 public final class Hosts implements AutoCloseable {
     /** Bounds the packets kept for runs that this node has not heard of yet. */
     private static final long MOST_EARLY_BYTES = 8 << 20;
@@ -39,6 +40,7 @@ public final class Hosts implements AutoCloseable {
     private record Tagged(long tag, Hosted hosted) {}
 
     private final int node;
+    private final int disk;
     private final String build;
     private final Transport transport;
     private final Membership membership;
@@ -52,8 +54,16 @@ public final class Hosts implements AutoCloseable {
     private Map<Long, String> identities = Map.of();
     private @Nullable Leader leader;
 
-    Hosts(int node, String build, Transport transport, Membership membership, BlobStore store, Machine machine) {
+    Hosts(
+            int node,
+            int disk,
+            String build,
+            Transport transport,
+            Membership membership,
+            BlobStore store,
+            Machine machine) {
         this.node = node;
+        this.disk = disk;
         this.build = build;
         this.transport = transport;
         this.membership = membership;
@@ -184,7 +194,9 @@ public final class Hosts implements AutoCloseable {
         Map<Long, BlobRef> foreignPlans = new HashMap<>();
         view.plans().forEach((run, plan) -> {
             long tag = Objects.requireNonNull(view.tags().get(run));
-            if (build.equals(view.builds().get(run))) {
+            if (byRun.containsKey(run)
+                    || (build.equals(view.builds().get(run))
+                            && view.shareOf(run).includes(disk))) {
                 byRun.computeIfAbsent(run, _ -> start(tag, plan));
             } else {
                 foreignPlans.put(tag, plan);

@@ -291,7 +291,7 @@ public final class Node implements AutoCloseable {
     }
 
     private Machine.Hosted newHost(long run, int node, BlobRef plan, Network network, Blobs blobs, ProgramCache cache) {
-        RunWorkers share = workers.share();
+        RunWorkers share = workers.share(run);
         Consumer<LogMessage> log = logs.sinkOf(run);
         NodeInput.Session files = input.open(blobs);
         RunHost host = new RunHost(
@@ -434,6 +434,7 @@ public final class Node implements AutoCloseable {
         @Override
         public void viewed(View view) {
             notes.votersAre(view.voters());
+            workers.follow(view.shares());
             workers.suspects().follow(view.tags());
             logs.viewed(view, member.disk());
             remembered.viewed(view);

@@ -20,6 +20,7 @@ import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
+import idem.cluster.protocol.Scheduling;
 import idem.cluster.store.BlobFolder;
 import idem.cluster.store.BlobStore;
 import idem.cluster.store.Volume;
@@ -212,6 +213,7 @@ class StoringAgainTest {
                             List.of(),
                             0,
                             0,
+                            Scheduling.NONE,
                             ""));
                 }
                 assertThat(folder.resolve("uploads").toFile().delete()).isTrue();

@@ -2,6 +2,7 @@ package idem.cli.report;
 
 import idem.cluster.client.RunInspection;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.protocol.Scheduling;
 import idem.engine.insight.ClassView;
 import idem.engine.insight.CoreActivity;
 import idem.engine.insight.CoreUsage;
@@ -25,6 +26,7 @@ record Diagnosis(List<String> troubles, String pace) {
 
     private static final int MOST_OF_A_KIND = 3;
     private static final double MOSTLY_BUSY = 0.7;
+    private static final int MUCH_DENIED_PERCENT = 20;
     private static final double HALF = 0.5;
 
     static Diagnosis of(RunInspection run) {
@@ -76,6 +78,11 @@ record Diagnosis(List<String> troubles, String pace) {
     private static String pace(RunInspection run) {
         if (run.hosts().isEmpty()) {
             return "no node has reported on it yet";
+        }
+        Scheduling scheduling = run.status().scheduling();
+        if (scheduling.rivals() > 0 && scheduling.deniedPercent() >= MUCH_DENIED_PERCENT) {
+            return "limited by CPU: it shares the cores with " + QueueWords.otherRuns(scheduling.rivals())
+                    + ", and gets " + (100 - scheduling.deniedPercent()) + "% of the time that it could use";
         }
         CoreUsage effort = run.effort();
         if (effort.checkpoints() > HALF * effort.total() && effort.total() > HALF) {

@@ -132,9 +132,10 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
                                 run.progress().objects(),
                                 run.progress().requests())
                         : "";
+        String remark = run.isQueued() ? QueueWords.whyQueued(run) : Table.printable(run.error());
         return String.format(
                 Locale.ROOT,
-                "run %d, %s: %s (%sresults: %,d%s, recoveries: %d%s%s%s)%s",
+                "run %d, %s: %s (%sresults: %,d%s, recoveries: %d%s%s%s%s)%s",
                 run.id(),
                 Table.printable(run.origin().title()),
                 word(run.verdict()),
@@ -148,10 +149,13 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
                         ? ", base: run " + run.origin().booking().reuse().baseNumber()
                         : "",
                 run.requeues() == 0 ? "" : ", stopped for lack of memory: " + run.requeues(),
+                run.scheduling().suspensions() == 0
+                        ? ""
+                        : ", suspended: " + run.scheduling().suspensions(),
                 run.origin().earlierBuilds().isEmpty()
                         ? ""
                         : ", started again on " + run.origin().buildId(),
-                run.error().isEmpty() ? "" : ": " + Table.printable(run.error()));
+                remark.isEmpty() ? "" : ": " + remark);
     }
 
     /** Only a running run has live counts. Those of a finished one are in its {@link Ending}. */
@@ -167,7 +171,10 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
                 .put("priority", run.origin().booking().priority())
                 .put("phase", word(run.verdict()))
                 .put("place_in_queue", run.isQueued() ? run.placeInQueue() : null)
+                .put("why_queued", QueueWords.whyQueued(run))
+                .put("trial", run.scheduling().isTrial())
                 .put("requeues", run.requeues())
+                .put("suspensions", run.scheduling().suspensions())
                 .put("hold", run.hold())
                 .put("base", reuse.isGranted() ? reuse.base() : null)
                 .put("build", run.origin().buildId())
@@ -181,7 +188,12 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
                 .put("submitted_ms", run.origin().submittedAtMillis());
         if (run.phase() == Phase.RUNNING) {
             json.put("objects", run.progress().objects())
-                    .put("requests", run.progress().requests());
+                    .put("requests", run.progress().requests())
+                    .put(
+                            "allotted_nodes",
+                            run.scheduling().allotted() == 0
+                                    ? null
+                                    : run.scheduling().allotted());
         }
         if (!run.unconfirmed().isEmpty()) {
             json.put("unconfirmed_results", run.unconfirmed().size());

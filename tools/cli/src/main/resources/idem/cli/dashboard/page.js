@@ -72,7 +72,7 @@ function showRun(run, {timeline, saving, results, ending, error, number_in_doubt
   document.title = `${run.name} #${run.run} · Idem`;
   const troubles = run.troubles ?? ending?.troubles ?? [];
   const summary = run.pace ?? (ending ? `the receipt is ${ending.receipt}` : run.place_in_queue
-      ? `it waits for room, at place ${run.place_in_queue}` : run.error || 'what it had saved stays');
+      ? `${run.why_queued || 'it waits for room'}, at place ${run.place_in_queue}` : run.error || 'what it had saved stays');
   show('verdict',
       line(ending && troubles.length > 0 ? 'bad' : PHASE_TONES[run.phase], run.phase, summary),
       error && line('bad', 'incomplete', error),

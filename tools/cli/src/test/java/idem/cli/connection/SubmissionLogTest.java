@@ -10,6 +10,7 @@ import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.CopyStatus;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.RunStatus;
+import idem.cluster.protocol.Scheduling;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
 import idem.engine.ports.BlobRef;
@@ -101,6 +102,7 @@ class SubmissionLogTest {
                 List.of(),
                 0,
                 0,
+                Scheduling.NONE,
                 "");
         return new ClusterStatus(
                 ClusterGeneration.FIRST,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.cluster.client.RunInspection;
 import idem.cluster.ledger.Origin;
 import idem.cluster.protocol.RunStatus;
+import idem.cluster.protocol.Scheduling;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.Progress;
@@ -32,6 +33,7 @@ class RunReportTest {
             List.of(3),
             0,
             0,
+            Scheduling.NONE,
             "");
 
     @Test

@@ -16,6 +16,7 @@ import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.CommitWatermark;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.protocol.RunShare;
 import idem.cluster.protocol.View;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
@@ -65,12 +66,19 @@ public final class Registrar {
     private long reviewedVersion;
     private Map<Long, BlobRef> plans;
     private Map<Long, Long> tags;
+    private Map<Long, RunShare> shares;
     private boolean arrivals;
     private boolean changes;
     private boolean admitsOtherFoundings;
 
     public Registrar(
-            Term term, Calls calls, VoterReconfigurer replicas, RecoveryHandler recovery, Consumer<View> publish) {
+            Term term,
+            Calls calls,
+            VoterReconfigurer replicas,
+            RecoveryHandler recovery,
+            Map<Long, RunShare> shares,
+            Consumer<View> publish) {
+        this.shares = shares;
         this.recovery = recovery;
         this.calls = calls;
         this.term = term;
@@ -83,7 +91,8 @@ public final class Registrar {
         issued = issue(ledger);
     }
 
-    public void tick(Ledger ledger) {
+    public void tick(Ledger ledger, Map<Long, RunShare> latestShares) {
+        shares = latestShares;
         if (ledger.version() != reviewedVersion) {
             review(ledger);
         }
@@ -94,6 +103,7 @@ public final class Registrar {
         // A view that shows only that the ledger has moved on tells the disks to bring their indexes up to date.
         long progressGapMs = IndexFollower.meanGap(members).toMillis();
         if (!tags.equals(issued.tags())
+                || !shares.equals(issued.shares())
                 || ledger.roster().history() != issued.stamp().history()
                 || (sinceMs >= gapMs
                         && (changes
@@ -193,7 +203,7 @@ public final class Registrar {
                 return new Reply.Refused("it was removed from the cluster; "
                         + (ahead ? KEEP_THE_FOLDER : "give it an empty data folder to join again"));
             }
-            tick(ledger);
+            tick(ledger, shares);
             return new Reply.Joined(
                     node,
                     issued,
@@ -281,6 +291,7 @@ public final class Registrar {
                 tags,
                 buildsOf(ledger),
                 cachesOf(ledger),
+                shares,
                 ledger.lastRun(),
                 term.voter().applied(),
                 ledger.roster().lineage().latest(LEADERS_NAMED));

@@ -8,7 +8,9 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Timeouts;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -18,13 +20,19 @@ final class LoadSurvey {
     private static final long LEAST_GAP_MS = 250;
     private static final long GAP_MS_PER_NODE = 2;
 
+    /** So few can be asked again at once, for a run that has just come. */
+    private static final int FEW_NODES = 32;
+
     private final Calls calls;
     private final Loop loop;
+    private final Map<NodeRecord, Load> answers = new LinkedHashMap<>();
+    private List<NodeRecord> asked = List.of();
     private @Nullable Load load;
+    private @Nullable Load roughLoad;
     private boolean asking;
     private long dueMs;
 
-    /** Counts the times that it was told to forget, so that it can tell an answer that was on its way by then. */
+    /** Counts its rounds and the times that it was told to forget, so that it can tell an answer that was on its way by then. */
     private long generation;
 
     LoadSurvey(Calls calls, Loop loop) {
@@ -38,8 +46,17 @@ final class LoadSurvey {
         return load;
     }
 
+    /** Returns the load of the nodes that have answered, or null unless those are most of them. */
+    @Nullable
+    Load roughLoad() {
+        return roughLoad;
+    }
+
     void forget() {
         load = null;
+        roughLoad = null;
+        asking = false;
+        dueMs = asked.size() <= FEW_NODES ? 0 : dueMs;
         generation++;
     }
 
@@ -47,29 +64,39 @@ final class LoadSurvey {
         if (asking || nowMs < dueMs) {
             return;
         }
-        List<NodeRecord> live =
-                roster.disks().stream().filter(NodeRecord::isLive).toList();
+        asked = roster.disks().stream().filter(NodeRecord::isLive).toList();
+        answers.clear();
         asking = true;
-        dueMs = nowMs + Math.max(LEAST_GAP_MS, GAP_MS_PER_NODE * live.size());
-        long askedIn = generation;
+        dueMs = nowMs + Math.max(LEAST_GAP_MS, GAP_MS_PER_NODE * asked.size());
+        long round = ++generation;
         var request = new Request.Weigh(heapPercentOfInterest.getAsInt());
-        List<CompletableFuture<Load>> answers = live.stream()
+        CompletableFuture<?>[] replies = asked.stream()
                 .map(node -> calls.send(node.address(), request, Timeouts.ANSWER)
-                        .thenApply(reply -> ((Reply.Weighed) reply).load()))
-                .toList();
-        var _ = CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+                        .thenAcceptAsync(reply -> hear(round, node, ((Reply.Weighed) reply).load()), loop))
+                .toArray(CompletableFuture<?>[]::new);
+        var _ = CompletableFuture.allOf(replies)
                 .whenCompleteAsync(
                         (_, silence) -> {
-                            asking = false;
-                            load = silence == null && askedIn == generation
-                                    ? sum(
-                                            live,
-                                            answers.stream()
-                                                    .map(CompletableFuture::resultNow)
-                                                    .toList())
-                                    : null;
+                            if (round == generation) {
+                                asking = false;
+                                load = silence == null ? sumOfAnswers() : null;
+                                roughLoad = 2 * answers.size() > asked.size() ? sumOfAnswers() : null;
+                            }
                         },
                         loop);
+    }
+
+    private void hear(long round, NodeRecord node, Load answer) {
+        if (round == generation) {
+            answers.put(node, answer);
+            if (roughLoad == null && answers.size() == asked.size() / 2 + 1) {
+                roughLoad = sumOfAnswers();
+            }
+        }
+    }
+
+    private Load sumOfAnswers() {
+        return sum(List.copyOf(answers.keySet()), List.copyOf(answers.values()));
     }
 
     /** The nodes for twins and the others can't take each other's work, so the busier kind counts. */

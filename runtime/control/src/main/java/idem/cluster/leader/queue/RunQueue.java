@@ -2,101 +2,114 @@ package idem.cluster.leader.queue;
 
 import idem.cluster.leader.AwakeClock;
 import idem.cluster.leader.Term;
-import idem.cluster.leader.queue.AdmissionPolicy.Decision;
-import idem.cluster.leader.queue.AdmissionPolicy.Overflow;
+import idem.cluster.leader.queue.NeedHistory.Likeness;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.QueueTicket;
+import idem.cluster.ledger.QueueTicket.Terms;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.ledger.Twins;
 import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.QueueReason;
+import idem.cluster.protocol.RunShare;
+import idem.cluster.protocol.Scheduling;
+import idem.cluster.speed.Ratings;
+import idem.cluster.transport.Address;
+import idem.engine.placement.Rebalancer;
 import idem.engine.run.ExecutionState;
+import idem.engine.run.Phase;
 import idem.engine.run.RunCommand;
+import idem.engine.run.RunUsage;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives the {@link AdmissionPolicy} its facts, and commits what it decides. The queue itself is in the ledger. A new leader
- * only starts the clocks again. A twin goes wherever the run that it confirms does, so the policy is not told of it. Only the control thread may call it.
+ * Gives the {@link Scheduler} its facts, and commits what it decides. The queue itself is in the ledger, and a new leader learns the
+ * rest again. A twin goes wherever the run that it confirms does, so the scheduler is not told of it. Only the control thread may call
+ * it, unless a method says otherwise.
  */
 public final class RunQueue {
     private static final long DECIDE_EVERY_MS = 50;
 
-    /** A run that can't be recovered, as when it waits for a disk, holds up the queue no longer than this. */
-    private static final long MOST_RECOVERY_MS = 30_000;
+    /** A run that comes so long after the last of its program is not part of a sweep. */
+    private static final long SWEEP_GAP_MS = 5000;
 
     private static final Logger LOG = LoggerFactory.getLogger(RunQueue.class);
 
-    /** What this leader has seen of a run. */
-    private static final class Seen {
-        RunRecord run;
-        long sinceMs;
-
-        /** The tags of all that were on the nodes during its last attempt, or null if that began under another leader. */
-        @Nullable
-        Set<Long> company;
-
-        /** Why a node stopped its last attempt, or empty. */
-        String lackOfMemory = "";
-
-        /** The epoch that its latest recovery opened, and since when it has been recovering without a commit. */
-        int recoveredIn;
-
-        long recoveringSinceMs;
-
-        boolean isRecovering() {
-            return run.isAdmitted() && run.state().committedEpoch() < recoveredIn;
-        }
-
-        void recovers(int epoch, long nowMs) {
-            recoveringSinceMs = isRecovering() ? recoveringSinceMs : nowMs;
-            recoveredIn = epoch;
-        }
-
-        Seen(RunRecord run, long sinceMs) {
-            this.run = run;
-            this.sinceMs = sinceMs;
-        }
-    }
-
     private final Term term;
     private final AwakeClock clock;
+    private final Supplier<Ratings> ratings;
     private final LoadSurvey survey;
-    private final Map<Long, Seen> byRun = new HashMap<>();
+    private final NeedHistory history = new NeedHistory();
+    private final FairTurns turns = new FairTurns();
+    private final Shares sharing = new Shares();
+    private final Suspensions suspensions = new Suspensions();
+    private final Map<Long, WatchedRun> byRun = new TreeMap<>();
+    private final Map<Long, RunUsage> usageByTag = new ConcurrentHashMap<>();
+    private final Map<String, Long> arrivedMsByProgram = new HashMap<>();
     private final Map<Long, Integer> places = new HashMap<>();
     private long placesVersion = -1;
-    private boolean isAnyQueued;
-    private Set<Long> admittedTags = Set.of();
     private long seenVersion = -1;
+    private List<NodeRecord> live = List.of();
+    private List<Claim> claims = List.of();
+    private Map<Long, RunShare> shares = Map.of();
+    private Map<Long, QueueReason> reasons = Map.of();
     private long dueMs;
+    private boolean isDecided;
     private boolean committing;
 
-    public RunQueue(Term term, AwakeClock clock, Calls calls) {
+    public RunQueue(Term term, AwakeClock clock, Calls calls, Supplier<Ratings> ratings) {
+        this.ratings = ratings;
         this.term = term;
         this.clock = clock;
         survey = new LoadSurvey(calls, term.loop());
     }
 
-    public void tick(Ledger ledger) {
+    /** Returns what each run that has left the queue is given, by its number. A twin is given every node of its side. */
+    public Map<Long, RunShare> review(Ledger ledger, List<Address> voters) {
         follow(ledger);
-        if (!isAnyQueued) {
-            survey.forget();
-        } else if (!admittedTags.isEmpty()) {
-            survey.askIfDue(ledger.roster(), () -> AdmissionPolicy.heapPercentOfInterest(facts()), clock.millis());
+        long nowMs = clock.millis();
+        if (nowMs >= dueMs) {
+            dueMs = nowMs + DECIDE_EVERY_MS;
+            isDecided = false;
+            learn(nowMs);
+            claims = claims(nowMs);
+            Set<Integer> slowNodes = ratings.get().slow();
+            boolean sparesVoters = live.size() >= Rebalancer.SPARE_VOTERS_FROM;
+            List<NodeRecord> usable = live.stream()
+                    .filter(node -> node.stays() && !slowNodes.contains(node.node()))
+                    .filter(node -> !(sparesVoters && voters.contains(node.address())))
+                    .toList();
+            shares = sharing.review(
+                    claims.stream().filter(run -> !run.isQueued()).toList(), this::watched, live, usable, nowMs);
         }
-        if (!byRun.isEmpty() && !committing && clock.millis() >= dueMs) {
-            dueMs = clock.millis() + DECIDE_EVERY_MS;
-            carryOut(AdmissionPolicy.decide(facts(), !isAnyQueued || awaitsRecovery(ledger) ? null : survey.load()));
+        return shares;
+    }
+
+    /** Acts on the last {@link #review}. */
+    public void tick(Ledger ledger) {
+        if (claims.stream().noneMatch(run -> run.isQueued() || run.is(Claim.Sign.OVERDUE))) {
+            survey.forget();
+        } else if (!shares.isEmpty()) {
+            survey.askIfDue(ledger.roster(), () -> Scheduler.heapPercentOfInterest(claims), clock.millis());
+        }
+        if (!isDecided && !committing) {
+            isDecided = true;
+            decide();
         }
     }
 
@@ -106,11 +119,23 @@ public final class RunQueue {
         RunRecord run = stopped.isTwin()
                 ? Twins.partnerOf(stopped, term.ledger().runs()).orElse(stopped)
                 : stopped;
-        Seen seen = byRun.get(run.id());
-        if (seen != null && seen.run.ticket().attempt() == stopped.ticket().attempt()) {
-            seen.lackOfMemory = why;
+        WatchedRun seen = byRun.get(run.id());
+        if (seen != null
+                && seen.run().isAdmitted()
+                && seen.run().ticket().attempt() == stopped.ticket().attempt()) {
+            seen.stoppedFor(why);
             dueMs = clock.millis();
         }
+    }
+
+    /** Hears what an attempt has taken so far. Any thread may call it. */
+    public void hear(long runTag, RunUsage usage) {
+        usageByTag.put(runTag, usage);
+    }
+
+    /** Says whether a run is to leave its nodes at its next commit. Any thread may call it. */
+    public boolean awaitsCommit(long run) {
+        return suspensions.awaitsCommit(run);
     }
 
     /** Returns a run's place in the queue of a ledger, which need not be the latest: from 1, or 0 if it is not there. */
@@ -118,122 +143,202 @@ public final class RunQueue {
         if (run.isQueued() && ledger.version() != placesVersion) {
             placesVersion = ledger.version();
             places.clear();
-            ledger.running().stream()
+            List<RunRecord> queued = ledger.running().stream()
                     .filter(other -> other.isQueued() && !other.isTwin())
-                    .map(other -> factsOf(new Seen(other, 0)))
-                    .sorted(AdmissionPolicy.QUEUE_ORDER)
+                    .toList();
+            Set<Long> starving = starvingAmong(queued);
+            queued.stream()
+                    .map(other -> claimOf(new WatchedRun(other, new Likeness("", 0), false, 0), starving, 0))
+                    .sorted(Claim.ORDER)
                     .forEachOrdered(other -> places.put(other.id(), places.size() + 1));
         }
         return run.isQueued() ? places.getOrDefault(run.id(), 1) : 0;
     }
 
+    public Scheduling schedulingOf(RunRecord run) {
+        QueueTicket ticket = run.ticket();
+        RunShare share = run.isAdmitted() ? shares.get(run.id()) : null;
+        WatchedRun seen = byRun.get(run.id());
+        return new Scheduling(
+                run.isQueued() ? reasons.getOrDefault(run.id(), QueueReason.NONE) : QueueReason.NONE,
+                ticket.terms() == Terms.TRIAL,
+                ticket.suspensions(),
+                share == null ? 0 : share.disks().size(),
+                share == null
+                        ? 0
+                        : (int) shares.values().stream().filter(share::overlaps).count() - 1,
+                share == null || seen == null ? 0 : (int) (100 * seen.usage().deniedShare()));
+    }
+
+    private void decide() {
+        Optional<Claim> stopped = claims.stream()
+                .filter(run -> !watched(run.id()).lackOfMemory().isEmpty())
+                .min(Claim.ORDER);
+        if (stopped.isPresent()) {
+            makeRoom(stopped.get());
+            return;
+        }
+        var room = new Room(
+                live.size(),
+                live.stream().mapToInt(node -> node.who().cores()).sum(),
+                survey.load(),
+                survey.roughLoad(),
+                claims.size() > 1 && awaitsRecovery());
+        Scheduler.Plan plan = Scheduler.plan(claims, room);
+        reasons = plan.reasons();
+        List<QueueTicket.Change> changes = new ArrayList<>(suspensions.review(
+                claims,
+                plan.leaving(),
+                sharing.misplaced(),
+                run -> watched(run).run().state().execution(),
+                clock.millis()));
+        Set<Long> moved = changes.stream().map(QueueTicket.Change::run).collect(Collectors.toSet());
+        changes.forEach(change -> LOG.info(
+                "run {} {}",
+                change.run(),
+                change.to().queued() ? "makes way for other runs" : "is placed again, on nodes of its own"));
+        plan.changes().stream().filter(change -> !moved.contains(change.run())).forEach(changes::add);
+        if (!changes.isEmpty()) {
+            commit(new Entry.Reissue(changes));
+        }
+    }
+
+    /** A run fails only if it has filled a heap that it had to itself. */
+    private void makeRoom(Claim stopped) {
+        if (!stopped.ticket().shared()) {
+            commit(new Entry.Advance(
+                    stopped.id(), new RunCommand.Fail(watched(stopped.id()).lackOfMemory())));
+            return;
+        }
+        List<QueueTicket.Change> changes = Crowding.makeRoom(stopped, claims);
+        changes.stream()
+                .filter(change -> change.to().attempt() > change.from().attempt())
+                .forEach(change -> LOG.warn(
+                        "runs have filled a heap between them, so run {} goes back to {}",
+                        change.run(),
+                        change.to().queued() ? "the queue" : "its checkpoint"));
+        commit(new Entry.Reissue(changes));
+    }
+
     /** Until lost shards are back at work, the nodes seem to have room that they don't. */
-    private boolean awaitsRecovery(Ledger ledger) {
-        Set<Integer> live = ledger.roster().disks().stream()
-                .filter(NodeRecord::isLive)
-                .map(NodeRecord::node)
-                .collect(Collectors.toSet());
-        for (Seen seen : byRun.values()) {
-            ExecutionState execution = seen.run.state().execution();
-            if (seen.run.isAdmitted()
-                    && execution.hasBegun()
-                    && !Arrays.stream(execution.nodes()).allMatch(live::contains)) {
+    private boolean awaitsRecovery() {
+        Set<Integer> nodes = live.stream().map(NodeRecord::node).collect(Collectors.toSet());
+        for (WatchedRun seen : byRun.values()) {
+            ExecutionState execution = seen.run().state().execution();
+            if (seen.run().isAdmitted()
+                    && Arrays.stream(execution.nodes()).anyMatch(node -> node >= 0 && !nodes.contains(node))) {
                 seen.recovers(execution.epoch() + 1, clock.millis());
             }
         }
-        return byRun.values().stream()
-                .anyMatch(seen -> seen.isRecovering() && clock.millis() - seen.recoveringSinceMs < MOST_RECOVERY_MS);
+        return byRun.values().stream().anyMatch(seen -> seen.holdsUpQueue(clock.millis()));
     }
 
     private void follow(Ledger ledger) {
         if (ledger.version() <= seenVersion) {
             return;
         }
+        boolean isFirst = seenVersion < 0;
+        if (isFirst) {
+            history.inherit(ledger.runs());
+        }
         seenVersion = ledger.version();
+        long nowMs = clock.millis();
+        live = ledger.roster().disks().stream()
+                .filter(node -> node.isLive() && !node.who().twin())
+                .toList();
         List<RunRecord> runs =
                 ledger.running().stream().filter(run -> !run.isTwin()).toList();
-        Set<Long> admittedBefore = admittedTags;
-        admittedTags =
-                runs.stream().filter(RunRecord::isAdmitted).map(RunRecord::tag).collect(Collectors.toSet());
-        if (!admittedBefore.containsAll(admittedTags)) {
-            survey.forget();
+        Set<Long> ended = new HashSet<>(byRun.keySet());
+        for (RunRecord run : runs) {
+            ended.remove(run.id());
+            WatchedRun seen = byRun.get(run.id());
+            if (seen == null) {
+                byRun.put(run.id(), meet(run, isFirst, nowMs));
+            } else {
+                notice(seen.run(), run);
+                seen.see(run, nowMs);
+            }
         }
-        if (!admittedBefore.equals(admittedTags)) {
-            dueMs = clock.millis();
+        for (long id : ended) {
+            WatchedRun seen = Objects.requireNonNull(byRun.remove(id));
+            if (ledger.run(id)
+                    .filter(run -> run.state().phase() == Phase.FINISHED)
+                    .isPresent()) {
+                history.record(id, seen.likeness, seen.measured(live.size(), true));
+            }
+            dueMs = nowMs;
         }
-        byRun.keySet().retainAll(runs.stream().map(RunRecord::id).collect(Collectors.toSet()));
-        runs.forEach(this::see);
-        isAnyQueued = runs.stream().anyMatch(RunRecord::isQueued);
+        turns.seeWaiting(runs.stream().filter(RunRecord::isQueued).toList(), nowMs);
     }
 
-    private void see(RunRecord run) {
-        Seen seen = byRun.computeIfAbsent(run.id(), _ -> new Seen(run, clock.millis()));
-        QueueTicket before = seen.run.ticket();
-        QueueTicket now = run.ticket();
-        if (run.state().recoveries() > seen.run.state().recoveries()) {
-            seen.recovers(run.state().execution().epoch(), clock.millis());
-        }
-        seen.run = run;
-        if (now.queued()) {
-            seen.sinceMs = now.equals(before) ? seen.sinceMs : clock.millis();
+    private WatchedRun meet(RunRecord run, boolean isInherited, long nowMs) {
+        dueMs = nowMs;
+        var likeness = Likeness.of(run);
+        arrivedMsByProgram.values().removeIf(arrivedMs -> nowMs - arrivedMs >= SWEEP_GAP_MS);
+        boolean isSingle = arrivedMsByProgram.put(likeness.program(), nowMs) == null && !isInherited;
+        return new WatchedRun(run, likeness, isSingle, nowMs);
+    }
+
+    private void notice(RunRecord before, RunRecord now) {
+        if (before.ticket().equals(now.ticket())) {
             return;
         }
-        if (before.queued() || before.attempt() != now.attempt()) {
-            seen.sinceMs = clock.millis();
-            seen.company = new HashSet<>();
-            seen.lackOfMemory = "";
+        dueMs = clock.millis();
+        boolean hasTurn = before.isQueued() && now.isAdmitted() && now.ticket().terms() != Terms.TRIAL;
+        if (hasTurn) {
+            turns.hadTurn(now);
         }
-        if (seen.company != null) {
-            seen.company.addAll(admittedTags);
-            seen.company.remove(run.tag());
-            // One that has left is as good as any number of them.
-            if (!admittedTags.containsAll(seen.company)) {
-                seen.company = null;
+        if (hasTurn || before.tag() != now.tag()) {
+            survey.forget();
+        }
+    }
+
+    private void learn(long nowMs) {
+        Set<Long> tags = new HashSet<>();
+        for (WatchedRun seen : byRun.values()) {
+            RunRecord run = seen.run();
+            RunUsage usage = run.isAdmitted() ? usageByTag.get(run.tag()) : null;
+            if (usage != null) {
+                tags.add(run.tag());
+                turns.charge(run.origin().submitter(), seen.see(usage));
             }
-        }
-    }
-
-    private List<AdmissionPolicy.Run> facts() {
-        return byRun.values().stream().map(this::factsOf).toList();
-    }
-
-    private AdmissionPolicy.Run factsOf(Seen seen) {
-        return new AdmissionPolicy.Run(
-                seen.run.id(),
-                seen.run.origin().booking().priority(),
-                seen.run.origin().codeSha256(),
-                seen.run.ticket(),
-                clock.millis() - seen.sinceMs,
-                overflowOf(seen));
-    }
-
-    private Overflow overflowOf(Seen seen) {
-        if (seen.lackOfMemory.isEmpty()) {
-            return Overflow.NONE;
-        }
-        if (seen.run.isAdmitted()) {
-            return Overflow.REPORTED;
-        }
-        return seen.company != null && admittedTags.containsAll(seen.company) ? Overflow.WITNESSED : Overflow.NONE;
-    }
-
-    private void carryOut(Decision decision) {
-        switch (decision) {
-            case Decision.Fail(long run) ->
-                commit(new Entry.Advance(
-                        run, new RunCommand.Fail(Objects.requireNonNull(byRun.get(run)).lackOfMemory)));
-            case Decision.Reissue(List<QueueTicket.Change> changes) -> {
-                changes.stream()
-                        .filter(change -> change.to().attempt() > change.from().attempt())
-                        .forEach(change -> LOG.warn(
-                                "runs have filled a heap between them, so run {} goes back to {}",
-                                change.run(),
-                                change.to().queued() ? "the queue" : "its checkpoint"));
-                if (!changes.isEmpty()) {
-                    commit(new Entry.Reissue(changes));
-                }
+            if (seen.hasShownNeed(nowMs)) {
+                history.record(run.id(), seen.likeness, seen.measured(live.size(), false));
             }
+            history.forecast(run.id(), seen.likeness).ifPresent(seen::expect);
         }
+        usageByTag.keySet().retainAll(tags);
+        if (turns.tally(nowMs)) {
+            placesVersion = -1;
+        }
+    }
+
+    private List<Claim> claims(long nowMs) {
+        Set<Long> starving = starvingAmong(byRun.values().stream()
+                .map(WatchedRun::run)
+                .filter(RunRecord::isQueued)
+                .toList());
+        return byRun.values().stream()
+                .map(seen -> claimOf(seen, starving, nowMs))
+                .toList();
+    }
+
+    private Claim claimOf(WatchedRun seen, Set<Long> starving, long nowMs) {
+        RunRecord run = seen.run();
+        return seen.claim(live.size(), turns.usageOf(run.origin().submitter()), starving.contains(run.id()), nowMs);
+    }
+
+    /** Only the first of a line starves, or a long sweep would come to outrank everything. */
+    private Set<Long> starvingAmong(List<RunRecord> queued) {
+        Map<FairTurns.Line, Long> firsts = new HashMap<>();
+        queued.stream()
+                .filter(run -> turns.isStarving(run, clock.millis()))
+                .forEach(run -> firsts.putIfAbsent(FairTurns.Line.of(run), run.id()));
+        return Set.copyOf(firsts.values());
+    }
+
+    private WatchedRun watched(long run) {
+        return Objects.requireNonNull(byRun.get(run));
     }
 
     /** One that fails is decided again. */

@@ -12,6 +12,7 @@ import idem.cluster.ledger.OversizedEntryException;
 import idem.cluster.ledger.Roster;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.ledger.Twins;
+import idem.cluster.protocol.RunShare;
 import idem.cluster.speed.Ratings;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
@@ -65,7 +66,7 @@ public final class Coordinators {
 
     private static final Logger LOG = LoggerFactory.getLogger(Coordinators.class);
 
-    private record Facts(Ledger ledger, List<Address> voters) {}
+    private record Facts(Ledger ledger, List<Address> voters, Map<Long, RunShare> shares) {}
 
     private record Tagged(
             long tag, Coordinator coordinator, @Nullable Confirmation confirmation) {}
@@ -73,7 +74,22 @@ public final class Coordinators {
     private record PoolKey(boolean isTwin, String build) {}
 
     /** The nodes as the ordinary runs of one build see them, or as its twins do. */
-    private record Pool(List<Member> live, List<Member> suspected, List<Member> bystanders) {}
+    private record Pool(List<Member> live, List<Member> suspected, List<Member> bystanders) {
+        /** Leaves a run the nodes that are allotted to it, and those that still have its shards. */
+        Pool narrowedTo(RunShare share, RunRecord run) {
+            if (share.disks().isEmpty()) {
+                return this;
+            }
+            Set<Integer> owners =
+                    IntStream.of(run.state().execution().nodes()).boxed().collect(Collectors.toSet());
+            Predicate<Member> isOwn = member -> share.includes(member.disk()) || owners.contains(member.node());
+            return new Pool(
+                    live.stream().filter(isOwn).toList(),
+                    suspected.stream().filter(isOwn).toList(),
+                    Stream.concat(bystanders.stream(), live.stream().filter(isOwn.negate()))
+                            .toList());
+        }
+    }
 
     private final Term term;
     private final ReplicationCheck replicationCheck;
@@ -107,14 +123,14 @@ public final class Coordinators {
         this.ports = ports;
     }
 
-    public void tick(Ledger ledger, List<Address> voters, long nowMs) {
+    public void tick(Ledger ledger, List<Address> voters, Map<Long, RunShare> shares, long nowMs) {
         if (ledger.version() == updatedVersion
                 && nowMs - updatedAtMs < ledger.roster().members() / NODES_PER_MS) {
             return;
         }
         updatedVersion = ledger.version();
         updatedAtMs = nowMs;
-        if (pending.getAndSet(new Facts(ledger, voters)) == null) {
+        if (pending.getAndSet(new Facts(ledger, voters, shares)) == null) {
             execute(() -> update(Objects.requireNonNull(pending.getAndSet(null))));
         }
     }
@@ -203,20 +219,18 @@ public final class Coordinators {
             if (run.isQueued()) {
                 continue;
             }
-            Pool pool = poolOf.apply(run);
+            Pool whole = poolOf.apply(run);
+            int lacking = run.state().execution().mostOwners() - whole.live().size();
+            Pool pool = new Pool(whole.live(), withVacancies(whole.suspected(), lacking, facts), whole.bystanders())
+                    .narrowedTo(facts.shares().getOrDefault(run.id(), RunShare.ALL), run);
             guarded(run.id(), () -> {
                 Tagged tagged = byRun.computeIfAbsent(run.id(), _ -> create(run));
                 if (tagged != null) {
                     Coordinator coordinator = tagged.coordinator();
                     coordinator.setBystanders(pool.bystanders());
-                    coordinator.update(
-                            run.coordinatedState(),
-                            pool.live(),
-                            withVacancies(
-                                    pool.suspected(),
-                                    run.state().execution().mostOwners()
-                                            - pool.live().size(),
-                                    facts));
+                    coordinator.setCommitAwaited(queue.awaitsCommit(run.id()));
+                    coordinator.update(run.coordinatedState(), pool.live(), pool.suspected());
+                    queue.hear(run.tag(), coordinator.sampleUsage());
                     Optional<String> unconfirmed = confirm(run, tagged, poolOf, ledger);
                     Optional<BlockedReason> blocked = coordinator.blockedReason();
                     noteRoom(run.tag(), blocked);

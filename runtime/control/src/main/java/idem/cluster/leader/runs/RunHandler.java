@@ -262,6 +262,7 @@ public final class RunHandler {
                         .toList(),
                 queue.placeOf(run, ledger),
                 run.ticket().requeues(),
+                queue.schedulingOf(run),
                 run.lifecycle().hold());
     }
 

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class RunQueueTest {
     /** Listing places commits nothing, and asks no node. */
-    private final RunQueue queue = new RunQueue(new Term(null, 0, null, null, null), new AwakeClock(0), null);
+    private final RunQueue queue = new RunQueue(new Term(null, 0, null, null, null), new AwakeClock(0), null, null);
 
     @Test
     void aListingHasThePlacesOfItsOwnLedgerThoughTheQueueHasMovedOn() {

@@ -1,5 +1,6 @@
 package idem.cluster.node.threads;
 
+import idem.cluster.protocol.RunShare;
 import idem.engine.scheduling.FairShares;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -7,10 +8,11 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * The threads that run programs. They go first to the run that has lately had least of them, or each step of a light
+ * The threads that run programs. They go first to the run that has lately had least of them for its weight, or each step of a light
  * run would queue behind a slice of every busy shard on the node. It is thread-safe.
  */
 public final class FairPool implements AutoCloseable {
@@ -56,10 +58,10 @@ public final class FairPool implements AutoCloseable {
         return waitingOfLightRuns.get() > 0;
     }
 
-    /** Returns the pool as one run sees it. That run's tasks begin in the order in which they came. */
-    Executor newAccount() {
+    /** Returns the pool as one run sees it, whose {@link RunShare#weight} may change. That run's tasks begin in the order in which they came. */
+    Executor newAccount(IntSupplier weight) {
         FairShares.Account account = shares.new Account();
-        return task -> new Turn(account, task).queue();
+        return task -> new Turn(account, weight.getAsInt(), task).queue();
     }
 
     /** Has one of its threads wait for something, while a spare one takes its place. */
@@ -101,12 +103,14 @@ public final class FairPool implements AutoCloseable {
     private final class Turn implements Runnable, Comparable<Turn> {
         private final FairShares.Account account;
         private final FairShares.Rank rank;
+        private final int weight;
         private final boolean light;
         private final Runnable task;
         private volatile long startNs;
 
-        Turn(FairShares.Account account, Runnable task) {
+        Turn(FairShares.Account account, int weight, Runnable task) {
             this.account = account;
+            this.weight = weight;
             this.task = task;
             rank = account.nextRank();
             light = shares.isLight(rank);
@@ -135,7 +139,7 @@ public final class FairPool implements AutoCloseable {
                     countBlocked(-1);
                 }
             }
-            account.charge(nanoClock.getAsLong() - startNs);
+            account.charge(nanoClock.getAsLong() - startNs, (double) RunShare.MOST_WEIGHT / weight);
         }
 
         /** The task must run even on a full heap, since nobody else would hear that it was lost. */

@@ -1,6 +1,7 @@
 package idem.cluster.node.threads;
 
 import com.sun.management.ThreadMXBean;
+import idem.cluster.protocol.RunShare;
 import idem.engine.ports.Threads;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -24,13 +25,19 @@ public final class RunWorkers implements Threads {
     private final LongAdder allocated = new LongAdder();
     private final List<Runnable> heldBack = new ArrayList<>();
     private final AtomicInteger unfinished = new AtomicInteger();
+    private volatile int weight = RunShare.MOST_WEIGHT;
     private boolean free;
     private volatile boolean held;
     private volatile boolean starved;
 
     public RunWorkers(FairPool pool) {
         this.pool = pool;
-        account = pool.newAccount();
+        account = pool.newAccount(() -> weight);
+    }
+
+    /** See {@link RunShare#weight}. */
+    void setWeight(int weight) {
+        this.weight = weight;
     }
 
     @Override

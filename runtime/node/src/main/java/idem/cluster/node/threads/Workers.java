@@ -5,9 +5,11 @@ import idem.cluster.node.memory.MemoryGuard;
 import idem.cluster.node.memory.SmallHeapMode;
 import idem.cluster.node.watchdog.Restart;
 import idem.cluster.protocol.Load;
+import idem.cluster.protocol.RunShare;
 import idem.engine.frames.ProgramThread;
 import idem.engine.ports.SharedHeap;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,6 +47,8 @@ public final class Workers implements AutoCloseable {
     private final Map<RunWorkers.Stragglers, Long> stopping = new ConcurrentHashMap<>();
     private final CrashLoopGuard suspects = new CrashLoopGuard(Restart.lastNote());
     private final MemoryGuard guard;
+    private final Map<RunWorkers, Long> ids = new HashMap<>();
+    private Map<Long, RunShare> shares = Map.of();
 
     /** One for all runs, since waking the thread costs more than a tick does, and none while there is no run. */
     private @Nullable ScheduledFuture<?> timer;
@@ -105,8 +109,18 @@ public final class Workers implements AutoCloseable {
         pool.block(wait);
     }
 
-    public RunWorkers share() {
-        return new RunWorkers(pool);
+    public synchronized RunWorkers share(long id) {
+        var run = new RunWorkers(pool);
+        run.setWeight(shares.getOrDefault(id, RunShare.ALL).weight());
+        ids.put(run, id);
+        return run;
+    }
+
+    /** Takes the runs' weights, by their numbers. */
+    public synchronized void follow(Map<Long, RunShare> latest) {
+        shares = latest;
+        ids.forEach(
+                (run, id) -> run.setWeight(shares.getOrDefault(id, RunShare.ALL).weight()));
     }
 
     public SharedHeap roomOf(RunWorkers run) {
@@ -133,6 +147,7 @@ public final class Workers implements AutoCloseable {
         stopping.put(run.new Stragglers(), id);
         guard.forget(run);
         ticks.remove(run);
+        ids.remove(run);
         if (ticks.isEmpty() && timer != null) {
             timer.cancel(false);
             timer = null;

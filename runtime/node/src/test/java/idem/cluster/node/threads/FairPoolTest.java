@@ -2,6 +2,7 @@ package idem.cluster.node.threads;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.protocol.RunShare;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -16,8 +17,8 @@ class FairPoolTest {
     @Test
     void aLightRunGoesAheadOfABusyOneWhoseTasksKeepTheirOrder() {
         try (var pool = new FairPool(Workers.threads(1), System::nanoTime)) {
-            Executor busy = pool.newAccount();
-            Executor light = pool.newAccount();
+            Executor busy = pool.newAccount(() -> RunShare.MOST_WEIGHT);
+            Executor light = pool.newAccount(() -> RunShare.MOST_WEIGHT);
             List<String> order = new CopyOnWriteArrayList<>();
             var holding = new CompletableFuture<Void>();
             var release = new CompletableFuture<Void>();
@@ -42,7 +43,7 @@ class FairPoolTest {
     void aSpareThreadTakesThePlaceOfOneThatIsBlocked() throws Exception {
         ThreadPoolExecutor threads = Workers.threads(1);
         try (var pool = new FairPool(threads, System::nanoTime)) {
-            Executor run = pool.newAccount();
+            Executor run = pool.newAccount(() -> RunShare.MOST_WEIGHT);
             var arrival = new CompletableFuture<Void>();
             CompletableFuture<Void> waiter = CompletableFuture.runAsync(() -> pool.block(arrival::join), run);
             run.execute(() -> arrival.complete(null));
@@ -55,7 +56,7 @@ class FairPoolTest {
     @Test
     void onlyALightRunIsWorthCuttingASliceShortFor() {
         try (var pool = new FairPool(Workers.threads(1), System::nanoTime)) {
-            Executor busy = pool.newAccount();
+            Executor busy = pool.newAccount(() -> RunShare.MOST_WEIGHT);
             CompletableFuture.runAsync(() -> LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(30)), busy)
                     .join();
             CompletableFuture.runAsync(() -> {}, busy).join();
@@ -69,7 +70,7 @@ class FairPoolTest {
 
             CompletableFuture<Void> last = CompletableFuture.runAsync(() -> {}, busy);
             assertThat(pool.hasWaitingLightRun()).isFalse();
-            pool.newAccount().execute(() -> {});
+            pool.newAccount(() -> RunShare.MOST_WEIGHT).execute(() -> {});
             assertThat(pool.hasWaitingLightRun()).isTrue();
             release.complete(null);
             last.join();

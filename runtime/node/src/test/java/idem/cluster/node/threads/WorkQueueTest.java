@@ -2,6 +2,7 @@ package idem.cluster.node.threads;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.protocol.RunShare;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -47,7 +48,7 @@ class WorkQueueTest {
         var steps = new LongAdder();
         try (var pool = new FairPool(Workers.threads(8), System::nanoTime)) {
             for (int chain = 0; chain < CHAINS; chain++) {
-                step(pool.newAccount(), STEPS, steps, ended);
+                step(pool.newAccount(() -> RunShare.MOST_WEIGHT), STEPS, steps, ended);
             }
             ended.await();
             assertThat(steps.sum()).isEqualTo(CHAINS * STEPS);
