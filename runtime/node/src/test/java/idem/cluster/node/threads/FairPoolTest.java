@@ -1,5 +1,6 @@
 package idem.cluster.node.threads;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.protocol.RunShare;
@@ -50,6 +51,35 @@ class FairPoolTest {
 
             waiter.get();
             assertThat(threads.getMaximumPoolSize()).isOne();
+        }
+    }
+
+    @Test
+    void busyRunsGetTheThreadByTheirWeights() {
+        var clockNs = new AtomicLong();
+        try (var pool = new FairPool(Workers.threads(1), clockNs::get)) {
+            List<Integer> slices = new CopyOnWriteArrayList<>();
+            var enough = new CompletableFuture<Void>();
+            var bothQueued = new CompletableFuture<Void>();
+            pool.newAccount(() -> 1).execute(bothQueued::join);
+            for (int weight : new int[] {RunShare.MOST_WEIGHT, RunShare.MOST_WEIGHT / 16}) {
+                Executor account = pool.newAccount(() -> weight);
+                account.execute(new Runnable() {
+                    @Override
+                    public void run() {
+                        clockNs.addAndGet(4_000_000);
+                        if (slices.size() < 1700 && slices.add(weight)) {
+                            account.execute(this);
+                        } else {
+                            enough.complete(null);
+                        }
+                    }
+                });
+            }
+            bothQueued.complete(null);
+            enough.join();
+
+            assertThat(slices).filteredOn(weight -> weight < RunShare.MOST_WEIGHT).hasSizeBetween(95, 105);
         }
     }
 
