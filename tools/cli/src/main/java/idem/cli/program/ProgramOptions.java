@@ -21,8 +21,6 @@ import idem.verifier.input.RandomAccessInput;
 import idem.verifier.input.RunInput;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.Originals;
-import idem.workloads.Generator;
-import idem.workloads.Size;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -250,8 +248,8 @@ public final class ProgramOptions {
         }
     }
 
-    /** Adds a run's results to the input's files. It must come before the check. */
-    public synchronized void addResults(ClusterClient client, List<SavedResult> results) {
+    /** Adds runs' results to the input, under these names. It must come before the check. */
+    public synchronized void addResults(ClusterClient client, Map<String, SavedResult> results) {
         toSubmit = new ResultsInput(client, results, input == null ? MemoryInput.EMPTY : files());
     }
 
@@ -346,8 +344,6 @@ public final class ProgramOptions {
                     ? Setup.attempt(() -> new DownloadedInput(ObjectStore.at(place)))
                     : new FolderInput(input);
         }
-        return Examples.named(program).isPresent() && program.endsWith("catloss")
-                ? new MemoryInput(Generator.inMemory(Size.SMALL, 1))
-                : MemoryInput.EMPTY;
+        return Examples.defaultInput(program);
     }
 }
