@@ -40,7 +40,8 @@ public record ShardLoad(
                 steps,
                 lendableNs,
                 traffic,
-                moveStallNs);
+                moveStallNs,
+                (long) ((double) deniedNs / factor));
     }
 
     public ShardLoad withMoveStall(long stallNs) {

@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 
 class AllotmentsTest {
     private final Allotments allotments = new Allotments();
-    private final List<Integer> nodes = new ArrayList<>(IntStream.range(0, 64).boxed().toList());
+    private final List<Integer> nodes =
+            new ArrayList<>(IntStream.range(0, 64).boxed().toList());
     private long nowMs;
 
     @Test

@@ -56,8 +56,8 @@ class SchedulerTest {
 
     @Test
     void aLightRunStartsBesideALongOneThatTakesEveryCoreAndHalfOfTheHeap() {
-        Plan plan = plan(
-                room(new Load(50, 100)), running(1).with(QueueTicket.ALONE).needing(ENDLESS), queued(2));
+        Plan plan =
+                plan(room(new Load(50, 100)), running(1).with(QueueTicket.ALONE).needing(ENDLESS), queued(2));
 
         assertThat(plan.changes()).map(QueueTicket.Change::to).containsExactly(Claims.SHARED, Claims.SHARED);
     }
@@ -68,7 +68,10 @@ class SchedulerTest {
                 .containsExactly(new QueueReason(Kind.MEMORY, 61));
         assertThat(kinds(UNMEASURED, running(1), queued(2))).containsExactly(Kind.MEASURING);
         assertThat(kinds(IDLE, running(1).since(SETTLE_MS - 1), queued(2))).containsExactly(Kind.MEASURING);
-        assertThat(kinds(new Room(1, 4, Load.NONE, Load.NONE, true), running(1), queued(2).trials(1)))
+        assertThat(kinds(
+                        new Room(1, 4, Load.NONE, Load.NONE, true),
+                        running(1),
+                        queued(2).trials(1)))
                 .containsExactly(Kind.RECOVERY);
     }
 
@@ -195,10 +198,7 @@ class SchedulerTest {
 
         Plan alone = plan(IDLE, queued(1), queued(2).with(STOPPED));
         assertThat(alone.changes()).map(QueueTicket.Change::to).containsExactly(STOPPED.admitted(false));
-        assertThat(reasons(
-                        IDLE,
-                        queued(1).needing(TINY).trials(1),
-                        running(2).with(STOPPED.admitted(false))))
+        assertThat(reasons(IDLE, queued(1).needing(TINY).trials(1), running(2).with(STOPPED.admitted(false))))
                 .containsExactly(new QueueReason(Kind.PROBATION, 2));
     }
 

@@ -17,7 +17,11 @@ class WeightsTest {
 
     @Test
     void eachPriorityGetsSixteenTimesTheNextButNoneGetsNothing() {
-        assertThat(weights(running(1).priority(50), running(2), running(3).priority(-1), running(4).priority(-2)))
+        assertThat(weights(
+                        running(1).priority(50),
+                        running(2),
+                        running(3).priority(-1),
+                        running(4).priority(-2)))
                 .containsExactly(1024, 64, 4, 4);
     }
 

@@ -1,6 +1,5 @@
 package idem.cluster.node.threads;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.protocol.RunShare;
@@ -10,6 +9,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -79,7 +79,9 @@ class FairPoolTest {
             bothQueued.complete(null);
             enough.join();
 
-            assertThat(slices).filteredOn(weight -> weight < RunShare.MOST_WEIGHT).hasSizeBetween(95, 105);
+            assertThat(slices)
+                    .filteredOn(weight -> weight < RunShare.MOST_WEIGHT)
+                    .hasSizeBetween(95, 105);
         }
     }
 
