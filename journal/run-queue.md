@@ -1,5 +1,7 @@
 # A queue for runs whose needs nobody knows
 
+[One scheduler](one-scheduler.md) has since replaced the doubling wait and the rules of blame.
+
 **Problem.** Every accepted run ran at once. 200 small runs on three one-core nodes with 1 GiB heaps put every node into a loop of restarts.
 Of 20 variants of a model that takes 200 MiB on each 512 MiB node, all 20 failed for lack of memory, though each fits alone.
 

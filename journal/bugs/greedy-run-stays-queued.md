@@ -1,6 +1,6 @@
 # A run that fits no heap stays queued beside a large one
 
-**Open. One fix was tried, and was worse than the bug.**
+**Fixed, by giving up one of the two rules below.** [The scheduler](../one-scheduler.md) tries such a run alone. The neighbour is suspended at a checkpoint, so it loses up to 20 s and no work. What follows is why the queue before it could not.
 
 **Found by** those who [built the queue](../run-queue.md).
 
@@ -17,4 +17,4 @@ heap that is over a third full. After the first stop it made the test pass. But 
 **No fix keeps both rules,** by this reasoning. Take two programs that do the same until each has filled the room beside the neighbour. One then stops growing, and the other never does. Every node sees the same of both for as long as
 the neighbour holds its memory, so any policy treats them alike. To fail them breaks the promise that a run which fits does not fail beside others. To take the neighbour off the nodes is the attempt above. So both wait, as any run does that has no room.
 
-**Test.** `QueueTest.soDoesOneBesideARunThatHoldsMuch` is expected to fail.
+**Test.** `QueueTest.soDoesOneBesideARunThatHoldsMuch`.

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class OwnMachinesTest {
     private static final int NODES = 10;
 
-    private final Scene scene = new Scene(Periods.on(NODES, 500), NODES, 1);
+    private final Scene scene = new Scene(Periods.on(NODES, 300), NODES, 1);
     private final World world = scene.world;
 
     @Test
@@ -29,7 +29,12 @@ class OwnMachinesTest {
         assertThat(world.servers).noneMatch(server -> server.node.hosts(1) && server.node.hosts(2));
         List<Long> tags = List.of(run(1).tag(), run(2).tag());
 
-        scene.restart(world.leader());
+        long term = scene.term();
+        Server leader = world.leader();
+        world.kill(leader, true);
+        world.boot(leader);
+        scene.await("an election", 30, () -> scene.term() > term);
+        scene.pass(5);
 
         assertThat(List.of(run(1).tag(), run(2).tag())).isEqualTo(tags);
         assertThat(areApart()).isTrue();
@@ -44,12 +49,13 @@ class OwnMachinesTest {
         List<Server> lost = world.servers.stream()
                 .filter(server -> server.node.hosts(victim))
                 .toList();
-        int saved = run(victim).state().results().size();
+        Set<Integer> before = ownersOf(victim);
         lost.forEach(server -> world.kill(server, true));
 
-        scene.await("its next results", 60, () -> run(victim).state().results().size() > saved + 5);
+        scene.await("its new owners", 10, () -> Collections.disjoint(before, ownersOf(victim)));
+        scene.pass(1);
 
-        assertThat(run(3 - victim).isRunning()).as("the other still runs").isTrue();
+        assertThat(world.others(lost)).allMatch(server -> server.node.hosts(1) && server.node.hosts(2));
         lost.forEach(world::boot);
         finishBoth();
     }

@@ -73,7 +73,7 @@ final class UsageMeter {
         return new RunUsage(
                 cores,
                 coresSummed / (double) Math.max(1, samples),
-                own > 0 ? Math.min(1, denied / own) : 0,
+                Math.min(1, denied / Math.max(1, own)),
                 workNs / 1_000_000,
                 spanNs / 1_000_000,
                 heapBytes > 0 ? (double) stateBytes / heapBytes : 0);

@@ -5,7 +5,7 @@ package idem.engine.run;
  *
  * @param cores how many it would keep busy now, if no other run wanted them
  * @param meanCores the same, on average
- * @param deniedShare the part of {@code cores} that has lately gone to other runs
+ * @param deniedShare the part of {@code cores}, or of one if those are fewer, that has lately gone to other runs
  * @param workMs its time on cores, in all
  * @param spanMs the least time that this work would have taken on those nodes, which is that of the busiest shard or node
  * @param heaps the most state that a commit has shown, as a multiple of one node's heap

@@ -33,11 +33,8 @@ class DamagedLogTest {
     void aRunThatWasQueuedAfterTheDamageGetsItsTurn(byte filling) throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
             int sector = nextSector(cluster);
-            while (!LostGroupTest.isQueueLong(cluster.client.status().runs())) {
-                var _ = RunsTest.submit(cluster, LostGroupTest.SquaresAndThenNoEnd.class);
-            }
             String queued = cluster.client
-                    .numbered(RunsTest.submit(cluster, LostGroupTest.Squares.class))
+                    .numbered(LostGroupTest.submitBehindALongQueue(cluster))
                     .identity();
 
             restartWithDamage(cluster, sector, filling);

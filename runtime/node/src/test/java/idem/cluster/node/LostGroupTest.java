@@ -1,5 +1,9 @@
 package idem.cluster.node;
 
+import idem.verifier.MemoryInput;
+import idem.verifier.ProgramSource;
+import idem.verifier.Verifier;
+import idem.verifier.program.CheckedProgram;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -61,13 +65,15 @@ class LostGroupTest {
         }
     }
 
+    /** It ends only if its input says so. */
     public static final class SquaresAndThenNoEnd implements Program {
         @Override
         public void wire(Wiring wiring) {
+            long first = wiring.input().has("end") ? 0 : 1;
             Publisher results = wiring.publisher("square-*");
             wiring.create("squarer", RunsTest.Task.class, () -> {
                         publishSquares(results);
-                        for (long value = 1; value != 0; ) {
+                        for (long value = first; value != 0; ) {
                             value = value * 3 | 1;
                         }
                     })
@@ -128,10 +134,7 @@ class LostGroupTest {
     @ValueSource(booleans = {false, true})
     void aQueuedRunKeepsItsNumberAndGetsItsTurn(boolean afterAnInterruptedRecovery) throws Exception {
         try (var cluster = new InProcessCluster(root, 3)) {
-            while (!isQueueLong(cluster.client.status().runs())) {
-                var _ = RunsTest.submit(cluster, SquaresAndThenNoEnd.class);
-            }
-            long queued = RunsTest.submit(cluster, Squares.class);
+            long queued = submitBehindALongQueue(cluster);
             loseTheGroup(cluster);
 
             if (afterAnInterruptedRecovery) {
@@ -314,8 +317,18 @@ class LostGroupTest {
         }
     }
 
+    /** Submits a run that would end at once. It is the last of a sweep of endless ones, so it gets no trial. */
+    static long submitBehindALongQueue(InProcessCluster cluster) {
+        CheckedProgram last = Verifier.check(
+                ProgramSource.ofClass(SquaresAndThenNoEnd.class), MemoryInput.ofText(Map.of("end", "")));
+        while (!isQueueLong(cluster.client.status().runs())) {
+            var _ = RunsTest.submit(cluster, SquaresAndThenNoEnd.class);
+        }
+        return cluster.client.submit("last", last, new byte[1], Map.of());
+    }
+
     /** The leader may at any moment admit as many runs as are running, and one more must still be left waiting then. */
-    static boolean isQueueLong(List<RunStatus> runs) {
+    private static boolean isQueueLong(List<RunStatus> runs) {
         long queued = runs.stream().filter(RunStatus::isQueued).count();
         return queued >= 4 + 2 * (runs.size() - queued);
     }
