@@ -121,6 +121,7 @@ class SubmissionLogTest {
                 false,
                 0,
                 LeaderHistory.EMPTY,
-                0);
+                0,
+                List.of());
     }
 }
