@@ -1,9 +1,5 @@
 package idem.cluster.node;
 
-import idem.verifier.MemoryInput;
-import idem.verifier.ProgramSource;
-import idem.verifier.Verifier;
-import idem.verifier.program.CheckedProgram;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -30,6 +26,10 @@ import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
+import idem.verifier.MemoryInput;
+import idem.verifier.ProgramSource;
+import idem.verifier.Verifier;
+import idem.verifier.program.CheckedProgram;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -319,8 +319,8 @@ class LostGroupTest {
 
     /** Submits a run that would end at once. It is the last of a sweep of endless ones, so it gets no trial. */
     static long submitBehindALongQueue(InProcessCluster cluster) {
-        CheckedProgram last = Verifier.check(
-                ProgramSource.ofClass(SquaresAndThenNoEnd.class), MemoryInput.ofText(Map.of("end", "")));
+        CheckedProgram last =
+                Verifier.check(ProgramSource.ofClass(SquaresAndThenNoEnd.class), MemoryInput.ofText(Map.of("end", "")));
         while (!isQueueLong(cluster.client.status().runs())) {
             var _ = RunsTest.submit(cluster, SquaresAndThenNoEnd.class);
         }
