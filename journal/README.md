@@ -74,7 +74,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [what-the-leader-does](what-the-leader-does.md): what the leader's core goes on, and why the coordinators stay there.
 - [handing-over-a-shard](handing-over-a-shard.md): a design for moves that replay nothing.
 - [a-local-gate](a-local-gate.md): why a loss withholds results for so long, and a design that asks only witnesses.
-- [one-scheduler](one-scheduler.md): a design that gives each run its own nodes and weight, and keeps programs out of the voter's heap.
+- [one-scheduler](one-scheduler.md): order, trials, suspension, weights and allotments as built, and a design that keeps programs out of the voter's heap.
 - [stragglers](stragglers.md): how a node that was always slow is told from heavy shards, and why it gets none.
 - [workers-and-zones](workers-and-zones.md): checkpoints that outlive every worker, seats spread over zones, and when a node is forgotten.
 - [partial-commits](partial-commits.md): committing the survivors' checkpoints while machines keep going, and why that is safe.
