@@ -28,7 +28,16 @@ public abstract class Activity {
         CURRENT.set(activity);
     }
 
-    /** Implements {@link idem.api.Idem#serve}. */
+    /** Tells the calling thread's activity, if it has one, that it is being shown something that follows from an object's id. */
+public static void noteId() {
+Activity activity = CURRENT.get();
+if (activity != null) { activity.sawId(); }
+}
+
+/** Hears of a {@link #noteId}. Such an object may do otherwise once another is wired in before it. */
+protected void sawId() {}
+
+/** Implements {@link idem.api.Idem#serve}. */
     public abstract void serve(Sender sender);
 
     /**

@@ -51,11 +51,13 @@ public abstract class NamedFuture<T> implements Future<T> {
 
     @Override
     public final int hashCode() {
+        Activity.noteId();
         return Long.hashCode(caller * 0x9E3779B97F4A7C15L + number);
     }
 
     @Override
     public final String toString() {
+        Activity.noteId();
         return "future " + caller + ":" + number;
     }
 }

@@ -1,5 +1,6 @@
 package idem.cluster.access;
 
+import idem.engine.run.Skipping;
 import idem.cluster.ledger.IdentitySeed;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.Origin;
@@ -229,6 +230,6 @@ public final class Permissions {
                                 state.execution().shards().size())
                         .along(state.line())
                         .withInput(state.input())
-                        .withWiringInput(state.wiringInput()));
+                        .withWiringInput(state.wiringInput()).with(Skipping.of(state.skipping().fingerprints())));
     }
 }

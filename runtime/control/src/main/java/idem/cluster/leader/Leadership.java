@@ -1,5 +1,6 @@
 package idem.cluster.leader;
 
+import idem.cluster.leader.runs.PlanShrinker;
 import idem.cluster.consensus.LocalVoters;
 import idem.cluster.consensus.Quorum;
 import idem.cluster.consensus.Replica;
@@ -174,8 +175,7 @@ public final class Leadership implements BlobCatalogue {
                 confirmations,
                 planCheck,
                 blobs,
-                new FirstWirings(term, clock, buildCalls, replicationCheck));
-        this.deletions = new DeletionHandler(term, indexes, ports);
+                new FirstWirings(term, clock, buildCalls, replicationCheck), new PlanShrinker(term, replicationCheck, blobs, ports)); this.deletions = new DeletionHandler(term, indexes, ports);
         this.access = new AccessHandler(
                 term, indexes, ports::wallClockMs, request -> notes.cover(request, dispatch(request)));
         local.foreignDisks().forEach(recovery::haltUnlessReconciled);

@@ -10,14 +10,14 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Decides whose remembered tasks a run may take, and who shares the doubt when a run disagrees with itself. */
-final class Bases {
+public final class Bases {
     /** Each is a folder that every node reads. The first of a line of edits has most of the tasks, and so always stays. */
     private static final int MOST_SOURCES = 16;
 
     private Bases() {}
 
     /** Answers what a new run has asked for. It takes no sources from the client. */
-    static Reuse grant(Origin origin, Ledger ledger) {
+    public static Reuse grant(Origin origin, Ledger ledger) {
         Reuse asked = origin.booking().reuse();
         Optional<RunRecord> base = ledger.runWithIdentity(asked.base());
         if (asked.base().isEmpty() || base.isEmpty()) {
@@ -28,7 +28,20 @@ final class Bases {
         return objection(origin, run).map(granted::declined).orElse(granted);
     }
 
-    /**
+    /** Finds the latest of a run's sources that has left a record of its objects. */
+public static Optional<RunRecord> latestWhole(Reuse granted, Origin origin, Ledger ledger) {
+return granted.sources().stream()
+.flatMap(source -> ledger.runWithIdentity(source).stream())
+.filter(run -> run.state().skipping().profiles() != null && objection(origin, run).isEmpty())
+.findFirst();
+}
+
+/** Returns a submission's first state, with its whole plan if the base has been deleted or disputed since the leader made a smaller. */
+static RunState firstState(RunState sent, Reuse granted) {
+return sent.skipping().isSmaller() && !granted.isGranted() ? sent.withWholePlan(granted.whyNot()) : sent;
+}
+
+/**
      * A run that has disagreed with itself may have taken a wrong reply from any of its sources, or have given one to others. So those
      * are marked, with all the runs that could take from them. A mark outlives the run that caused it.
      */

@@ -9,7 +9,7 @@ import idem.verifier.stored.Tag;
  *     coordinator of its own.
  * @param shared whether another run has been on the nodes during this attempt
  * @param settleMs how long it may take to show how much memory it needs, or 0 unless its program has met with a full heap
- * @param restarts how many of its attempts a recovery began instead, to have lost results computed again
+ * @param restarts how many of its attempts began instead to have lost results computed again, or to give up a smaller plan
  */
 public record QueueTicket(
         @Tag(1) boolean queued,
@@ -51,7 +51,7 @@ public record QueueTicket(
         return new QueueTicket(true, attempt + 1, false, settleMs, restarts);
     }
 
-    /** Does the same for a run that a recovery takes back to its beginning. */
+    /** Does the same for a run that goes back to its beginning. */
     QueueTicket startedOver() {
         return new QueueTicket(true, attempt + 1, false, settleMs, restarts + 1);
     }

@@ -59,9 +59,7 @@ public record RunRecord(
         return new RunRecord(
                 id,
                 submit.identity(),
-                origin,
-                submit.state(),
-                false,
+                origin, Bases.firstState(submit.state(), origin.booking().reuse()), false,
                 Set.of(),
                 false,
                 ticket,
@@ -209,7 +207,12 @@ public record RunRecord(
     RunRecord after(RunCommand command) {
         RunState next = namingBuildsIfFailed(
                 Recomputation.keepingEndOf(state, coordinatedState().apply(command)));
-        if (!isTwin()) {
+        if (command instanceof RunCommand.RunWhole && !next.plan().equals(state.plan())) {
+// Hosts and coordinators keep their plan, so the whole one is another attempt.
+QueueTicket again = ticket.startedOver();
+return with(next).with(ticket.queued() ? again : again.admitted(ticket.shared()));
+}
+if (!isTwin()) {
             return with(next);
         }
         boolean goesOn = next.phase() == Phase.RUNNING;

@@ -1,5 +1,6 @@
 package idem.cluster.protocol;
 
+import idem.engine.run.SkipReport;
 import idem.cluster.ledger.Origin;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
@@ -45,7 +46,7 @@ public record RunStatus(
         List<Integer> owners,
         int placeInQueue,
         int requeues,
-        String hold) {
+        String hold, SkipReport skipping) {
     public boolean isQueued() {
         return placeInQueue > 0;
     }

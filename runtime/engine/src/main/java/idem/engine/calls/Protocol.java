@@ -55,7 +55,10 @@ public abstract class Protocol implements Dispatcher {
         return requests.get(method).getName();
     }
 
-    public final boolean returnsFuture(int method) {
+    /** {@return how an outcome names a request} */
+public final String reportedName(int method) { return type.getSimpleName() + "." + methodName(method); }
+
+public final boolean returnsFuture(int method) {
         return returnsFuture[method];
     }
 

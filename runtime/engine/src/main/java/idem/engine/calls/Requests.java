@@ -36,7 +36,10 @@ public final class Requests {
         return List.copyOf(bySignature.values());
     }
 
-    public static int numberOf(Class<?> type, Method request) {
+    /** Lists each request's name and descriptor, by its number. */
+public static List<String> signaturesOf(Class<?> type) { return NUMBERED.get(type); }
+
+public static int numberOf(Class<?> type, Method request) {
         return NUMBERED.get(type).indexOf(signature(request));
     }
 

@@ -1,5 +1,6 @@
 package idem.engine.calls;
 
+import idem.api.spi.Activity;
 import idem.api.spi.NamedFuture;
 import idem.verifier.runtime.ObjectReference;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +90,8 @@ public abstract class Stub implements ObjectReference {
 
     @Override
     public final int hashCode() {
-        return Long.hashCode(outlet.receiver());
+        Activity.noteId();
+return Long.hashCode(outlet.receiver());
     }
 
     @Override

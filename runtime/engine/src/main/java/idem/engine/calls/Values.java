@@ -1,5 +1,6 @@
 package idem.engine.calls;
 
+import idem.api.spi.Activity;
 import idem.api.Future;
 import idem.api.RequestFailedException;
 import idem.api.Sender;
@@ -243,9 +244,11 @@ public final class Values {
                 out.putInt(tag);
                 Primitives.write(tag, value, out);
             }
-            case Record record
-            when record instanceof Sender
-                    || names.isProgramClass(record.getClass())
+            case Sender sender -> {
+Activity.noteId();
+writeClass(RECORD, Sender.class, out).writeComponents(sender, this, out, depth);
+}
+case Record record when names.isProgramClass(record.getClass())
                     || TableValues.contains(record.getClass()) ->
                 writeClass(RECORD, record.getClass(), out).writeComponents(record, this, out, depth);
             case Enum<?> constant

@@ -2,6 +2,7 @@ package idem.engine.channels;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.LongPredicate;
 import idem.engine.blocks.Blocks;
 import idem.engine.futures.CellWriter;
 import idem.engine.futures.FutureTable;
@@ -63,6 +64,8 @@ public final class ChannelTable implements Deliveries {
 
     boolean phaseEnded;
 
+LongPredicate isSkipped = _ -> false;
+
     private @Nullable Receivers receivers;
     private @Nullable Senders sendingEnds;
 
@@ -102,7 +105,10 @@ public final class ChannelTable implements Deliveries {
         sendingEnds = senders;
     }
 
-    Senders sendingEnds() {
+    /** Has all that is sent to some objects dropped, as if they had halted. Call it before there is any inbox. */
+public void discardFor(LongPredicate skipped) { isSkipped = skipped; }
+
+Senders sendingEnds() {
         return requireNonNull(sendingEnds);
     }
 

@@ -12,6 +12,7 @@ public final class EntryReader extends WordReader {
     private @Nullable Inbox inbox;
     private int code;
     private int end;
+private boolean hasReadFuture;
 
     EntryReader() {}
 
@@ -29,7 +30,10 @@ public final class EntryReader extends WordReader {
         return end;
     }
 
-    /** Removes the entry from its inbox. */
+    /** Says whether any of the entry's words that have been read named a future. */
+public boolean hasReadFuture() { return hasReadFuture; }
+
+/** Removes the entry from its inbox. */
     public void finish() {
         requireNonNull(inbox).removeEntry(end);
         inbox = null;
@@ -38,7 +42,8 @@ public final class EntryReader extends WordReader {
 
     @Override
     protected Future<?> future(long caller, long number) {
-        return requireNonNull(inbox).readFuture(caller, number);
+        hasReadFuture = true;
+return requireNonNull(inbox).readFuture(caller, number);
     }
 
     void open(Inbox from) {
@@ -46,6 +51,7 @@ public final class EntryReader extends WordReader {
             throw new IllegalStateException("a request is being read already");
         }
         inbox = from;
+hasReadFuture = false;
         words = from.array();
         code = Entry.code(words[from.at]);
         at = Entry.start(words, from.at);

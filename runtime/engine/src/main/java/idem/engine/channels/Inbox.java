@@ -97,7 +97,8 @@ public final class Inbox extends BlockQueue {
         sender = channel.sender();
         receiver = channel.receiver();
         replies = channel.replies();
-    }
+discarding = table.isSkipped.test(receiver);
+}
 
     public long sender() {
         return sender;
@@ -108,7 +109,10 @@ public final class Inbox extends BlockQueue {
         return sender == Channel.SORTED;
     }
 
-    /** Has the object in {@code slot} woken once, when more comes. */
+    /** Says whether its sender has closed, as far as {@link #nextKey} has seen. */
+public boolean isClosed() { return closed; }
+
+/** Has the object in {@code slot} woken once, when more comes. */
     public void whenWritten(int slot) {
         waiter = slot;
     }
@@ -217,7 +221,7 @@ public final class Inbox extends BlockQueue {
     }
 
     /** Takes any marks and close from the front, and returns the lowest key that the sender can still be served at. */
-    long nextKey(Protocol protocol) {
+    public long nextKey(Protocol protocol) {
         while (load()) {
             int[] words = array();
             int code = Entry.code(words[at]);

@@ -2,6 +2,7 @@ package idem.engine.coordinator;
 
 import static java.util.function.Predicate.not;
 
+import idem.engine.run.Skipping;
 import idem.engine.placement.Rebalancer;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Member;
@@ -65,7 +66,8 @@ public final class Coordinator {
     private @Nullable ExecutionState latestExecution;
 
     private TerminationDetector termination = TerminationDetector.UNKNOWN;
-    private boolean checkpointWanted;
+    private volatile Skipping skipping = Skipping.NONE;
+private boolean checkpointWanted;
     private boolean mayFinish = true;
 
     /** It is null until {@link #survey} is first called. */
@@ -87,7 +89,7 @@ public final class Coordinator {
         this.blobs = blobs;
         this.nanoClock = nanoClock;
         long nowNs = nanoClock.getAsLong();
-        proposer = new Proposer(this, propose);
+        proposer = new Proposer(this, command -> propose.apply(skipping.isSmaller() ? Ending.forSmallerPlan(command) : command));
         pool = new NodePool(nanoClock);
         broadcaster = new ViewBroadcaster(network, pool, nanoClock);
         mover = new ShardMover(network, proposer, pool, nanoClock, nowNs);
@@ -163,6 +165,7 @@ public final class Coordinator {
         see(members, absent);
         ExecutionState execution = state.execution();
         latestExecution = execution;
+skipping = state.skipping();
         if (known == null || execution.epoch() > known.epoch().number()) {
             // A new leader guesses that the hosts are up to date, since the whole view is large.
             int previous = known == null
@@ -333,12 +336,7 @@ public final class Coordinator {
         if (outcomes.parts() < execution.shards().size()) {
             outcomes.ask(execution.shards(), network, nanoClock.getAsLong());
         } else if (mayFinish) {
-            Outcome outcome = outcomes.outcome();
-            proposer.attempt(() -> blobs.putDurable(
-                            RecordCodec.of(Outcome.class).encode(outcome))
-                    .handle((blob, failure) -> blob != null
-                            ? RunCommand.finish(outcome, blob)
-                            : new RunCommand.Fail("the outcome could not be stored: " + failure.getMessage()))
+            proposer.attempt(() -> Ending.of(outcomes, skipping, blobs)
                     .thenCompose(command -> proposer.propose(command))
                     .whenComplete((_, failure) -> blobs.doubtHoldersOf(TooFewCopiesException.blobsOf(failure))));
         }

@@ -1,5 +1,6 @@
 package idem.engine.coordinator;
 
+import java.util.SortedMap;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
@@ -37,6 +38,7 @@ final class OutcomeCollector {
     private final Map<Integer, Long> askedNs = new HashMap<>();
 
     private long firstAskedNs;
+private final SortedMap<Integer, byte[]> profiles = new TreeMap<>();
 
     /** Takes the {@code question} that asks a host for the parts of some of its shards. */
     OutcomeCollector(Function<List<Integer>, Direction> question) {
@@ -63,6 +65,7 @@ final class OutcomeCollector {
                 rest.thrown().plus(part.thrown()),
                 rest.traces().plus(part.traces()));
         parts.set(ended.shard());
+if (ended.profiles().length > 0) { profiles.put(ended.shard(), ended.profiles()); }
         idsByShard.put(ended.shard(), ended.ids());
     }
 
@@ -105,7 +108,11 @@ final class OutcomeCollector {
         return parts.cardinality();
     }
 
-    Outcome outcome() {
+    Map<Integer, History> histories() { return histories; }
+
+List<byte[]> profiles() { return List.copyOf(profiles.values()); }
+
+Outcome outcome() {
         return new Outcome(
                 List.copyOf(histories.values()),
                 rest.children(),

@@ -335,7 +335,7 @@ public final class RunHost implements AutoCloseable {
         planFetch.cancel(false);
         dismissAll();
         if (cache != null) {
-            cache.close();
+            cache.flush();
         }
     }
 

@@ -1,5 +1,7 @@
 package idem.engine.plan;
 
+import idem.engine.skipping.Skips;
+import idem.engine.skipping.Taping;
 import idem.api.spi.InputReader;
 import idem.engine.calls.Protocol;
 import idem.engine.calls.Values;
@@ -34,6 +36,8 @@ public final class LoadedProgram implements Naming {
     private final InputReader input;
     private final Map<String, List<BlobRef>> inputChunks;
     private final boolean isAudited;
+private final @Nullable Taping taping;
+private final @Nullable Skips skips;
 
     /** The hash of each wired object's name above its id, sorted. Few runs ever need it. */
     private volatile long @Nullable [] idsByName;
@@ -69,6 +73,8 @@ public final class LoadedProgram implements Naming {
         lastPack = plan.lastPack();
         rules = new GraphRules(plan);
         isAudited = plan.isAudited();
+taping = plan.taping();
+skips = plan.skips();
         inputChunks = plan.input();
         input = openInput.apply(plan.input());
     }
@@ -159,7 +165,16 @@ public final class LoadedProgram implements Naming {
         return isAudited;
     }
 
-    public InputReader input() {
+    public @Nullable Taping taping() { return taping; }
+
+public @Nullable Skips skips() { return skips; }
+
+/** Returns what the keys of the tapes that it writes or reads begin with. */
+public byte[] tapeSalt() { return skips != null ? skips.salt() : taping != null ? taping.salt() : new byte[0]; }
+
+public boolean isSkipped(long id) { return skips != null && skips.isSkipped(id); }
+
+public InputReader input() {
         return input;
     }
 

@@ -1,5 +1,8 @@
 package idem.engine.plan;
 
+import org.jspecify.annotations.Nullable;
+import idem.engine.skipping.Skips;
+import idem.engine.skipping.Taping;
 import idem.engine.ports.BlobRef;
 import idem.engine.wire.Deflation;
 import idem.engine.wire.RecordCodec;
@@ -18,7 +21,9 @@ import java.util.SortedMap;
  * @param lastPack by shard: the last of them
  * @param patterns of the results that each object may publish, by id
  * @param input the chunks of each file that objects may read, by its name
- * @param isAudited whether each wired object is to have a tape
+ * @param isAudited whether each wired object is to have a tape among the results
+ * @param taping null unless the run is to be a base for skipping
+ * @param skips null unless it is a smaller plan
  */
 public record Plan(
         Map<String, byte[]> checked,
@@ -30,7 +35,7 @@ public record Plan(
         int[] lastPack,
         SortedMap<Integer, List<String>> patterns,
         SortedMap<String, List<BlobRef>> input,
-        boolean isAudited) {
+        boolean isAudited, @Nullable Taping taping, @Nullable Skips skips) {
     private static final RecordCodec<Plan> CODEC = RecordCodec.of(Plan.class);
 
     public static Plan decode(byte[] encoded) {
@@ -38,10 +43,19 @@ public record Plan(
     }
 
     Plan audited() {
-        return new Plan(checked, runnable, names, shardOf, childShards, firstPack, lastPack, patterns, input, true);
-    }
+        return new Plan(checked, runnable, names, shardOf, childShards, firstPack, lastPack, patterns, input, true, taping, skips); }
 
-    byte[] encode() {
+/** Returns the plan of a run that leaves a record of its objects. */
+Plan with(Taping nextTaping) { return with(nextTaping, null); }
+
+/** Returns the plan of a run that skips some objects. It leaves no record. */
+public Plan smaller(Skips nextSkips) { return with(null, nextSkips); }
+
+private Plan with(@Nullable Taping nextTaping, @Nullable Skips nextSkips) {
+return new Plan(checked, runnable, names, shardOf, childShards, firstPack, lastPack, patterns, input, isAudited, nextTaping, nextSkips);
+}
+
+public byte[] encode() {
         return Deflation.deflate(CODEC.encode(this));
     }
 }

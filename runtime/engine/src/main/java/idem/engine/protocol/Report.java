@@ -85,8 +85,10 @@ public sealed interface Report {
     /** Chunks of a shard's results that are stored, and that it holds in memory until the control group has them on record. */
     record ChunksStored(int shard, int incarnation, List<BlobRef> chunks) implements Report {}
 
-    /** A shard's part of the outcome, when it is asked for; {@code ids} are those of its histories. */
-    record Ended(int shard, int[] ids, Outcome part) implements Report {}
+    /** A shard's part of the outcome, when it is asked for; {@code ids} are those of its histories. Its {@code profiles} are encoded, or empty. */
+    record Ended(int shard, int[] ids, Outcome part, byte[] profiles) implements Report {
+public Ended(int shard, int[] ids, Outcome part) { this(shard, ids, part, new byte[0]); }
+}
 
     /** The same with only the histories, of a shard that may go on. That of an object in the middle of a request has the hash 0. */
     record Histories(Ended soFar, List<TurnEnd> turns) implements Report {}

@@ -14,7 +14,7 @@ public record CacheSettings(
     /** Recording a small task costs about a twentieth of this. */
     private static final long LEAST_TASK_NS = 30_000;
 
-    private static final int RECHECK_GAP = 256;
+    public static final int RECHECK_GAP = 256;
 
     public static CacheSettings of(String build, boolean remembers, boolean reuses, boolean rechecks, long heapBytes) {
         return new CacheSettings(build, remembers, reuses, rechecks ? RECHECK_GAP : 0, LEAST_TASK_NS, heapBytes / 16);

@@ -3,6 +3,8 @@ package idem.engine.reuse;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import idem.api.Sender;
+import java.util.HexFormat;
 import idem.verifier.heap.FieldNote;
 import idem.verifier.runtime.Identified;
 import java.util.ArrayDeque;
@@ -47,6 +49,7 @@ final class CodeClosure {
     private static final String CONSTRUCTOR = "<init>";
     private static final String RECORD = "java/lang/Record";
     private static final String ENUM = "java/lang/Enum";
+private static final String SENDER = Type.getInternalName(Sender.class);
 
     /** The platform's supertypes that let it call nothing but {@link #CALLED_ON_ANY}. */
     private static final Set<String> CLOSED_TYPES =
@@ -76,7 +79,9 @@ final class CodeClosure {
     private final Set<Member> reached = new HashSet<>();
     private final Queue<Member> unread = new ArrayDeque<>();
 
-    private CodeClosure(ParsedClasses classes) {
+    private boolean readsIds;
+
+private CodeClosure(ParsedClasses classes) {
         this.classes = classes;
     }
 
@@ -86,11 +91,29 @@ final class CodeClosure {
         classes.all().forEach(closure::addInitializer);
         closure.addFunction(closure.require(function));
         inArgument.forEach(name -> closure.addValue(closure.require(name)));
-        while (!closure.unread.isEmpty()) {
-            closure.read(closure.unread.remove().method());
-        }
-        return closure.describe(function);
-    }
+        closure.readAll();
+return closure.describe(function);
+}
+
+/**
+ * Does the same for an object. It may be sent any record or enum constant, and may run whatever its tasks and children do.
+ *
+ * @param inState the program's classes that its first state holds or names, and the interfaces of its own and its references'
+ * @param requests the names and descriptors of its interface's
+ */
+static ObjectCode ofObject(ParsedClasses classes, Set<String> inState, List<String> requests) {
+var closure = new CodeClosure(classes);
+closure.calledVirtually.addAll(requests);
+classes.all().forEach(closure::addInitializer);
+classes.all().stream().filter(type -> type.superName.equals(RECORD) || type.superName.equals(ENUM)).forEach(closure::addValue);
+inState.forEach(name -> closure.addValue(closure.require(name)));
+closure.readAll();
+return new ObjectCode(HexFormat.of().formatHex(closure.describe("").sha256()), closure.readsIds);
+}
+
+private void readAll() {
+while (!unread.isEmpty()) { read(unread.remove().method()); }
+}
 
     private ClassNode require(String binaryName) {
         return requireNonNull(classes.find(binaryName.replace('.', '/')), binaryName);
@@ -269,6 +292,7 @@ final class CodeClosure {
 
     private void call(int opcode, String owner, String name, String descriptor) {
         name(owner);
+readsIds |= owner.equals(SENDER) && (name.equals("id") || name.equals(CONSTRUCTOR));
         if (opcode == Opcodes.INVOKEVIRTUAL || opcode == Opcodes.INVOKEINTERFACE) {
             calledVirtually.add(name + descriptor);
             requireNonNullElse(dormant.remove(name + descriptor), List.<Member>of())

@@ -1,12 +1,14 @@
 package idem.engine.reuse;
 
+import idem.engine.ports.BlobRef;
+import java.util.List;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
 /** A SHA-256 of several parts. Each is preceded by its length, so no two lists of parts give the same bytes. One thread uses it. */
-final class Hashing {
+public final class Hashing {
     static final int BYTES = 32;
 
     private static final int WORDS_AT_ONCE = 512;
@@ -15,7 +17,7 @@ final class Hashing {
             ByteBuffer.allocate(Integer.BYTES * WORDS_AT_ONCE).order(ByteOrder.LITTLE_ENDIAN);
     private final MessageDigest digest;
 
-    Hashing() {
+    public Hashing() {
         try {
             digest = MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
@@ -23,16 +25,16 @@ final class Hashing {
         }
     }
 
-    static long prefixOf(byte[] sha256) {
+    public static long prefixOf(byte[] sha256) {
         return ByteBuffer.wrap(sha256).getLong();
     }
 
-    Hashing add(String text) {
+    public Hashing add(String text) {
         // Unlike UTF-8, this keeps lone surrogates apart.
         return add(text.chars().toArray());
     }
 
-    Hashing add(byte[] bytes) {
+    public Hashing add(byte[] bytes) {
         return add(bytes, 0);
     }
 
@@ -42,7 +44,7 @@ final class Hashing {
         return this;
     }
 
-    Hashing add(int[] words) {
+    public Hashing add(int[] words) {
         addLength(words.length);
         for (int from = 0; from < words.length; from += WORDS_AT_ONCE) {
             int count = Math.min(WORDS_AT_ONCE, words.length - from);
@@ -52,8 +54,15 @@ final class Hashing {
         return this;
     }
 
-    /** Returns the hash, and begins anew. */
-    byte[] finish() {
+    /** Stands for the bytes of a file of the input. */
+public static byte[] ofChunks(List<BlobRef> chunks) {
+var all = new Hashing();
+chunks.forEach(chunk -> all.add(chunk.sha256() + " " + chunk.size()));
+return all.finish();
+}
+
+/** Returns the hash, and begins anew. */
+    public byte[] finish() {
         return digest.digest();
     }
 

@@ -19,7 +19,7 @@ public record SealedReply(byte[] bytes) {
     static final int HEAD_BYTES = Hashing.BYTES + Integer.BYTES;
     static final int MOST_BYTES = HEAD_BYTES + Integer.BYTES * MOST_WORDS;
 
-    static SealedReply of(byte[] key, int[] reply, long costNs, Hashing hashing) {
+    public static SealedReply of(byte[] key, int[] reply, long costNs, Hashing hashing) {
         var sealed = new SealedReply(new byte[HEAD_BYTES + Integer.BYTES * reply.length]);
         sealed.from(Hashing.BYTES)
                 .putInt(Math.clamp(Math.ceilDiv(costNs, 1000), 1, Integer.MAX_VALUE))
@@ -39,7 +39,7 @@ public record SealedReply(byte[] bytes) {
         return words;
     }
 
-    boolean isSealedWith(byte[] key, Hashing hashing) {
+    public boolean isSealedWith(byte[] key, Hashing hashing) {
         return bytes.length > HEAD_BYTES
                 && Arrays.equals(bytes, 0, Hashing.BYTES, sealFor(key, hashing), 0, Hashing.BYTES);
     }

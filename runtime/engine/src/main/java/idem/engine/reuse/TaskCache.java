@@ -1,5 +1,6 @@
 package idem.engine.reuse;
 
+import idem.engine.skipping.TapeBudget;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.ports.CacheDisk;
 import idem.engine.ports.Network;
@@ -24,7 +25,8 @@ public final class TaskCache {
     private final CacheDisk disk;
     private final CacheSettings settings;
     private final Tally tally;
-    private final Recorder recorder;
+    private final TapeBudget tapeBudget;
+private final Recorder recorder;
     private final Seeker seeker;
     private final AtomicLong hits;
     private final Map<Long, AtomicLong> missesByFunction = new ConcurrentHashMap<>();
@@ -45,7 +47,8 @@ public final class TaskCache {
         this.settings = settings;
         this.tally = tally;
         recorder = new Recorder(disk);
-        seeker = new Seeker(liveNodes, this::send, chance);
+        tapeBudget = new TapeBudget(() -> liveNodes.get().size());
+seeker = new Seeker(liveNodes, this::send, chance);
         hits = new AtomicLong(chance);
     }
 
@@ -73,7 +76,14 @@ public final class TaskCache {
         recorder.add(task, reply);
     }
 
-    public boolean reuses() {
+    /** Stores a piece of a tape. */
+public void keep(Query piece, SealedReply words) { recorder.add(piece, words); }
+
+public TapeBudget tapeBudget() { return tapeBudget; }
+
+public String build() { return settings.build(); }
+
+public boolean reuses() {
         return settings.reuses();
     }
 
@@ -106,6 +116,7 @@ public final class TaskCache {
         }
         tally.reused.increment();
         tally.sparedNs.add(hit.costNs());
+tapeBudget.worked(hit.costNs());
         return true;
     }
 
@@ -137,7 +148,7 @@ public final class TaskCache {
         seeker.tick();
     }
 
-    public void close() {
+    public void flush() {
         recorder.flush();
     }
 

@@ -69,10 +69,6 @@ public final class TaskKeys {
     }
 
     private byte[] hashOfFile(String name) {
-        var chunks = new Hashing();
-        for (BlobRef chunk : program.inputChunks().getOrDefault(name, List.of())) {
-            chunks.add(chunk.sha256() + " " + chunk.size());
-        }
-        return chunks.finish();
+        return Hashing.ofChunks(program.inputChunks().getOrDefault(name, List.of()));
     }
 }

@@ -1,5 +1,6 @@
 package idem.engine.run;
 
+import org.jspecify.annotations.Nullable;
 import idem.engine.checkpoint.NewLayers;
 import idem.engine.ports.BlobRef;
 import idem.engine.trace.ResultTrace;
@@ -95,7 +96,17 @@ public sealed interface RunCommand {
     record Keep(@Tag(1) List<BlobRef> chunks) implements RunCommand {}
 
     @Tag(4)
-    record Finish(@Tag(1) BlobRef outcome) implements RunCommand {}
+    record Finish(@Tag(1) BlobRef outcome, @Tag(2) @Nullable BlobRef profiles) implements RunCommand {
+public Finish(BlobRef outcome) { this(outcome, null); }
+}
+
+/** Starts a run again with its whole plan, if it has a smaller one. Its results stay. */
+@Tag(30)
+record RunWhole(@Tag(1) String why) implements RunCommand {
+private static final int MOST_CHARS = 500;
+
+public RunWhole { why = Excerpts.of(why, MOST_CHARS); }
+}
 
     /** The reason may quote the program's own names and messages, and is kept for good, so a long one loses its middle. */
     @Tag(3)

@@ -44,12 +44,14 @@ public record RunState(
         @Tag(10) Map<String, BlobRef> openChunks,
         @Tag(11) List<BlobRef> input,
         @Tag(12) List<BlobRef> wiringInput,
-        @Tag(13) Set<String> outOfOrder) {
+        @Tag(13) Set<String> outOfOrder, @Tag(14) Skipping skipping) {
     /** Ends the error of a run that a replay disagrees with. Stored errors are known by it, so it never changes. */
     public static final String EITHER_IS_WRONG = ", so the program or a machine is not deterministic; what was saved"
             + " is kept, but may be the wrong one of the two, so check it with `idem verify` before you use it";
 
-    /** Says whether a run that has failed with this error may have saved wrong results. */
+    public RunState { skipping = Objects.requireNonNullElse(skipping, Skipping.NONE); }
+
+/** Says whether a run that has failed with this error may have saved wrong results. */
     public static boolean disputesResults(String error) {
         return error.endsWith(EITHER_IS_WRONG);
     }
@@ -68,7 +70,7 @@ public record RunState(
                 Map.of(),
                 List.of(),
                 List.of(),
-                Set.of());
+                Set.of(), Skipping.NONE);
     }
 
     public RunState along(PlacementOrder firstLine) {
@@ -85,7 +87,7 @@ public record RunState(
                 openChunks,
                 input,
                 wiringInput,
-                outOfOrder);
+                outOfOrder, skipping);
     }
 
     public RunState withTrace(RunTrace nextTrace) {
@@ -102,7 +104,7 @@ public record RunState(
                 openChunks,
                 input,
                 wiringInput,
-                outOfOrder);
+                outOfOrder, skipping);
     }
 
     public RunState withInput(List<BlobRef> chunks) {
@@ -119,7 +121,7 @@ public record RunState(
                 openChunks,
                 chunks,
                 wiringInput,
-                outOfOrder);
+                outOfOrder, skipping);
     }
 
     public RunState withWiringInput(List<BlobRef> blobs) {
@@ -136,10 +138,22 @@ public record RunState(
                 openChunks,
                 input,
                 blobs,
-                outOfOrder);
+                outOfOrder, skipping);
     }
 
-    /** Takes the run back to its beginning, with another plan. Its results stay, so what it publishes is compared with them. */
+    public RunState with(Skipping next) { return with(plan, next); }
+
+/** Gives a run that has not begun a plan with the same packs. */
+public RunState with(BlobRef nextPlan, Skipping next) {
+return new RunState(phase, nextPlan, packs, line, execution, results, trace, outcome, error, openChunks, input, wiringInput, outOfOrder, next);
+}
+
+/** Has a run that has not begun skip nothing, for a reason. */
+public RunState withWholePlan(String why) {
+return with(Objects.requireNonNullElse(skipping.wholePlan(), plan), skipping.givenUp(why));
+}
+
+/** Takes the run back to its beginning, with another plan. Its results stay, so what it publishes is compared with them. */
     public RunState rewired(BlobRef nextPlan, List<BlobRef> nextPacks, int shards, PlacementOrder nextLine) {
         return new RunState(
                 phase,
@@ -151,10 +165,7 @@ public record RunState(
                 trace,
                 outcome,
                 error,
-                Map.of(),
-                input,
-                wiringInput,
-                outOfOrder);
+                Map.of(), input, wiringInput, outOfOrder, skipping.rewired());
     }
 
     /** Returns the state in which the run would be submitted with its present plan, with other references to the same bytes. */
@@ -165,7 +176,7 @@ public record RunState(
                         execution.shards().size())
                 .along(line)
                 .withInput(input.stream().map(change).toList())
-                .withWiringInput(wiringInput.stream().map(change).toList());
+                .withWiringInput(wiringInput.stream().map(change).toList()).with(skipping.withBlobs(change));
     }
 
     /** Does as {@link #rewired}, from a state that was {@link #submitted}, and even if the run has finished. It keeps its outcome. */
@@ -191,7 +202,7 @@ public record RunState(
                 openChunks,
                 input,
                 wiringInput,
-                outOfOrder);
+                outOfOrder, skipping);
     }
 
     /** Says whether a result or the outcome has no holder, which is how a recovery marks what it did not find. */
@@ -230,8 +241,7 @@ public record RunState(
                 error,
                 open,
                 input.stream().map(change).toList(),
-                wiringInput.stream().map(change).toList(),
-                outOfOrder);
+                wiringInput.stream().map(change).toList(), outOfOrder, skipping.withBlobs(change));
     }
 
     /** Takes the run off all nodes. A coordinator places it again, from its checkpoints. */
@@ -259,7 +269,7 @@ public record RunState(
                 Map.of(),
                 List.of(),
                 List.of(),
-                Set.of());
+                Set.of(), Skipping.NONE);
     }
 
     /**
@@ -307,6 +317,7 @@ public record RunState(
             blobs.addAll(openChunks.values());
         }
         blobs.addAll(input);
+skipping.blobs().forEach(blobs::add);
         return blobs;
     }
 
@@ -320,7 +331,8 @@ public record RunState(
             case RunCommand.Commit commit -> with(execution.commit(commit), results);
             case RunCommand.Save save -> save(save);
             case RunCommand.Keep keep -> withOpenChunks(keep.chunks(), List.of());
-            case RunCommand.Finish finish -> stop(Phase.FINISHED, finish.outcome(), "");
+            case RunCommand.Finish finish -> with(skipping.withProfiles(finish.profiles())).stop(Phase.FINISHED, finish.outcome(), "");
+case RunCommand.RunWhole whole -> skipping.isSmaller() ? withWholePlan(whole.why()).with(execution.restarted(execution.shards().size()), results).withoutOpenChunks() : this;
             case RunCommand.FinishInTrouble finish -> stop(Phase.FINISHED, finish.outcome(), finish.trouble());
             case RunCommand.Fail fail -> stop(Phase.FAILED, null, fail.why());
             case RunCommand.Cancel _ -> stop(Phase.CANCELLED, null, "");
@@ -349,7 +361,9 @@ public record RunState(
         return with(execution, next).withTrace(trace.with(command.traces())).withOpenChunks(List.of(), nowSaved);
     }
 
-    /** Versions of the state share the map, so this takes logarithmic time for each chunk. */
+    private RunState withoutOpenChunks() { return withOpenChunks(List.of(), List.copyOf(openChunks.values())); }
+
+/** Versions of the state share the map, so this takes logarithmic time for each chunk. */
     private RunState withOpenChunks(List<BlobRef> added, List<BlobRef> removed) {
         PMap<String, BlobRef> open =
                 openChunks instanceof PMap<String, BlobRef> shared ? shared : HashTreePMap.from(openChunks);
@@ -371,7 +385,7 @@ public record RunState(
                 open,
                 input,
                 wiringInput,
-                outOfOrder);
+                outOfOrder, skipping);
     }
 
     private RunState with(ExecutionState nextExecution, List<SavedResult> nextResults) {
@@ -388,7 +402,7 @@ public record RunState(
                 openChunks,
                 input,
                 wiringInput,
-                outOfOrder);
+                outOfOrder, skipping);
     }
 
     private RunState withOutOfOrder(Set<String> names) {
@@ -405,7 +419,7 @@ public record RunState(
                 openChunks,
                 input,
                 wiringInput,
-                names);
+                names, skipping);
     }
 
     private RunState stop(Phase last, @Nullable BlobRef finalOutcome, String why) {
@@ -420,8 +434,6 @@ public record RunState(
                 finalOutcome,
                 why,
                 Map.of(),
-                input,
-                List.of(),
-                Set.of());
+                input, List.of(), Set.of(), skipping.stopped());
     }
 }

@@ -2,6 +2,9 @@ package idem.engine.serving;
 
 import static java.util.Objects.requireNonNull;
 
+import idem.engine.skipping.HubGuard;
+import idem.engine.skipping.Feeder;
+import idem.engine.skipping.Profiler;
 import idem.api.Selective;
 import idem.engine.calls.Fold;
 import idem.engine.calls.Protocol;
@@ -93,7 +96,14 @@ final class ActiveObject extends Traced implements Caller, Runnable {
     @Nullable
     Set<String> published;
 
-    // The rest is not checkpointed. A restored object is woken, and finds it out again.
+    /** At most one of these three is set, and only for a wired object: see {@link TapeRoles}. */
+@Nullable Profiler profiler;
+
+@Nullable Feeder feeder;
+
+@Nullable TapePlayer player;
+
+// The rest is not checkpointed. A restored object is woken, and finds it out again.
 
     Cohort cohort = Cohort.NONE;
 
@@ -189,7 +199,10 @@ final class ActiveObject extends Traced implements Caller, Runnable {
         return spool != null ? 0 : age() + (needsRequest ? 1 : 0);
     }
 
-    /** Notes that the next checkpoint must read it. */
+    /** Returns null unless it is the hub of a smaller plan. */
+@Nullable HubGuard guard() { return feeder == null ? null : feeder.guard(); }
+
+/** Notes that the next checkpoint must read it. */
     void touch() {
         requireNonNull(group).touch();
     }

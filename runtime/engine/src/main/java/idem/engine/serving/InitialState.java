@@ -2,6 +2,8 @@ package idem.engine.serving;
 
 import static java.util.Objects.requireNonNull;
 
+import idem.engine.skipping.Role;
+import idem.engine.skipping.Skips;
 import idem.engine.channels.Channel;
 import idem.engine.futures.Cell;
 import idem.engine.futures.CellWriter;
@@ -19,11 +21,18 @@ public final class InitialState {
     /** Reads into an empty population. {@code wiringsHome} says whether replies to the wiring come to this shard. */
     public static void read(Population population, Services services, boolean wiringsHome, ImageReader in) {
         var externals = new ShardExternals(population, services, CellWriter.forMessage());
+var inert = new InertExternals(population.program());
+Skips skips = population.program().skips();
         for (int left = in.readInt(); left > 0; left--) {
             int id = in.readInt();
             String type = in.readString();
-            ActiveObject object = population.add(
-                    id, Arrays.stream(in.readInts()).asLongStream().toArray());
+long[] senders = Arrays.stream(in.readInts()).asLongStream().toArray();
+if (skips != null && skips.isSkipped(id)) {
+var _ = in.readGraph(inert);
+if (skips.roleOf(id) != Role.ABSENT) { population.giveType(population.add(id, new long[0]), type); }
+continue;
+}
+ActiveObject object = population.add(id, senders);
             population.giveType(object, type);
             services.enter(object);
             ObjectHeap.restore(object, (Object[]) requireNonNull(in.readGraph(externals)));
@@ -38,11 +47,14 @@ public final class InitialState {
         }
         FutureTable futures = population.futures();
         for (int left = in.readInt(); left > 0; left--) {
-            ActiveObject receiver = requireNonNull(population.find(in.readInt()));
+            int id = in.readInt();
             int method = in.readInt();
             long future = in.readLong();
             int[] arguments = in.readInts();
-            List<Cell> mentioned = Arrays.stream(in.readLongs())
+            long[] numbers = in.readLongs();
+if (population.program().isSkipped(id)) { continue; }
+ActiveObject receiver = requireNonNull(population.find(id));
+List<Cell> mentioned = Arrays.stream(numbers)
                     .mapToObj(number -> futures.named(new FutureName(ObjectIds.WIRING, number)))
                     .toList();
             receiver.fromWiring = population.channelTable().inbox(Channel.requests(ObjectIds.WIRING, receiver.id));

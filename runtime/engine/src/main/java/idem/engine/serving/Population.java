@@ -2,6 +2,7 @@ package idem.engine.serving;
 
 import static java.util.Objects.requireNonNull;
 
+import idem.engine.skipping.TapeDeck;
 import idem.engine.calls.PlainReader;
 import idem.engine.calls.Protocol;
 import idem.engine.channels.Channel;
@@ -42,6 +43,7 @@ public final class Population implements ChannelTable.Receivers {
     private final ChannelCollector collector;
     private final FutureTable futures;
     private final Tracer tracer;
+final TapeDeck deck;
     private final Map<Long, ActiveObject> objects = new LinkedHashMap<>();
     private final Slots<ActiveObject> slots = new Slots<>();
     private final List<ObjectGroup> groups = new ArrayList<>();
@@ -73,14 +75,14 @@ public final class Population implements ChannelTable.Receivers {
             SendTable sends,
             ChannelCollector collector,
             FutureTable futures,
-            Tracer tracer,
-            long queueBytes) {
+            Tracer tracer, TapeDeck deck, long queueBytes) {
         this.program = program;
         this.channelTable = channelTable;
         this.sends = sends;
         this.collector = collector;
         this.futures = futures;
         this.tracer = tracer;
+this.deck = deck;
         var parts = new PartImages(futures);
         var scale = new Scale(program.statics(), ObjectHeap::isExternal, object -> parts.partOf(object) != null);
         childMemory = new ChildMemory(scale, queueBytes);
@@ -150,9 +152,9 @@ public final class Population implements ChannelTable.Receivers {
         return turns.size();
     }
 
-    /** Counts the objects that could run, but would only fill memory. They go on by a {@link #tick} at the latest. */
+    /** Counts the objects that could run, but would only fill memory, and go on by a {@link #tick} at the latest; and those whose tapes are on their way. */
     public int deferred() {
-        return runAhead.deferredObjects();
+        return runAhead.deferredObjects() + deck.fetches();
     }
 
     public void tick(long nowNs) {
@@ -205,8 +207,7 @@ public final class Population implements ChannelTable.Receivers {
             long[] byMethod = cohort.served;
             for (int method = 0; method < byMethod.length; method++) {
                 if (byMethod[method] > 0) {
-                    String name = protocol.type().getSimpleName() + "." + protocol.methodName(method);
-                    counts.merge(name, byMethod[method], Long::sum);
+                    counts.merge(protocol.reportedName(method), byMethod[method], Long::sum);
                 }
             }
         });
@@ -244,6 +245,7 @@ public final class Population implements ChannelTable.Receivers {
         object.merge = protocol.merged() && object.inboxes.length > 0
                 ? new Merge(channelTable, object.id, object.inboxes, protocol)
                 : null;
+TapeRoles.assign(object, this);
     }
 
     /** Removes a child that is idle and that nobody can call again. */

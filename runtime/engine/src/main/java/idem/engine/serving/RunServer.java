@@ -2,6 +2,7 @@ package idem.engine.serving;
 
 import static java.util.Objects.requireNonNull;
 
+import idem.engine.skipping.Profiler;
 import idem.api.spi.NamedFuture;
 import idem.engine.calls.FlatLayout;
 import idem.engine.calls.Fold;
@@ -55,9 +56,12 @@ final class RunServer extends OpenRun {
         served = (int) (receiver.served - before);
         receiver.cohort.served[method()] += served;
         lastSender = senderAt(first() + Math.max(served - 1, 0) * step());
-        if (receiver.recording != null || tapes != null) {
-            recordServed(receiver.recording);
-        }
+        Profiler profiler = receiver.profiler;
+if (profiler != null) {
+profiler.served(lastSender, method(), served);
+if (future() != null) { profiler.metFuture(); }
+}
+if (receiver.recording != null || tapes != null || (profiler != null && profiler.isTaping())) { recordServed(receiver.recording); }
         close(served);
         return failure;
     }
@@ -91,6 +95,7 @@ final class RunServer extends OpenRun {
             if (tapes != null) {
                 tapes.request(senderAt(at), method(), false, arguments, 0, arguments.length);
             }
+if (object.profiler != null) { object.profiler.request(senderAt(at), method(), arguments, 0, arguments.length); }
         }
     }
 

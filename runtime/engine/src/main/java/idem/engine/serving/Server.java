@@ -2,6 +2,8 @@ package idem.engine.serving;
 
 import static java.util.Objects.requireNonNull;
 
+import idem.engine.skipping.HubGuard;
+import idem.engine.skipping.Tape;
 import idem.api.RequestFailedException;
 import idem.api.spi.Activity;
 import idem.api.spi.Misuse;
@@ -41,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * also ends where the requests start to carry another future, and all objects finish one phase before they go on.
  */
 public final class Server {
-    private static final long REPLY = -2;
+    
     private static final long BIRTH = -4;
 
     /** What is spent between two looks at the clock. The briefest request costs one, and a step that may be of any length far more. */
@@ -121,8 +123,9 @@ public final class Server {
                 }
                 services.enter(object);
                 sends.beginTurn(object, object.id);
-                turn(object);
-                passOn();
+                long lookedNs = population.tracer().lookedNs();
+turn(object); passOn();
+if (object.profiler != null) { object.profiler.spent(population.tracer().lookedNs() - lookedNs); }
                 if (services.tapes != null) {
                     services.tapes.endTurn(object.id);
                 }
@@ -130,9 +133,11 @@ public final class Server {
                     population.observer.endTurn(object);
                 }
                 population.endTurn(object, wasHeld);
+if (object.feeder != null && object.feeder.feed(object.served)) { population.wake(object); lookAtClock(); }
                 lookIfClassMayChange(object);
             }
             runAhead.worked(population.tracer().lookedNs() - startNs);
+population.deck.worked(population.tracer().lookedNs() - startNs);
         } finally {
             sends.surge().end();
             context.endSlice();
@@ -175,7 +180,8 @@ public final class Server {
         if (population.observer != null) {
             population.observer.beginTurn(object);
         }
-        if (object.protocol == null && object.failure == null) {
+        if (object.player != null) { play(object, object.player); return; }
+if (object.protocol == null && object.failure == null) {
             bear(object);
             var _ = object.sealSpool();
         }
@@ -192,9 +198,8 @@ public final class Server {
                 turns.addInterrupted(object, firstStep > firstStepOfSlice);
                 return;
             }
-            if (object.spool != null) {
-                unspool(object, object.spool);
-            } else {
+            HubGuard guard = object.guard();
+if (object.spool != null) { unspool(object, object.spool); } else if (guard != null && !guard.isReady()) { return; } else {
                 boolean moved = object.suspended == null ? serveNext(object) : carryOn(object, object.suspended);
                 if (!object.sealSpool() && !moved) {
                     return;
@@ -204,7 +209,15 @@ public final class Server {
         }
     }
 
-    /** What an object has sent must arrive even if it has halted since. */
+    private void play(ActiveObject object, TapePlayer player) {
+while (!outOfTime && player.step(services)) {
+countStep();
+if (object.interrupted) { object.interrupted = false; lookAtClock(); }
+}
+if (outOfTime) { population.wake(object); }
+}
+
+/** What an object has sent must arrive even if it has halted since. */
     private void unspool(ActiveObject object, Spool spool) {
         object.heldBy = spool.fullOutbox();
         if (object.heldBy == null && !spool.sendPage()) {
@@ -291,6 +304,7 @@ public final class Server {
     private static boolean isReady(@Nullable Inbox inbox, ActiveObject waiter) {
         if (inbox != null && inbox.isEmpty()) {
             inbox.whenWritten(waiter.slot);
+if (waiter.feeder != null) { waiter.feeder.awaits(inbox.sender()); }
             return false;
         }
         return inbox != null;
@@ -302,7 +316,9 @@ public final class Server {
             serveEntry(object, inbox);
             return;
         }
-        int most = onlyOne ? 1 : object.cohort.requestsPerLook(OpenRun.methodOf(inbox));
+        HubGuard guard = object.guard();
+if (guard != null) { guard.request(inbox.sender(), OpenRun.methodOf(inbox)); }
+int most = onlyOne || guard != null ? 1 : object.cohort.requestsPerLook(OpenRun.methodOf(inbox));
         Throwable failure = runs.serve(object, inbox, most, context);
         if (failure != null || context.suspending()) {
             conclude(object, object.served, runs.method(), runs.lastSender, -1, null, failure);
@@ -322,13 +338,19 @@ public final class Server {
             argumentsEnd -= 2;
             future = Words.getLong(entry.array(), argumentsEnd);
         }
-        object.beginRequest(inbox.sender(), method, entry.array(), entry.cursor(), argumentsEnd);
+        HubGuard guard = object.guard();
+if (guard != null) { guard.request(inbox.sender(), method); }
+object.beginRequest(inbox.sender(), method, entry.array(), entry.cursor(), argumentsEnd);
         if (services.tapes != null) {
             services.tapes.request(inbox.sender(), method, future >= 0, entry.array(), entry.cursor(), argumentsEnd);
         }
         if (object.recording != null) {
             object.recording.request(inbox, entry, future);
         }
+if (object.profiler != null) {
+object.profiler.served(inbox.sender(), method, 1);
+object.profiler.request(inbox.sender(), method, entry.array(), entry.cursor(), argumentsEnd);
+}
         Object result = null;
         Throwable failure = null;
         try {
@@ -336,7 +358,8 @@ public final class Server {
         } catch (Throwable thrown) {
             failure = thrown;
         }
-        entry.finish();
+        if (object.profiler != null && entry.hasReadFuture()) { object.profiler.metFuture(); }
+entry.finish();
         if (future >= 0 || failure != null || context.suspending()) {
             conclude(object, object.served, method, inbox.sender(), future, result, failure);
         }
@@ -368,7 +391,7 @@ public final class Server {
         Object result = null;
         Throwable failure = null;
         // Only a resumed request has no entry open. A round trip would replace the object under its running frames.
-        services.shortcut = roundTrip == null ? shortcut : null;
+        services.shortcut = roundTrip == null && object.guard() == null ? shortcut : null;
         try {
             result = context.resume(request.frames(), population.program().resumePoints());
         } catch (Throwable thrown) {
@@ -481,11 +504,14 @@ public final class Server {
     }
 
     private void send(ActiveObject object, long sender, long future, WordList reply, int wordsInHistory) {
-        object.history = Fold.words(Fold.of(object.history, REPLY), reply.array(), 0, wordsInHistory);
+        object.history = Fold.words(Fold.of(object.history, Tape.REPLY), reply.array(), 0, wordsInHistory);
         if (services.tapes != null) {
             services.tapes.reply(reply.array(), wordsInHistory);
         }
-        sends.outbox(new Channel(object.id, sender, true)).reply(future, reply);
+        if (object.profiler != null) { object.profiler.reply(sender, reply, wordsInHistory); }
+HubGuard guard = object.guard();
+if (guard != null) { guard.reply(reply); }
+sends.outbox(new Channel(object.id, sender, true)).reply(future, reply);
     }
 
     private ThrowSite siteOf(ActiveObject object, long number, int method, long sender) {

@@ -2,6 +2,8 @@ package idem.engine.serving;
 
 import static java.util.Objects.requireNonNull;
 
+import idem.engine.calls.WordReader;
+import idem.engine.skipping.Tape;
 import idem.api.Future;
 import idem.api.Publisher;
 import idem.api.Sender;
@@ -32,8 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What program code can ask of the engine, on behalf of whichever of a shard's objects is running. */
 public final class Services extends Activity {
-    private static final long PUBLICATION = -3;
-    private static final long APPENDING = -5;
+    
 
     private final Population population;
     private final TaskQueue tasks;
@@ -208,7 +209,19 @@ public final class Services extends Activity {
         return running().statics != null;
     }
 
-    /** Suspends the running object until {@code future} has a value. */
+    @Override
+protected void sawId() {
+if (running != null && running.profiler != null) { running.profiler.sawId(); }
+}
+
+/** Publishes or appends what a tape has. */
+void repeat(int event, WordReader nameAndBytes) {
+String name = (String) requireNonNull(population.program().values().read(nameAndBytes));
+byte[] bytes = (byte[]) requireNonNull(population.program().values().read(nameAndBytes));
+if (event == Tape.PUBLICATION) { publish(name, bytes); } else { append(name, bytes); }
+}
+
+/** Suspends the running object until {@code future} has a value. */
     public void await(Cell future) {
         ContinuationContext.current().suspend();
         running().awaitedFuture = future;
@@ -300,7 +313,7 @@ public final class Services extends Activity {
         if (!object.publishes(name)) {
             throw Misuse.alreadyPublished(name);
         }
-        addToHistory(PUBLICATION, name, content);
+        addToHistory(Tape.PUBLICATION, name, content);
         results.add(name, content, ordinal(object, 0));
         pauseSoonIf(results.isCrowded() || population.sends().surge().isLarge());
     }
@@ -311,17 +324,18 @@ public final class Services extends Activity {
         if (object.published != null && object.published.contains(name)) {
             throw Misuse.alreadyPublished(name);
         }
-        addToHistory(APPENDING, name, piece);
+        addToHistory(Tape.APPENDING, name, piece);
         results.append(object.id, name, piece);
         pauseSoonIf(results.isCrowded() || population.sends().surge().isLarge());
     }
 
-    private void addToHistory(long event, String name, byte[] bytes) {
+    private void addToHistory(int event, String name, byte[] bytes) {
         ActiveObject object = running();
         population.sends().surge().add(bytes.length);
         WordList words = encode(name);
         population.program().values().write(bytes, words);
         object.history = Fold.words(Fold.of(object.history, event), words.array(), 0, words.size());
+if (object.profiler != null) { object.profiler.result(event, words); }
     }
 
     private void pauseSoonIf(boolean isCrowded) {

@@ -1,5 +1,7 @@
 package idem.engine.shard;
 
+import java.util.function.LongToIntFunction;
+import idem.engine.skipping.TapeDeck;
 import idem.engine.blocks.Blocks;
 import idem.engine.channels.BatchAssembler;
 import idem.engine.channels.BatchReceiver;
@@ -85,18 +87,17 @@ final class ShardParts {
                 program.values(), world.sharedParts(), id -> program.shardOf(id) == index, subscriptions, this::await);
         assembler = new BatchAssembler(index, links, tracer);
         gauge = new LoadGauge(index, links::takeTraffic, world.nanoClock().getAsLong());
-        channelTable = new ChannelTable(
-                index,
-                program::shardOf,
+        // What a skipped object would be sent is dropped where it is sent, and what it would send is fed where it is served.
+LongToIntFunction shardOf = id -> program.isSkipped(id) ? index : program.shardOf(id);
+channelTable = new ChannelTable(index, shardOf,
                 futures,
                 blocks,
                 assembler,
                 world.tuning().queueBytes(),
                 world.tuning().paging().threads(),
                 world.nanoClock());
-        sends = new SendTable(
-                index,
-                program::shardOf,
+        channelTable.discardFor(program::isSkipped);
+sends = new SendTable(index, shardOf,
                 futures,
                 blocks,
                 channelTable,
@@ -111,9 +112,7 @@ final class ShardParts {
                 channelTable,
                 sends,
                 collector,
-                futures,
-                tracer,
-                world.tuning().queueBytes());
+                futures, tracer, new TapeDeck(world.cache(), program.tapeSalt(), driver::post, this::fail), world.tuning().queueBytes());
         channelTable.tell(population, sends);
         results = new Results(index, incarnation, world, driver, tracer);
         tasks = new TaskQueue(
@@ -123,7 +122,7 @@ final class ShardParts {
                 world.tuning().queueBytes(),
                 world.tuning().sliceNs());
         if (world.cache() != null) {
-            tasks.use(new Recall(tasks, world.cache(), program, driver::post, this::failForWrongReply));
+            tasks.use(new Recall(tasks, world.cache(), program, driver::post, this::fail));
         }
         futures.sightings().beforeHearing(tasks::nameAll);
         services = new Services(population, tasks, results);
@@ -159,7 +158,7 @@ final class ShardParts {
         services.await(future);
     }
 
-    private void failForWrongReply(String why) {
+    private void fail(String why) {
         driver.fail(why, new IllegalStateException(why));
         throw cancellation;
     }

@@ -1,5 +1,6 @@
 package idem.cluster.client;
 
+import idem.engine.run.Skipping;
 import idem.cluster.ledger.Builds;
 import idem.cluster.ledger.IdentitySeed;
 import idem.cluster.ledger.InputHashes;
@@ -119,7 +120,7 @@ final class Submitter {
         try (Uploads uploads = earlyUploads.take()) {
             uploads.input().onProgress(onProgress);
             uploads.input().add(program.input());
-            return submit(identity, booking.checks().audit(), program, cores, jar, inputHashes, uploads, originOf);
+            return submit(identity, booking, program, cores, jar, inputHashes, uploads, originOf);
         }
     }
 
@@ -148,7 +149,7 @@ final class Submitter {
 
     private long submit(
             UUID identity,
-            boolean isAudited,
+            RunOptions booking,
             CheckedProgram program,
             int[] cores,
             byte[] jar,
@@ -170,16 +171,16 @@ final class Submitter {
                     IntStream.of(cores).sum(),
                     uploads::start,
                     () -> wiring.handedOver(awaitInput(uploads)));
-            submission = isAudited ? submission.audited() : submission;
+            submission = booking.reuse().remembers() ? submission.recorded(program) : submission;
+submission = booking.checks().audit() ? submission.audited() : submission;
+Stream.ofNullable(submission.fingerprints()).forEach(uploads::start);
             uploads.start(submission.plan());
             uploads.start(submission.originals());
             byte[] hashes = InputHashes.CODEC.encode(inputHashes.get());
             uploads.start(hashes);
             byte[] files = wiring.list(uploads.input().chunksByFile());
             uploads.start(files);
-            contents = Stream.concat(
-                            Stream.of(jar, hashes, files, submission.plan()), submission.packsAndOriginals().stream())
-                    .toList();
+            contents = Stream.of(Stream.of(jar, hashes, files, submission.plan()), submission.packsAndOriginals().stream(), Stream.ofNullable(submission.fingerprints())).flatMap(blobs -> blobs).toList();
             stored = await(uploads, contents);
             stamp = line.status().stamp();
         } catch (ClusterException e) {
@@ -187,8 +188,8 @@ final class Submitter {
         }
         for (int attempt = 1; ; ) {
             Origin origin = originOf.apply(stored.get(0), stored.get(1));
-            RunState planned = RunState.submitted(stored.get(3), stored.subList(4, stored.size()), submission.shards())
-                    .along(submission.line());
+            int packsEnd = 4 + submission.packsAndOriginals().size();
+RunState planned = RunState.submitted(stored.get(3), stored.subList(4, packsEnd), submission.shards()).along(submission.line()).with(Skipping.of(submission.fingerprints() == null ? null : stored.getLast()));
             RunState state =
                     wiring.nameIn(planned, stored.get(2), uploads.input().chunksByFile());
             var cut = new Request.Cut(cores.length, IntStream.of(cores).sum());

@@ -425,7 +425,7 @@ public final class Coordinators {
                         .flatMap(result -> result.chunks().stream())
                         .toList();
             case RunCommand.Keep keep -> keep.chunks();
-            case RunCommand.Finish finish -> List.of(finish.outcome());
+            case RunCommand.Finish finish -> Stream.concat(Stream.of(finish.outcome()), Stream.ofNullable(finish.profiles())).toList();
             case RunCommand.FinishInTrouble finish -> List.of(finish.outcome());
             default -> List.of();
         };

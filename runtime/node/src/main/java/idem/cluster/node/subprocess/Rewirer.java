@@ -129,7 +129,10 @@ public final class Rewirer {
     private Rewiring cutAndStore(CheckedProgram program, WiringFiles files, byte[] originals, Request.Rewire request) {
         Request.Cut cut = request.cut();
         Submission plain = Submission.of(program, cut.nodes(), cut.cores(), _ -> {}, files::handedOver);
-        Submission submission = request.isAudited() ? plain.audited() : plain;
+        Origin claimed = request.claimed();
+Submission recorded = claimed != null && claimed.booking().reuse().remembers() ? plain.recorded(program) : plain;
+Submission submission = request.isAudited() ? recorded.audited() : recorded;
+byte[] fingerprints = submission.fingerprints();
         List<BlobRef> packs = Stream.concat(submission.packs().stream(), Stream.of(originals))
                 .map(this::store)
                 .toList();
@@ -140,7 +143,7 @@ public final class Rewirer {
                 store(submission.plan()),
                 packs,
                 submission.shards(),
-                submission.line());
+                submission.line(), fingerprints == null ? null : store(fingerprints));
     }
 
     private byte[] fetch(BlobRef blob) {

@@ -1,0 +1,111 @@
+package idem.cluster.leader.runs;
+
+import idem.cluster.leader.Term;
+import idem.cluster.leader.copies.ReplicationCheck;
+import idem.cluster.ledger.Bases;
+import idem.cluster.ledger.BlobTracker;
+import idem.cluster.ledger.Reuse;
+import idem.cluster.ledger.RunRecord;
+import idem.cluster.ledger.StoredBlobs;
+import idem.cluster.protocol.Request;
+import idem.engine.ports.Blobs;
+import idem.engine.reuse.CacheSettings;
+import idem.engine.run.RunState;
+import idem.engine.run.Skipping;
+import idem.engine.skipping.Fingerprinter;
+import idem.engine.skipping.SkipPlanner;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives a submission that has a base a smaller plan, if the {@link SkipPlanner} finds one. Whatever goes wrong leaves it its whole plan, with
+ * the reason. Only the control thread may call it.
+ */
+public final class PlanShrinker {
+    /** The base's records may be on nodes that are down. */
+    private static final Duration PATIENCE = Duration.ofSeconds(15);
+
+    private static final Logger LOG = LoggerFactory.getLogger(PlanShrinker.class);
+
+    private final Term term;
+    private final ReplicationCheck replicationCheck;
+    private final BlobTracker tracker;
+    private final RunPorts ports;
+
+    public PlanShrinker(Term term, ReplicationCheck replicationCheck, BlobTracker tracker, RunPorts ports) {
+        this.term = term;
+        this.replicationCheck = replicationCheck;
+        this.tracker = tracker;
+        this.ports = ports;
+    }
+
+    /** Yields the state that the run is to begin with, on the control thread. */
+    CompletableFuture<RunState> firstStateOf(Request.Submit submit) {
+        RunState whole = submit.state();
+        Reuse reuse = Bases.grant(submit.origin(), term.ledger());
+        if (!reuse.isGranted()) {
+            return CompletableFuture.completedFuture(whole);
+        }
+        Optional<RunRecord> base = Bases.latestWhole(reuse, submit.origin(), term.ledger());
+        Optional<RunPorts.Ports> given = base.flatMap(run -> ports.forRun(run.tag()));
+        if (whole.skipping().fingerprints() == null) {
+            return whole(whole, String.format(Locale.ROOT, "it has over %,d objects", Fingerprinter.MOST_OBJECTS));
+        } else if (base.isEmpty()) {
+            return whole(whole, "the cluster has no record of the objects of run " + reuse.baseNumber());
+        } else if (given.isEmpty() || !ports.build().equals(submit.origin().buildId())) {
+            return whole(whole, "the leader has another build, or has only just started");
+        }
+        int recheckGap = submit.origin().checks().spot() ? CacheSettings.RECHECK_GAP : 0;
+        return replicationCheck
+                .spare(RunHandler.blobsOf(submit), () -> shrink(whole, base.get(), recheckGap, given.get().blobs()))
+                .handleAsync(
+                        (state, failure) -> {
+                            if (state != null) {
+                                return state;
+                            }
+                            LOG.warn("can't compare a submission with run {}", base.get().id(), failure);
+                            return whole.withWholePlan("the record of run " + base.get().id() + " could not be read");
+                        },
+                        term.loop());
+    }
+
+    private static CompletableFuture<RunState> whole(RunState state, String why) {
+        return CompletableFuture.completedFuture(state.withWholePlan(why));
+    }
+
+    private CompletableFuture<RunState> shrink(RunState whole, RunRecord base, int recheckGap, Blobs blobs) {
+        Skipping recorded = base.state().skipping();
+        List<CompletableFuture<byte[]>> fetches = Stream.of(
+                        whole.plan(),
+                        whole.skipping().fingerprints(),
+                        recorded.fingerprints(),
+                        recorded.profiles(),
+                        base.state().outcome())
+                .map(blob -> inTime(blobs.get(tracker.locate(term.ledger(), Objects.requireNonNull(blob)))))
+                .toList();
+        return CompletableFuture.allOf(fetches.toArray(CompletableFuture[]::new))
+                .thenCompose(_ -> term.loop()
+                        .offload(() -> SkipPlanner.decide(
+                                fetches.get(0).join(),
+                                fetches.get(1).join(),
+                                new SkipPlanner.Base(
+                                        base.id(),
+                                        fetches.get(2).join(),
+                                        fetches.get(3).join(),
+                                        StoredBlobs.outcome(fetches.get(4).join())),
+                                recheckGap)))
+                .thenCompose(decision -> decision.appliedTo(whole, content -> inTime(blobs.putDurable(content))));
+    }
+
+    /** The store's own future would go on trying unless it is cancelled. */
+    private <T> CompletableFuture<T> inTime(CompletableFuture<T> operation) {
+        return term.loop().limit(operation.copy(), PATIENCE).whenComplete((_, _) -> operation.cancel(false));
+    }
+}

@@ -1,0 +1,115 @@
+package idem.engine.skipping;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Matches the objects of a new wiring with its base's by their names, and says which have changed. Ids are the new ones, unless said. */
+final class Comparison {
+    final Fingerprints now;
+    final Fingerprints base;
+    final int[] idOfBase;
+    private final List<Profile> profiles;
+    private final int[] idInBase;
+    private final boolean idsHaveShifted;
+
+    Comparison(Fingerprints now, Fingerprints base, List<Profile> profiles) {
+        this.now = now;
+        this.base = base;
+        this.profiles = profiles;
+        idInBase = match(now, base);
+        idOfBase = match(base, now);
+        idsHaveShifted = IntStream.range(0, size()).anyMatch(id -> !isNew(id) && hasShifted(id));
+    }
+
+    int size() {
+        return now.size();
+    }
+
+    boolean idsHaveShifted() {
+        return idsHaveShifted;
+    }
+
+    boolean isNew(int id) {
+        return idInBase[id] == Skips.GONE;
+    }
+
+    /** The object must not be new, here and in the next few. */
+    int idInBase(int id) {
+        return idInBase[id];
+    }
+
+    Profile profileOf(int id) {
+        return profiles.get(idInBase[id]);
+    }
+
+    /** Lists those that it replied to in the base, as far as they are left. */
+    IntStream callersOf(int id) {
+        return Arrays.stream(profileOf(id).callers())
+                .map(caller -> idOfBase[caller])
+                .filter(caller -> caller != Skips.GONE);
+    }
+
+    boolean hasSameSenders(int id) {
+        return Arrays.equals(
+                now.of(id).senders(),
+                Arrays.stream(base.of(idInBase[id]).senders())
+                        .map(sender -> idOfBase[sender])
+                        .toArray());
+    }
+
+    /** Says whether the history of an object that does just what it did in the base has another hash. */
+    boolean hasShiftedHistory(int id) {
+        Profile profile = profileOf(id);
+        return (profile.metFutures() && idsHaveShifted)
+                || (profile.calledItself() && hasShifted(id))
+                || Arrays.stream(now.of(id).senders()).anyMatch(this::hasShifted);
+    }
+
+    /** Says whether the base has a tape of any object, whose requests it can still read. */
+    boolean canBeFed(int id) {
+        return !isNew(id) && profileOf(id).hasTape() && now.kindOf(id).hasInterfaceOf(base.kindOf(idInBase[id]));
+    }
+
+    /** Returns the place of one of an object's senders among those that it had in the base, or a negative number. */
+    int placeInBase(int sender, int id) {
+        return Arrays.binarySearch(base.of(idInBase[id]).senders(), idInBase[sender]);
+    }
+
+    /** Says why an object may do otherwise than in the base, even if it is sent the same. */
+    Optional<String> changeOf(int id) {
+        if (isNew(id)) {
+            return Optional.of("it is new");
+        }
+        Fingerprints.Kind kind = now.kindOf(id);
+        Fingerprints.Kind old = base.kindOf(idInBase[id]);
+        if (!kind.code().equals(old.code()) || !kind.hasInterfaceOf(old)) {
+            return Optional.of("its code differs");
+        } else if (!Arrays.equals(now.of(id).state(), base.of(idInBase[id]).state())) {
+            return Optional.of("its first state differs");
+        } else if (!hasSameSenders(id)) {
+            return Optional.of("its senders differ");
+        } else if (idsHaveShifted && (kind.readsIds() || profileOf(id).sawIds())) {
+            return Optional.of("it looks at ids, and those have shifted");
+        }
+        return kind.files().keySet().stream()
+                .filter(file -> !kind.files().get(file).equals(old.files().get(file)))
+                .findFirst()
+                .map(file -> "its file " + file + " differs");
+    }
+
+    private boolean hasShifted(int id) {
+        return idInBase[id] != id;
+    }
+
+    private static int[] match(Fingerprints some, Fingerprints others) {
+        Map<String, Integer> byName = new HashMap<>();
+        others.objects().forEach(object -> byName.put(object.name(), byName.size()));
+        return some.objects().stream()
+                .mapToInt(object -> byName.getOrDefault(object.name(), Skips.GONE))
+                .toArray();
+    }
+}

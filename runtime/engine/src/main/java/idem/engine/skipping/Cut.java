@@ -1,0 +1,86 @@
+package idem.engine.skipping;
+
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Decides which objects must run after an edit.
+ *
+ * <p>An object is <em>dirty</em> if a changed one can reach it, by requests, replies or the wiring's futures. Any other future travels
+ * along those. A clean object does just what it did in the base, so whom it calls is known from there. It runs only if one that runs
+ * needs it: as a sender that no tape can stand in for, or to fill a future.
+ *
+ * <p>If the dirt would leave a set of objects only by the replies of one, that may be taken for a <em>hub</em>, and guessed to reply as
+ * before. What follows from those replies is clean only if the guess holds. So a tape may stand in for it only at the hub, where a {@link
+ * HubGuard} keeps it from running ahead of the guess.
+ *
+ * @param hub an id, or {@link #NO_HUB}
+ * @param guessed the clean objects that the hub's replies reach
+ */
+record Cut(int hub, BitSet dirty, BitSet guessed, BitSet running) {
+    static final int NO_HUB = -1;
+
+    /** Finds the cuts of one pair of wirings. */
+    static final class Finder {
+        private final Comparison wirings;
+        private final BitSet changed;
+        private final Edges requests;
+        private final Edges replies;
+        private final Edges all;
+        private final Edges answerers;
+
+        Finder(Comparison wirings, BitSet changed) {
+            this.wirings = wirings;
+            this.changed = changed;
+            int size = wirings.size();
+            var fillers = new Edges(size, id -> IntStream.of(wirings.now.of(id).answerers()));
+            requests = new Edges(size, id -> IntStream.of(wirings.now.of(id).senders()))
+                    .and(fillers)
+                    .reversed();
+            replies = new Edges(size, id -> wirings.isNew(id) ? IntStream.empty() : wirings.callersOf(id));
+            all = requests.and(replies);
+            answerers = replies.reversed().and(fillers);
+        }
+
+        Cut withoutGuess(IntPredicate isWanted) {
+            return cut(NO_HUB, all.reachedFrom(changed.stream()), new BitSet(), isWanted);
+        }
+
+        /** A merged object can't be a hub, since a sender's marks would run ahead of the guess. */
+        Optional<Cut> withGuess() {
+            BitSet dirty = requests.reachedFrom(changed.stream());
+            int[] hubs = dirty.stream()
+                    .filter(id -> replies.from(id).anyMatch(caller -> !dirty.get(caller)))
+                    .toArray();
+            if (hubs.length != 1
+                    || !wirings.canBeFed(hubs[0])
+                    || !wirings.hasSameSenders(hubs[0])
+                    || wirings.now.kindOf(hubs[0]).isMerged()) {
+                return Optional.empty();
+            }
+            BitSet guessed = all.reachedFrom(replies.from(hubs[0]).filter(caller -> !dirty.get(caller)));
+            guessed.andNot(dirty);
+            return Optional.of(cut(hubs[0], dirty, guessed, _ -> false));
+        }
+
+        private Cut cut(int hub, BitSet dirty, BitSet guessed, IntPredicate isWanted) {
+            var needs = new Edges(wirings.size(), id -> IntStream.of(wirings.now.of(id).senders())
+                    .filter(sender -> !wirings.canBeFed(id)
+                            || wirings.placeInBase(sender, id) < 0
+                            || (guessed.get(sender) && id != hub)));
+            BitSet running = needs.and(answerers)
+                    .reachedFrom(IntStream.range(0, wirings.size())
+                            .filter(id -> dirty.get(id) || !canBeSkipped(id, guessed.get(id)) || isWanted.test(id)));
+            return new Cut(hub, dirty, guessed, running);
+        }
+
+        /** No result may be published on the strength of a guess. */
+        private boolean canBeSkipped(int id, boolean isGuessed) {
+            Profile profile = wirings.profileOf(id);
+            return (profile.resultWords() == 0 || !isGuessed)
+                    && (wirings.hasShiftedHistory(id) ? profile.hasTape() : profile.resultWords() != Tape.DROPPED);
+        }
+    }
+}

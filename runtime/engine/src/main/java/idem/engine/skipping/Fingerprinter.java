@@ -1,0 +1,206 @@
+package idem.engine.skipping;
+
+import static java.util.Objects.requireNonNull;
+
+import idem.api.InputFile;
+import idem.api.Merged;
+import idem.api.Sender;
+import idem.api.spi.NamedFuture;
+import idem.api.spi.TableValues;
+import idem.engine.calls.Requests;
+import idem.engine.calls.Values;
+import idem.engine.calls.WordList;
+import idem.engine.ports.BlobRef;
+import idem.engine.reuse.Hashing;
+import idem.engine.reuse.ObjectCode;
+import idem.engine.reuse.ProgramCode;
+import idem.engine.snapshot.Externals;
+import idem.engine.snapshot.ImageReader;
+import idem.engine.snapshot.ImageWriter;
+import idem.verifier.program.CheckedProgram;
+import idem.verifier.program.WiredObject;
+import idem.verifier.program.WiredPublisher;
+import idem.verifier.program.WiredReference;
+import idem.verifier.program.WiringFuture;
+import idem.verifier.program.WiringRequest;
+import idem.verifier.runtime.Forwarder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the {@link Fingerprints} of a program that has been wired, and has not run. A state is hashed as an image has it, which leaves
+ * nothing out. Equal states may have different images, and that costs only time.
+ *
+ * <p>Whatever an object is given the means to read must be added here.
+ */
+public final class Fingerprinter {
+    /** The leader holds two runs' fingerprints and one's profiles at once, which is about a kilobyte for each object. */
+    public static final int MOST_OBJECTS = 200_000;
+
+    /** All that decides an object's {@link Fingerprints.Kind}. */
+    private record Contents(Class<?> type, Set<String> classes, SortedSet<String> files) {}
+
+    private record Hashed(Contents contents, byte[] state, int[] answerers) {}
+
+    private final CheckedProgram program;
+    private final Map<String, List<BlobRef>> input;
+    private final Values values;
+    private final ProgramCode code;
+    private final Map<Integer, List<WiringRequest>> requestsByReceiver;
+    private final Map<Long, Integer> answererByFuture = new HashMap<>();
+
+    private Fingerprinter(CheckedProgram program, Map<String, List<BlobRef>> input) {
+        this.program = program;
+        this.input = input;
+        values = new Values(program.loader(), program.classes().keySet());
+        code = new ProgramCode(program.classes());
+        requestsByReceiver = program.requests().stream().collect(Collectors.groupingBy(WiringRequest::receiver));
+        for (WiringRequest request : program.requests()) {
+            if (request.future() != null) {
+                answererByFuture.put(request.future().number(), request.receiver());
+            }
+        }
+    }
+
+    /** Takes the plan's {@code input}. It is empty if there are too many objects. */
+    public static Optional<Fingerprints> of(CheckedProgram program, Map<String, List<BlobRef>> input) {
+        return program.objects().size() > MOST_OBJECTS
+                ? Optional.empty()
+                : Optional.of(new Fingerprinter(program, input).all());
+    }
+
+    private Fingerprints all() {
+        List<Hashed> hashed = IntStream.range(0, program.objects().size())
+                .parallel()
+                .mapToObj(this::hash)
+                .toList();
+        Map<Contents, Integer> kinds = new LinkedHashMap<>();
+        List<Fingerprints.Fingerprint> objects = new ArrayList<>();
+        for (Hashed one : hashed) {
+            WiredObject object = program.objects().get(objects.size());
+            int kind = kinds.computeIfAbsent(one.contents, _ -> kinds.size());
+            objects.add(new Fingerprints.Fingerprint(object.name(), kind, one.state, object.senders(), one.answerers));
+        }
+        return new Fingerprints(kinds.keySet().stream().map(this::kindOf).toList(), objects);
+    }
+
+    private Hashed hash(int id) {
+        WiredObject object = program.objects().get(id);
+        var out = new ImageWriter(program.statics());
+        var found = new Findings();
+        found.note(object.type());
+        out.writeString(object.type().getName());
+        out.writeGraph(new @Nullable Object[] {object.state(), object.statics()}, found);
+        for (WiringRequest request : requestsByReceiver.getOrDefault(id, List.of())) {
+            // A history has the words, in which others count by their ids.
+            var words = new WordList();
+            Requests.encode(request.method(), request.arguments(), values, words);
+            out.writeInt(Requests.numberOf(object.type(), request.method()));
+            out.writeInts(words.array(), 0, words.size());
+            out.writeGraph(request.arguments(), found);
+        }
+        return new Hashed(
+                new Contents(object.type(), found.classes, found.files),
+                new Hashing().add(out.finishAsOneBlob()).finish(),
+                found.answerers.stream().mapToInt(Integer::intValue).toArray());
+    }
+
+    private Fingerprints.Kind kindOf(Contents contents) {
+        List<String> requests = Requests.signaturesOf(contents.type);
+        ObjectCode reached = code.ofObject(contents.classes, requests);
+        SortedMap<String, String> files = new TreeMap<>();
+        contents.files.forEach(file -> files.put(
+                file, HexFormat.of().formatHex(Hashing.ofChunks(input.getOrDefault(file, List.of())))));
+        return new Fingerprints.Kind(
+                requests, Merged.class.isAssignableFrom(contents.type), reached.sha256(), reached.readsIds(), files);
+    }
+
+    /** Writes other objects by their names, and notes what an object's graphs hold. */
+    private final class Findings implements Externals {
+        final Set<String> classes = new HashSet<>();
+        final SortedSet<String> files = new TreeSet<>();
+        final SortedSet<Integer> answerers = new TreeSet<>();
+
+        void note(Class<?> type) {
+            if (type.isArray()) {
+                note(type.getComponentType());
+            } else if (program.classes().containsKey(type.getName())) {
+                classes.add(type.getName());
+            }
+        }
+
+        @Override
+        public boolean isExternal(Class<?> type) {
+            note(type);
+            return Forwarder.class.isAssignableFrom(type)
+                    || type == WiringFuture.class
+                    || type == WiredPublisher.class
+                    || type == Sender.class
+                    || type == Class.class
+                    || type.getName().equals(TableValues.STORED_FILE);
+        }
+
+        @Override
+        public void write(Object object, ImageWriter out) {
+            WiredReference reference = WiredReference.behind(object);
+            if (reference != null) {
+                Class<?> type = object.getClass().getInterfaces()[0];
+                note(type);
+                out.writeString("reference " + type.getName() + " " + reference.name());
+                return;
+            }
+            switch (object) {
+                case NamedFuture<?> future -> {
+                    int answerer = requireNonNull(answererByFuture.get(future.number()));
+                    answerers.add(answerer);
+                    out.writeString("future " + future.number() + " " + placeAmongRequests(future, answerer) + " "
+                            + nameOf(answerer));
+                }
+                case Sender(int id) -> out.writeString("sender " + nameOf(id));
+                case Class<?> type -> {
+                    note(type);
+                    out.writeString("class " + type.getName());
+                }
+                case InputFile file -> {
+                    files.add(file.name());
+                    var words = new WordList();
+                    values.write(file, words);
+                    out.writeString("file");
+                    out.writeInts(words.array(), 0, words.size());
+                }
+                default -> out.writeString("publisher " + ((WiredPublisher) object).patterns());
+            }
+        }
+
+        @Override
+        public Object read(ImageReader in) {
+            throw new UnsupportedOperationException("these images are only hashed");
+        }
+
+        private long placeAmongRequests(NamedFuture<?> future, int answerer) {
+            return requireNonNull(requestsByReceiver.get(answerer)).stream()
+                    .takeWhile(request -> !future.equals(request.future()))
+                    .count();
+        }
+
+        private String nameOf(int id) {
+            return id >= 0 && id < program.objects().size()
+                    ? "named " + program.objects().get(id).name()
+                    : "nobody " + id;
+        }
+    }
+}

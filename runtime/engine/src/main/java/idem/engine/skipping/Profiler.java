@@ -1,0 +1,153 @@
+package idem.engine.skipping;
+
+import idem.engine.calls.Protocol;
+import idem.engine.calls.WordList;
+import idem.engine.channels.Inbox;
+import idem.engine.snapshot.ImageReader;
+import idem.engine.snapshot.ImageWriter;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Gathers one wired object's {@link Profile}, and writes its tapes. It is part of the object's checkpoint. */
+public final class Profiler {
+    private static final long[] NONE = {};
+
+    private final int id;
+    private final Protocol protocol;
+    private final Inbox[] inboxes;
+    private final int[] senders;
+    private final TapeRecorder history;
+    private final TapeRecorder results;
+
+    private long costNs;
+    private long[] served;
+
+    /** These two are by the place among the senders. */
+    private long[] requests;
+
+    private BitSet callers = new BitSet(0);
+    private boolean calledItself;
+    private boolean sawIds;
+    private boolean metFutures;
+
+    /** Takes the object's inboxes in wiring order. */
+    public Profiler(int id, String name, Protocol protocol, Inbox[] inboxes, Taping taping, TapeDeck deck) {
+        this.id = id;
+        this.protocol = protocol;
+        this.inboxes = inboxes;
+        senders = Arrays.stream(inboxes).mapToInt(inbox -> (int) inbox.sender()).toArray();
+        history = new TapeRecorder(deck, name, Tape.HISTORY, taping.shares()[id], taping.pooledBytes());
+        results = new TapeRecorder(deck, name, Tape.RESULTS, taping.shares()[id], taping.pooledBytes());
+        served = new long[protocol.methods()];
+        requests = new long[senders.length];
+    }
+
+    /** Says whether it must be told of each {@link #request}. */
+    public boolean isTaping() {
+        return history.isOn();
+    }
+
+    /** Counts requests that have begun, of which the last is from {@code sender}. Requests to itself come from no one else at once. */
+    public void served(long sender, int method, int count) {
+        served[method] += count;
+        calledItself |= sender == id;
+    }
+
+    public void request(long sender, int method, int[] words, int from, int to) {
+        if (isTaping()) {
+            int place = Arrays.binarySearch(senders, (int) sender);
+            if (place >= 0) {
+                requests[place]++;
+            }
+            history.add((int) sender, method, words, from, to);
+        }
+    }
+
+    public void reply(long caller, WordList reply, int wordsInHistory) {
+        int place = Arrays.binarySearch(senders, (int) caller);
+        if (place >= 0) {
+            callers.set(place);
+        }
+        if (!reply.futures().isEmpty()) {
+            metFuture();
+        }
+        history.add(Tape.REPLY, 0, reply.array(), 0, wordsInHistory);
+    }
+
+    /** Takes {@link Tape#PUBLICATION} or {@link Tape#APPENDING}, and the words of the name and the bytes. */
+    public void result(int event, WordList words) {
+        history.add(event, 0, words.array(), 0, words.size());
+        results.add(event, 0, words.array(), 0, words.size());
+    }
+
+    /** Only those that made a future and filled it could give its value, so a tape that names one is of no use. */
+    public void metFuture() {
+        if (!metFutures) {
+            metFutures = true;
+            history.drop();
+        }
+    }
+
+    public void sawId() {
+        sawIds = true;
+    }
+
+    public void spent(long ns) {
+        costNs += ns;
+    }
+
+    /** Call it once the run has ended. */
+    public Profile finish() {
+        Map<String, Long> byMethod = new TreeMap<>();
+        for (int method = 0; method < served.length; method++) {
+            if (served[method] > 0) {
+                byMethod.merge(protocol.reportedName(method), served[method], Long::sum);
+            }
+        }
+        List<Skips.ChannelEnd> ends = isTaping() && protocol.merged()
+                ? Arrays.stream(inboxes)
+                        .map(inbox ->
+                                new Skips.ChannelEnd((int) inbox.sender(), inbox.nextKey(protocol), inbox.isClosed()))
+                        .toList()
+                : List.of();
+        return new Profile(
+                id,
+                costNs,
+                byMethod,
+                callers.stream().map(place -> senders[place]).toArray(),
+                calledItself,
+                sawIds,
+                metFutures,
+                history.finish(),
+                results.finish(),
+                isTaping() ? requests : NONE,
+                ends);
+    }
+
+    public void write(ImageWriter out) {
+        out.writeLong(costNs);
+        out.writeLongs(served);
+        out.writeLongs(isTaping() ? requests : NONE);
+        out.writeLongs(callers.toLongArray());
+        out.writeBoolean(calledItself);
+        out.writeBoolean(sawIds);
+        out.writeBoolean(metFutures);
+        history.write(out);
+        results.write(out);
+    }
+
+    public void read(ImageReader in) {
+        costNs = in.readLong();
+        served = in.readLongs();
+        requests = in.readLongs();
+        callers = BitSet.valueOf(in.readLongs());
+        calledItself = in.readBoolean();
+        sawIds = in.readBoolean();
+        metFutures = in.readBoolean();
+        history.read(in);
+        results.read(in);
+    }
+}

@@ -1,0 +1,45 @@
+package idem.engine.skipping;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What makes a plan a smaller one.
+ *
+ * @param salt the base's {@link Taping#salt}
+ * @param roles the ordinal of each wired object's {@link Role}, by id
+ * @param idOfBase the id that each of the base's objects has now, or {@link #GONE}
+ * @param cues by id, for each object that reads a tape
+ */
+public record Skips(byte[] salt, byte[] roles, int[] idOfBase, Map<Integer, Cue> cues) {
+    static final int GONE = Integer.MAX_VALUE;
+
+    private static final Role[] ROLES = Role.values();
+
+    /**
+     * How an object uses its tape.
+     *
+     * @param words the length of the tape
+     * @param requests how many of the requests on it are to be fed
+     * @param isHub whether it is guessed to reply as it did in the base
+     * @param ends of a merged object's skipped senders
+     */
+    public record Cue(long words, long requests, boolean isHub, List<ChannelEnd> ends) {}
+
+    /** The last that a merged object heard of a sender. */
+    public record ChannelEnd(int sender, long key, boolean isClosed) {}
+
+    /** Takes any id. */
+    public Role roleOf(long id) {
+        return id >= 0 && id < roles.length ? ROLES[roles[(int) id]] : Role.RUNS;
+    }
+
+    public boolean isSkipped(long id) {
+        return roleOf(id) != Role.RUNS;
+    }
+
+    /** Takes the sender of a request on a tape, which may be the wiring. */
+    public int idNow(int inBase) {
+        return inBase < 0 ? inBase : idOfBase[inBase];
+    }
+}

@@ -1,0 +1,41 @@
+package idem.engine.skipping;
+
+/**
+ * One of an object's two tapes. A tape is words, and its values are as {@code docs/receipt.md} has them.
+ *
+ * <pre>
+ * entry   the sender's id, or what else happened | length:21, method:11 | words
+ * </pre>
+ *
+ * It is stored in <em>pieces</em> whose bounds follow from their numbers, so that every replay stores the same ones. They grow, since a
+ * checkpoint holds what is left over.
+ */
+public enum Tape {
+    /** All that is folded into its history, in order. */
+    HISTORY,
+
+    /** Only what it publishes and appends. */
+    RESULTS;
+
+    /** These are also what a history has for them. The wiring's id is -1. */
+    public static final int REPLY = -2;
+
+    public static final int PUBLICATION = -3;
+    public static final int APPENDING = -5;
+
+    static final int HEAD_WORDS = 2;
+    static final int METHOD_BITS = 11;
+    static final int MOST_ENTRY_WORDS = (1 << (Integer.SIZE - METHOD_BITS)) - 1;
+
+    /** The length of a tape that was given up. */
+    static final long DROPPED = -1;
+
+    private static final int FIRST_PIECE_WORDS = 1 << 10;
+    private static final int PIECES_PER_DOUBLING = 8;
+    private static final int DOUBLINGS = 6;
+
+    /** Only the last piece of a tape is shorter. */
+    static int wordsOfPiece(int piece) {
+        return FIRST_PIECE_WORDS << Math.min(piece / PIECES_PER_DOUBLING, DOUBLINGS);
+    }
+}

@@ -1,0 +1,54 @@
+package idem.engine.skipping;
+
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntSupplier;
+
+/**
+ * Says how long a run's tapes may grow, from the work that it has done so far. Each host takes the others to be like itself. It is
+ * thread-safe.
+ */
+public final class TapeBudget {
+    /** A byte takes about a nanosecond to seal and store. */
+    private static final long LEAST_NS_PER_BYTE = 25;
+
+    /** Beyond so much, the disks are dearer than the time. */
+    private static final long PLENTY_BYTES = 4L << 30;
+
+    private static final long NS_PER_BYTE_BEYOND = 2_000;
+
+    
+
+    private final IntSupplier nodes;
+    
+    private final LongAdder workNs = new LongAdder();
+    private final LongAdder tapedBytes = new LongAdder();
+
+    public TapeBudget(IntSupplier nodes) {
+        
+        this.nodes = nodes;
+        
+    }
+
+    /** Counts time that objects or tasks have taken, or that a remembered task once took. */
+    public void worked(long ns) {
+        workNs.add(ns);
+    }
+
+    /** Estimates what the whole run has cost so far. */
+    long runsWorkNs() {
+        return workNs.sum() * nodes.getAsInt();
+    }
+
+    /** Says whether an object with that {@linkplain Taping#shares share} may store some more, and counts that if so. */
+    boolean grants(long moreBytes, long ownBytes, int share, long pooledBytes) {
+        int hosts = nodes.getAsInt();
+        long ns = workNs.sum() * hosts;
+        long budget = Math.min(ns / LEAST_NS_PER_BYTE, PLENTY_BYTES + ns / NS_PER_BYTE_BEYOND);
+        boolean isGranted = ownBytes <= (double) budget * share / Taping.WHOLE
+                || tapedBytes.sum() * hosts < pooledBytes + Math.min(budget, PLENTY_BYTES) / 2;
+        if (isGranted) {
+            tapedBytes.add(moreBytes);
+        }
+        return isGranted;
+    }
+}

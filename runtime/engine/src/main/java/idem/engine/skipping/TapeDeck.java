@@ -1,0 +1,123 @@
+package idem.engine.skipping;
+
+import idem.engine.reuse.Hashing;
+import idem.engine.reuse.Lookup;
+import idem.engine.reuse.Query;
+import idem.engine.reuse.SealedReply;
+import idem.engine.reuse.TaskCache;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores and fetches the pieces of one shard's tapes. They are filed among the remembered tasks, and sealed as those are, so a piece that is
+ * damaged or another's is never used.
+ */
+public final class TapeDeck {
+    /** Stands for a function in a {@link Query}. */
+    private static final long TAPES = 0;
+
+    private final @Nullable TaskCache cache;
+    private final byte[] build;
+private final byte[] salt;
+    private final Executor shard;
+    private final Consumer<String> failure;
+    private final Hashing hashing = new Hashing();
+    private int fetches;
+
+    /**
+     * Makes a deck.
+     *
+     * @param salt that of the run whose tapes it stores or fetches
+     * @param shard runs an action later, as the shard's thread
+     * @param failure ends the shard, and throws
+     */
+    public TapeDeck(@Nullable TaskCache cache, byte[] salt, Executor shard, Consumer<String> failure) {
+        this.cache = cache;
+        this.salt = salt;
+build = hashing.add(cache == null ? "" : cache.build()).finish();
+        this.shard = shard;
+        this.failure = failure;
+    }
+
+    /** Counts the fetches that are under way. The run can't end before they have. */
+    public int fetches() {
+        return fetches;
+    }
+
+    public void worked(long ns) {
+        if (cache != null) {
+            cache.tapeBudget().worked(ns);
+        }
+    }
+
+    /** Encodes a shard's profiles, and has the last pieces of their tapes written. */
+    public byte[] finish(List<Profile> profiles) {
+        if (cache == null) {
+            return new byte[0];
+        }
+        cache.flush();
+        return new Profiles(cache.tapeBudget().runsWorkNs(), profiles).encode();
+    }
+
+    /** Ends the smaller plan, so that the whole one takes its place. It does not return. */
+    void giveUp(String why) {
+        failure.accept(why);
+    }
+
+    boolean affords(long moreWords, long ownWords, int share, long pooledBytes) {
+        return cache != null && cache.tapeBudget().grants(Integer.BYTES * moreWords, Integer.BYTES * ownWords, share, pooledBytes);
+    }
+
+    void store(String object, Tape tape, int piece, int[] words) {
+        if (cache != null) {
+            byte[] key = keyOf(object, tape, piece);
+            cache.keep(queryOf(object, key), SealedReply.of(key, words, 0, hashing));
+        }
+    }
+
+    /** Hands the first few of some pieces to an action, later and as the shard's thread. It gives up if one is lost. */
+    void fetch(String object, Tape tape, int first, int count, Consumer<List<int[]>> action) {
+        if (cache == null) {
+            giveUp("a node has no cache for the run");
+            return;
+        }
+        List<byte[]> keys = IntStream.range(first, first + count)
+                .mapToObj(piece -> keyOf(object, tape, piece))
+                .toList();
+        fetches++;
+        var _ = cache.find(keys.stream().map(key -> queryOf(object, key)).toList())
+                .thenAccept(lookup -> shard.execute(() -> {
+                    fetches--;
+                    action.accept(open(object, keys, lookup));
+                }));
+    }
+
+    private List<int[]> open(String object, List<byte[]> keys, Lookup lookup) {
+        int[] @Nullable [] found = new int[keys.size()][];
+        for (Lookup.Offer offer : lookup.offers()) {
+            if (found[offer.place()] == null && offer.reply().isSealedWith(keys.get(offer.place()), hashing)) {
+                found[offer.place()] = offer.reply().words();
+            }
+        }
+        List<int[]> pieces = new ArrayList<>();
+        while (pieces.size() < found.length && found[pieces.size()] != null) {
+            pieces.add(found[pieces.size()]);
+        }
+        if (pieces.size() < found.length && !lookup.isUnexamined(pieces.size())) {
+            giveUp("a part of the tape of " + object + " is lost or out of reach");
+        }
+        return pieces;
+    }
+
+    private byte[] keyOf(String object, Tape tape, int piece) {
+        return hashing.add(build).add(salt).add(object).add(tape.name()).add(new int[] {piece}).finish();
+    }
+
+    private static Query queryOf(String object, byte[] key) {
+        return new Query(Hashing.prefixOf(key), TAPES, object.hashCode());
+    }
+}
