@@ -1,5 +1,6 @@
 package idem.testkit.simulation;
 
+import org.jspecify.annotations.Nullable;
 import idem.engine.ports.CacheDisk;
 import idem.engine.reuse.CacheSettings;
 import idem.engine.reuse.Tally;
@@ -16,7 +17,10 @@ import java.util.function.UnaryOperator;
 final class Caches {
     final Tally tally = new Tally();
 
-    private final CacheSettings settings;
+    /** Null unless the runs skip unchanged objects too. */
+@Nullable Records records;
+
+private final CacheSettings settings;
     private final Dice dice;
     private final int run;
 
@@ -35,7 +39,10 @@ final class Caches {
         this.disks = disks;
     }
 
-    /** Returns a copy of the disks for the next run. */
+    /** Has this run and the later ones skip unchanged objects too. With no {@code pooledBytes}, few objects have tapes. */
+Caches skipping(long pooledBytes) { records = new Records(pooledBytes, 0, null); return this; }
+
+/** Returns a copy of the disks for the next run. */
     Caches next() {
         return next(settings.build(), 0);
     }
@@ -43,11 +50,12 @@ final class Caches {
     Caches next(String build, int recheckGap) {
         Map<Integer, Map<String, byte[]>> copy = new TreeMap<>();
         disks.forEach((machine, files) -> copy.put(machine, new TreeMap<>(files)));
-        return new Caches(
-                new CacheSettings(build, true, true, recheckGap, 0, settings.indexBytes()),
+        var next = new Caches(new CacheSettings(build, true, true, recheckGap, 0, settings.indexBytes()),
                 new Dice(dice.anyLong()),
                 run + 1,
                 copy);
+next.records = records == null ? null : records.next(build.equals(settings.build()), recheckGap);
+return next;
     }
 
     /** Changes each file. */

@@ -27,7 +27,10 @@ final class Cluster {
     /** Null unless the run remembers and reuses tasks. */
     final @Nullable Caches caches;
 
-    final Wires wires;
+    /** Null unless it skips unchanged objects too. */
+final @Nullable Records records;
+
+final Wires wires;
 
     /** The packets for hosts that a test wants lost. */
     Predicate<byte[]> lost = _ -> false;
@@ -71,13 +74,14 @@ final class Cluster {
         this.caches = caches;
         this.dice = dice;
         this.conditions = conditions;
-        layout = subject.inShards(conditions.shards());
+        records = caches == null ? null : caches.records;
+layout = records == null ? subject.inShards(conditions.shards()) : records.layoutOf(subject, conditions.shards());
         wires = new Wires(timeline, dice, conditions.latencyNs());
         storage = new Storage(this);
         while (machines.size() < conditions.machines()) {
             addMachine();
         }
-        log = new ControlLog(this, layout.submitTo(storage));
+        log = new ControlLog(this, records == null ? layout.submitTo(storage) : records.submit(layout, storage));
         machines.forEach(this::boot);
         log.watch();
         storage.repair();

@@ -20,19 +20,30 @@ public final class Layout {
     volatile Consumer<LogMessage> log = _ -> {};
 
     private final Submission submission;
-    private final InputReader input;
+    private final byte[] plan;
+private final InputReader input;
     private final String planSha256;
     private final Map<Integer, LoadedProgram> loaded = new ConcurrentHashMap<>();
     private final Map<String, Optional<String>> objections = new ConcurrentHashMap<>();
 
     /** One thread runs all the nodes, and can't wait for a chunk, so they read the {@code input} where the wiring did. */
-    Layout(Submission submission, InputReader input) {
-        this.input = input;
+    Layout(Submission submission, InputReader input) { this(submission, submission.plan(), input); }
+
+private Layout(Submission submission, byte[] plan, InputReader input) {
+this.plan = plan;
+this.input = input;
         this.submission = submission;
         planSha256 = Storage.sha256(submission.plan());
     }
 
-    public Submission submission() {
+    /** Returns the layout of nodes that load a smaller plan instead. */
+Layout running(byte[] smallerPlan) {
+var smaller = new Layout(submission, smallerPlan, input);
+smaller.log = log;
+return smaller;
+}
+
+public Submission submission() {
         return submission;
     }
 
@@ -54,6 +65,6 @@ public final class Layout {
 
     public LoadedProgram loadedOn(int node) {
         return loaded.computeIfAbsent(
-                node % LOADERS, _ -> new LoadedProgram(submission.plan(), message -> log.accept(message), _ -> input));
+                node % LOADERS, _ -> new LoadedProgram(plan, message -> log.accept(message), _ -> input));
     }
 }

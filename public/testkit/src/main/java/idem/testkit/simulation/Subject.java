@@ -1,5 +1,6 @@
 package idem.testkit.simulation;
 
+import java.util.List;
 import idem.engine.plan.Submission;
 import idem.reference.Reference;
 import idem.verifier.outcome.Outcome;
@@ -19,6 +20,7 @@ public final class Subject {
     private final Outcome outcome;
     private final boolean isAudited;
     private final Map<Integer, Layout> layouts = new ConcurrentHashMap<>();
+private final Map<List<Long>, Layout> recordedLayouts = new ConcurrentHashMap<>();
 
     /** Runs the reference. That uses up a checked program, so {@code check} is asked for two. */
     public Subject(Supplier<CheckedProgram> check) {
@@ -48,7 +50,13 @@ public final class Subject {
         });
     }
 
-    boolean isTape(String result) {
+    /** Returns the layout of a run that leaves a record of its objects. */
+Layout recorded(int shards, long pooledBytes) {
+Submission plain = inShards(shards).submission();
+return recordedLayouts.computeIfAbsent(List.of((long) shards, pooledBytes), _ -> new Layout(plain.recorded(program, pooledBytes), program.input()));
+}
+
+boolean isTape(String result) {
         return isAudited && TapeFormat.isTape(result);
     }
 }

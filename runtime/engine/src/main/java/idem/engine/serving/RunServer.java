@@ -30,6 +30,12 @@ final class RunServer extends OpenRun {
 
     long lastSender;
 
+/** The object's count of requests when the run began, and how many since are on its profiler's tape. */
+private long before;
+
+private int taped;
+private final Runnable tapeBegun = this::tapeBegun;
+
     /** Takes any object, to stand in until the first is served. */
     RunServer(ActiveObject nobody, @Nullable TapeWriter tapes) {
         this.tapes = tapes;
@@ -46,7 +52,13 @@ final class RunServer extends OpenRun {
         if (inbox.isSorted() && array().length > MOST_CACHED_WORDS) {
             prefetchRows();
         }
-        long before = receiver.served;
+        before = receiver.served;
+Profiler profiler = receiver.profiler;
+if (profiler != null) {
+taped = 0;
+profiler.beforeResult(tapeBegun);
+if (future() != null) { profiler.metFuture(); }
+}
         Throwable failure = null;
         try {
             requireNonNull(receiver.protocol).dispatchRun(requireNonNull(receiver.state), method(), this);
@@ -56,12 +68,12 @@ final class RunServer extends OpenRun {
         served = (int) (receiver.served - before);
         receiver.cohort.served[method()] += served;
         lastSender = senderAt(first() + Math.max(served - 1, 0) * step());
-        Profiler profiler = receiver.profiler;
-if (profiler != null) {
+        if (profiler != null) {
 profiler.served(lastSender, method(), served);
-if (future() != null) { profiler.metFuture(); }
+tapeBegun();
+profiler.beforeResult(null);
 }
-if (receiver.recording != null || tapes != null || (profiler != null && profiler.isTaping())) { recordServed(receiver.recording); }
+if (receiver.recording != null || tapes != null) { recordServed(receiver.recording); }
         close(served);
         return failure;
     }
@@ -81,7 +93,19 @@ if (receiver.recording != null || tapes != null || (profiler != null && profiler
         return hasRequestAt(at) && !object.interrupted && !context.suspending();
     }
 
-    private void recordServed(@Nullable ObjectRecording recording) {
+    /** Taping each request as it begins would slow the loop for all objects. Those on a tape carry no future. */
+private void tapeBegun() {
+Profiler profiler = requireNonNull(object.profiler);
+if (profiler.isTaping()) {
+int words = FlatLayout.of(requireNonNull(object.protocol), method()).words();
+for (; taped < object.served - before; taped++) {
+int at = first() + taped * step();
+profiler.request(senderAt(at), method(), array(), rowAt(at), rowAt(at) + words);
+}
+}
+}
+
+private void recordServed(@Nullable ObjectRecording recording) {
         FlatLayout layout = FlatLayout.of(requireNonNull(object.protocol), method());
         NamedFuture<?> carried = (NamedFuture<?>) future();
         int futureTag = carried == null ? 0 : Words.briefTag(carried);
@@ -95,7 +119,7 @@ if (receiver.recording != null || tapes != null || (profiler != null && profiler
             if (tapes != null) {
                 tapes.request(senderAt(at), method(), false, arguments, 0, arguments.length);
             }
-if (object.profiler != null) { object.profiler.request(senderAt(at), method(), arguments, 0, arguments.length); }
+
         }
     }
 

@@ -1,5 +1,6 @@
 package idem.engine.skipping;
 
+import org.jspecify.annotations.Nullable;
 import idem.engine.calls.Protocol;
 import idem.engine.calls.WordList;
 import idem.engine.channels.Inbox;
@@ -32,6 +33,7 @@ public final class Profiler {
     private boolean calledItself;
     private boolean sawIds;
     private boolean metFutures;
+private @Nullable Runnable beforeResult;
 
     /** Takes the object's inboxes in wiring order. */
     public Profiler(int id, String name, Protocol protocol, Inbox[] inboxes, Taping taping, TapeDeck deck) {
@@ -77,9 +79,13 @@ public final class Profiler {
         history.add(Tape.REPLY, 0, reply.array(), 0, wordsInHistory);
     }
 
-    /** Takes {@link Tape#PUBLICATION} or {@link Tape#APPENDING}, and the words of the name and the bytes. */
+    /** Takes what tells it of the requests that have begun, while it is not told of each at once. */
+public void beforeResult(@Nullable Runnable catchUp) { beforeResult = catchUp; }
+
+/** Takes {@link Tape#PUBLICATION} or {@link Tape#APPENDING}, and the words of the name and the bytes. */
     public void result(int event, WordList words) {
-        history.add(event, 0, words.array(), 0, words.size());
+        if (beforeResult != null) { beforeResult.run(); }
+history.add(event, 0, words.array(), 0, words.size());
         results.add(event, 0, words.array(), 0, words.size());
     }
 

@@ -3,6 +3,7 @@ package idem.cluster.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import idem.engine.run.SkipReport;
 import idem.api.Program;
 import idem.api.Wiring;
 import idem.cluster.index.ResultIndex;
@@ -210,9 +211,7 @@ class StoringAgainTest {
                             null,
                             "",
                             List.of(),
-                            0,
-                            0,
-                            ""));
+                            0, 0, "", SkipReport.NONE));
                 }
                 assertThat(folder.resolve("uploads").toFile().delete()).isTrue();
                 yield new Reply.StoreAgain(List.of(submit.state().plan()));

@@ -2,6 +2,7 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.engine.run.Skipping;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.Reply;
@@ -156,7 +157,7 @@ class SavedCopiesTest {
                 Map.of(),
                 List.of(),
                 List.of(),
-                Set.of());
+                Set.of(), Skipping.NONE);
         Request submit = new Request.Submit(name, new Origin(name, blob, "", blob, "", "", 0), end);
         InProcessCluster.await(() -> cluster.ask(submit) instanceof Reply.Submitted);
         return cluster.recorded().indexOf(name) + 1;

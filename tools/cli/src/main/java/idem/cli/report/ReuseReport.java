@@ -1,5 +1,7 @@
 package idem.cli.report;
 
+import java.util.stream.Stream;
+import idem.engine.run.SkipReport;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.Reuse;
 import idem.cluster.protocol.RunStatus;
@@ -14,12 +16,12 @@ import java.util.Map;
  *
  * @param counters those of each node that answered, which knows only of the work of its present process
  */
-public record ReuseReport(Reuse reuse, Collection<Map<String, Long>> counters) {
+public record ReuseReport(Reuse reuse, SkipReport skipping, Collection<Map<String, Long>> counters) {
     /** Asks the nodes. */
     public static ReuseReport of(ClusterClient client, RunStatus run) {
         Reuse reuse = run.origin().booking().reuse();
         return new ReuseReport(
-                reuse, reuse.isGranted() ? client.counters(run.id()).values() : List.of());
+                reuse, run.skipping(), reuse.isGranted() ? client.counters(run.id()).values() : List.of());
     }
 
     public static boolean isWanted(Reuse reuse) {
@@ -27,9 +29,25 @@ public record ReuseReport(Reuse reuse, Collection<Map<String, Long>> counters) {
     }
 
     public String text() {
-        if (!reuse.isGranted()) {
-            return "nothing is reused, since " + Table.printable(reuse.whyNot());
-        } else if (!isCounted()) {
+        return reuse.isGranted() ? tasks() + "; " + objects() : "nothing is reused, since " + Table.printable(reuse.whyNot());
+}
+
+/** Lists the first few objects that differ from the base's, a line each. */
+public List<String> changedObjects() {
+int unnamed = skipping.changed() - skipping.changes().size();
+return Stream.concat(
+skipping.changes().stream().map(change -> Table.printable(change.object() + " has changed: " + change.cause())),
+Stream.of(String.format(Locale.ROOT, "and %,d more objects have changed", unnamed)).filter(_ -> unnamed > 0)).toList();
+}
+
+private String objects() {
+return skipping.whyNot().isEmpty()
+? String.format(Locale.ROOT, "objects skipped: %,d of %,d, whose logs are those of run %d", skipping.skipped(), skipping.objects(), skipping.comparedWith())
+: "no object is skipped, since " + Table.printable(skipping.whyNot());
+}
+
+private String tasks() {
+if (!isCounted()) {
             return "it reused run " + reuse.baseNumber() + ", but no node still has the counts";
         }
         return String.format(
@@ -46,6 +64,7 @@ public record ReuseReport(Reuse reuse, Collection<Map<String, Long>> counters) {
 
     public Json json() {
         Json json = new Json().put("base", reuse.base()).put("why_not", reuse.whyNot());
+if (reuse.isGranted()) { json.put("skipping", skippingJson()); }
         return reuse.isGranted() && isCounted()
                 ? json.put(Tally.REUSED, sum(Tally.REUSED))
                         .put(Tally.COMPUTED, sum(Tally.COMPUTED))
@@ -54,7 +73,12 @@ public record ReuseReport(Reuse reuse, Collection<Map<String, Long>> counters) {
                 : json;
     }
 
-    private boolean isCounted() {
+    private Json skippingJson() {
+return new Json().put("compared_with", skipping.comparedWith()).put("objects", skipping.objects()).put("skipped", skipping.skipped()).put("why_not", skipping.whyNot()).put("changed", skipping.changed())
+.put("changes", skipping.changes().stream().map(change -> new Json().put("object", change.object()).put("cause", change.cause())).toList());
+}
+
+private boolean isCounted() {
         return counters.stream().anyMatch(node -> node.containsKey(Tally.REUSED));
     }
 

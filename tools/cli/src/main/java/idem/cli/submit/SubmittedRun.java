@@ -1,5 +1,6 @@
 package idem.cli.submit;
 
+import idem.engine.run.SkipReport;
 import idem.cli.archive.Archiver;
 import idem.cli.command.CommandException;
 import idem.cli.command.Deadline;
@@ -116,7 +117,7 @@ public final class SubmittedRun {
                 .filter(run -> run.identity().equals(identity))
                 .map(run -> run.origin().booking().reuse())
                 .filter(reuse -> !reuse.whyNot().isEmpty())
-                .forEach(reuse -> Errors.warn(err, new ReuseReport(reuse, List.of()).text()));
+                .forEach(reuse -> Errors.warn(err, new ReuseReport(reuse, SkipReport.NONE, List.of()).text()));
     }
 
     long id() {

@@ -3,6 +3,7 @@ package idem.cli.connection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.engine.run.SkipReport;
 import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.Tombstones;
@@ -99,10 +100,7 @@ class SubmissionLogTest {
                 null,
                 "",
                 List.of(),
-                0,
-                0,
-                "");
-        return new ClusterStatus(
+                0, 0, "", SkipReport.NONE); return new ClusterStatus(
                 ClusterGeneration.FIRST,
                 new Leader(1, Address.loopback(1)),
                 List.of(),

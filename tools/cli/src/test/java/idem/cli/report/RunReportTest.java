@@ -2,6 +2,7 @@ package idem.cli.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.engine.run.SkipReport;
 import idem.cluster.client.RunInspection;
 import idem.cluster.ledger.Origin;
 import idem.cluster.protocol.RunStatus;
@@ -30,9 +31,7 @@ class RunReportTest {
             null,
             "",
             List.of(3),
-            0,
-            0,
-            "");
+            0, 0, "", SkipReport.NONE);
 
     @Test
     void aCheckpointsAgeIsUnknownWhileNoNodeWithShardsAnswers() {

@@ -1,0 +1,286 @@
+package idem.testkit.simulation;
+
+import static idem.testkit.simulation.EditedGraphs.CYCLE;
+import static idem.testkit.simulation.EditedGraphs.ONE_WAY;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.argumentSet;
+
+import idem.engine.run.SkipReport;
+import idem.engine.skipping.Taping;
+import idem.examples.catloss.CatLoss;
+import idem.verifier.MemoryInput;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Runs that skip objects. The simulation compares each result as it is saved, and each run's histories and counts, with the reference's,
+ * which computes everything.
+ */
+class SkippingTest {
+    private static final Conditions CALM = Conditions.calm(3, 3, Script.TUNING);
+    private static final int SCHEDULES = Integer.getInteger("idem.skips", 12);
+    private static final Map<EditedModel, Subject> SUBJECTS = new HashMap<>();
+    private static final Map<EditedModel, Caches> BASES = new HashMap<>();
+
+    @TempDir
+    private static Path folder;
+
+    static Stream<Arguments> anEditRunsOnlyWhatItMust() {
+        return Stream.of(
+                argumentSet("none", ONE_WAY, "", 0),
+                argumentSet("lines", ONE_WAY.code("final class Sums", "\n\nfinal class Sums"), "", 0),
+                argumentSet("a first state", ONE_WAY.file("feeds.txt", "a bb c d."), "feed-b: its first state differs", 3),
+                argumentSet("a state that no history shows", knobs("9 0 0 0 0 0"), "pool: its first state differs", 2),
+                argumentSet("a request of the wiring's", knobs("0 9 0 0 0 0"), "wired-sink: its first state differs", 1),
+                argumentSet("a reply", knobs("0 0 9 0 0 0"), "asked: its first state differs", 4),
+                argumentSet("a holder of a future", knobs("0 0 0 9 0 0"), "holder: its first state differs", 4),
+                argumentSet("a reply to the wiring", knobs("0 0 0 0 9 0"), "early: its first state differs", 3),
+                argumentSet("a holder of that", knobs("0 0 0 0 0 9"), "late: its first state differs", 3),
+                argumentSet("a file", ONE_WAY.file("rates.txt", "7"), "hander: its file rates.txt differs", 3),
+                argumentSet("a file in a request", ONE_WAY.file("told.txt", "7"), "told: its file told.txt differs", 2),
+                argumentSet("a method", ONE_WAY.code("31 * sum", "32 * sum"), "pool: its code differs", 2),
+                argumentSet("a value's method", ONE_WAY.code("side * side", "side + side"), "pool: its code differs", 2),
+                argumentSet("a default method", ONE_WAY.code("amount + 2", "amount + 4"), "pool: its code differs", 2),
+                argumentSet("a task", ONE_WAY.code("41L", "42L"), "feed-a: its code differs", 6),
+                argumentSet("the report", ONE_WAY.code("Total: ", "Sum: "), "report: its code differs", 11),
+                argumentSet(
+                        "the numbers of requests",
+                        ONE_WAY.code("void flat(int period, long amount); }", "void flat(int period, long amount); void a(int key); }")
+                                .code("final Main.Sink report;", "final Main.Sink report; public void a(int key) {}"),
+                        "pool: its code differs",
+                        6),
+                argumentSet("the order of senders", ONE_WAY.file("feeds.txt", "b a c d."), "pool: its senders differ", 15),
+                argumentSet("an inserted object", ONE_WAY.file("feeds.txt", "a e b c d."), "feed-e: it is new", 16),
+                argumentSet("a removed object", ONE_WAY.file("feeds.txt", "a c d."), "pool: its senders differ", 15));
+    }
+
+    @ParameterizedTest
+    @MethodSource
+    void anEditRunsOnlyWhatItMust(EditedModel edited, String change, int running) {
+        SkipReport report = after(ONE_WAY, edited);
+
+        assertThat(report.whyNot()).isEmpty();
+        assertThat(report.objects() - report.skipped()).isEqualTo(running);
+        assertThat(change.isEmpty() ? List.of("") : causesIn(report)).contains(change);
+    }
+
+    @Test
+    void anObjectThatLooksAtIdsHasChangedOnceThoseShift() {
+        assertThat(causesIn(after(ONE_WAY, ONE_WAY.file("feeds.txt", "a e b c d."))))
+                .filteredOn(cause -> cause.endsWith("have shifted"))
+                .extracting(cause -> cause.substring(0, cause.indexOf(':')))
+                .containsExactly("hasher", "namer", "printer", "tasker");
+    }
+
+    @Test
+    void anInitializerChangesEveryObject() {
+        assertThat(after(ONE_WAY, ONE_WAY.code("{23}", "{24}")).whyNot()).startsWith("every object has changed");
+    }
+
+    @Test
+    void aSkippedSenderThatNeverClosedStillHoldsUpLaterKeys() {
+        EditedModel longer = ONE_WAY.file("feeds.txt", "a b+ c d.");
+
+        assertThat(subject(longer).outcome().waits()).isNotEmpty();
+        assertThat(after(ONE_WAY, longer).whyNot()).contains("did not all get to their end");
+    }
+
+    @Test
+    void aSkippedSenderThatClosedHoldsUpNothing() {
+        assertThat(after(ONE_WAY.file("feeds.txt", "a b c d"), ONE_WAY.file("feeds.txt", "a b+ c d"))
+                        .skipped())
+                .isPositive();
+    }
+
+    @Test
+    void requestsThatAreNoLongerServedAreReported() {
+        EditedModel deaf = ONE_WAY.code(
+                "final class Report implements Main.Sink {",
+                "final class Report implements Main.Sink, Selective { public Sender nextSender() { return null; }");
+
+        assertThat(after(ONE_WAY, deaf).whyNot()).contains("did not all get to their end");
+    }
+
+    static Stream<Arguments> someRunsAreNoBase() {
+        return Stream.of(
+                argumentSet("trouble", ONE_WAY.file("feeds.txt", "a b+ c d."), ""),
+                argumentSet(
+                        "children",
+                        ONE_WAY.code("sink.take(file.read(0, 1)[0]);", "Idem.spawn(Main.Asked.class, Constant::new, 1L).value();"),
+                        "objects had children"),
+                argumentSet(
+                        "a task that throws",
+                        ONE_WAY.code("Idem.task(Math::abs, 1L)", "Idem.task(Math::absExact, Long.MIN_VALUE)"),
+                        "requests or tasks threw"));
+    }
+
+    @ParameterizedTest
+    @MethodSource
+    void someRunsAreNoBase(EditedModel base, String why) {
+        SkipReport report = after(base, base);
+
+        assertThat(report.skipped()).isZero();
+        assertThat(report.whyNot()).endsWith(why);
+    }
+
+    @Test
+    void aHubThatRepliesAsBeforeIsFedFromItsTape() {
+        assertThat(after(CYCLE, CYCLE.code("Reports: ", "All: ")).skipped()).isEqualTo(4);
+        assertThat(after(CYCLE, cycle("3 7 quiet plain none")).skipped()).isEqualTo(2);
+    }
+
+    static Stream<Arguments> aWrongGuessSavesNothingWrong() {
+        return Stream.of(
+                argumentSet("the first replies", CYCLE, cycle("4 5 quiet plain none"), "gave another reply"),
+                argumentSet("only the last reply", CYCLE, cycle("3 5 quiet last none"), "gave another reply"),
+                argumentSet("a deadlock", CYCLE, cycle("3 5 quiet early none"), "in another order"),
+                argumentSet("fewer replies", CYCLE, cycle("3 5 quiet quits none"), "did not all get to their end"),
+                argumentSet(
+                        "a publisher that follows from the guess",
+                        cycle("3 5 echo plain none"),
+                        cycle("3 5 echo last none"),
+                        "gave another reply"),
+                argumentSet(
+                        "a reply that names an edited file",
+                        cycle("3 5 quiet plain file"),
+                        cycle("3 5 quiet plain file").file("rates.txt", "7"),
+                        "replies with a file"));
+    }
+
+    @ParameterizedTest
+    @MethodSource
+    void aWrongGuessSavesNothingWrong(EditedModel base, EditedModel edited, String why) {
+        assertThat(after(base, edited).whyNot()).contains(why);
+    }
+
+    @Test
+    void noChangedByteOfATapeGivesAWrongAnswer() {
+        for (int stride : new int[] {1, 53, 997, 4001}) {
+            Caches rotten = leftBy(ONE_WAY).next().change(file -> {
+                for (int at = file.length - 1; at >= 0; at -= stride) {
+                    file[at] ^= 1;
+                }
+                return file;
+            });
+            assertThat(run(subject(knobs("9 0 0 0 0 0")), rotten).whyNot()).contains("is lost");
+        }
+    }
+
+    @Test
+    void aRunThatSkippedPassesItsBaseOnAndOneThatGaveUpIsABaseItself() {
+        Caches second = leftBy(CYCLE).next();
+        run(subject(cycle("3 7 quiet plain none")), second);
+        Caches third = second.next();
+        assertThat(run(subject(CYCLE), third).changed()).isZero();
+
+        Caches fourth = third.next();
+        Subject other = subject(cycle("4 5 quiet plain none"));
+        assertThat(run(other, fourth).skipped()).isZero();
+        assertThat(run(other, fourth.next()).skipped()).isEqualTo(5);
+    }
+
+    @Test
+    void oneTreatyOfTheMainJobRunsOnlyItsBookAndWhatThatNeeds() throws IOException {
+        var caches = new Caches(1).skipping(Taping.POOLED_BYTES);
+        run(catLoss("", ""), caches);
+
+        assertThat(run(catLoss("1,100,900", "1,50,900"), caches.next()).skipped()).isGreaterThan(8);
+    }
+
+    @Test
+    void editsUnderFaultsAndWithFewOrDamagedTapesGiveTheBytesOfARunFromScratch() throws IOException {
+        List<List<Subject>> lines = List.of(
+                Stream.of("a b c d.", "a bb c d.", "a e b c d.", "c d.", "a b+ c d.")
+                        .map(feeds -> subject(ONE_WAY.file("feeds.txt", feeds)))
+                        .toList(),
+                Stream.of("3 5 echo plain none", "3 7 echo plain none", "3 5 echo last none", "3 5 echo early none")
+                        .map(knobs -> subject(cycle(knobs)))
+                        .toList(),
+                List.of(catLoss("", ""), catLoss("1,100,900", "1,50,900"), catLoss("0.27,1000", "0.27,900")));
+        for (List<Subject> line : lines) {
+            long skipped = 0;
+            for (long seed = 0; seed < SCHEDULES; seed++) {
+                skipped += skipUnderFaults(line, seed);
+            }
+            assertThat(skipped).isPositive();
+        }
+    }
+
+    private static long skipUnderFaults(List<Subject> edits, long seed) {
+        var dice = new Dice(seed);
+        var caches = new Caches(seed).skipping(dice.oneIn(3) ? 0 : Taping.POOLED_BYTES);
+        long skipped = 0;
+        for (int run = 0; run < 3; run++) {
+            Verdict verdict = Simulation.run(dice.pick(edits), Conditions.draw(dice), dice.anyLong(), caches);
+            assertThat(verdict.violations()).as("run %d of seed %d", run, seed).isEmpty();
+            skipped += verdict.coverage().of("objects skipped");
+            caches = caches.next("a build", dice.oneIn(2) ? 0 : 5);
+            caches = dice.oneIn(4) ? caches.spoilSome() : caches;
+        }
+        return skipped;
+    }
+
+    private static SkipReport after(EditedModel base, EditedModel edited) {
+        return run(subject(edited), leftBy(base).next());
+    }
+
+    private static Caches leftBy(EditedModel base) {
+        return BASES.computeIfAbsent(base, _ -> {
+            var caches = new Caches(1).skipping(Taping.POOLED_BYTES);
+            run(subject(base), caches);
+            return caches;
+        });
+    }
+
+    private static SkipReport run(Subject subject, Caches caches) {
+        assertThat(Simulation.run(subject, CALM, 1, caches).violations()).isEmpty();
+        return requireNonNull(caches.records).report();
+    }
+
+    private static List<String> causesIn(SkipReport report) {
+        return report.changes().stream()
+                .map(change -> change.object() + ": " + change.cause())
+                .toList();
+    }
+
+    private static EditedModel knobs(String knobs) {
+        return ONE_WAY.file("knobs.txt", knobs);
+    }
+
+    private static EditedModel cycle(String knobs) {
+        return CYCLE.file("knobs.txt", knobs);
+    }
+
+    private static Subject subject(EditedModel model) {
+        return SUBJECTS.computeIfAbsent(model, _ -> {
+            try {
+                return model.subject(Files.createTempDirectory(folder, "model"));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    /** Replaces a text in its input. */
+    private static Subject catLoss(String from, String to) throws IOException {
+        Map<String, byte[]> files = new HashMap<>();
+        for (String name : List.of("books.csv", "events.csv", "policies.csv", "settings.csv")) {
+            String text = Files.readString(Path.of("src/test/inputs/lagging-catloss", name));
+            files.put(name, text.replace(from, to).getBytes(UTF_8));
+        }
+        return new Workload(CatLoss.class, new MemoryInput(files), "").subject();
+    }
+}
