@@ -42,7 +42,7 @@ private @Nullable Runnable beforeResult;
         this.inboxes = inboxes;
         senders = Arrays.stream(inboxes).mapToInt(inbox -> (int) inbox.sender()).toArray();
         history = new TapeRecorder(deck, name, Tape.HISTORY, taping.shares()[id], taping.pooledBytes());
-        results = new TapeRecorder(deck, name, Tape.RESULTS, taping.shares()[id], taping.pooledBytes());
+        results = new TapeRecorder(deck, name, Tape.RESULTS, taping.shareOfResults(id), taping.pooledBytes());
         served = new long[protocol.methods()];
         requests = new long[senders.length];
     }

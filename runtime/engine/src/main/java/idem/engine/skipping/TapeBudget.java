@@ -9,16 +9,19 @@ import java.util.function.IntSupplier;
  */
 public final class TapeBudget {
     /** A byte takes about a nanosecond to seal and store. */
-    private static final long LEAST_NS_PER_BYTE = 25;
+    private static final long LEAST_NS_PER_BYTE = 16;
 
     /** Beyond so much, the disks are dearer than the time. */
-    private static final long PLENTY_BYTES = 4L << 30;
+    private static final long PLENTY_BYTES = 6L << 30;
 
     private static final long NS_PER_BYTE_BEYOND = 2_000;
 
     
 
-    private final IntSupplier nodes;
+    /** What others leave unused lets an object exceed its share, by two to this power while nothing is used. */
+private static final int SLACK_DOUBLINGS = 12;
+
+private final IntSupplier nodes;
     
     private final LongAdder workNs = new LongAdder();
     private final LongAdder tapedBytes = new LongAdder();
@@ -44,8 +47,9 @@ public final class TapeBudget {
         int hosts = nodes.getAsInt();
         long ns = workNs.sum() * hosts;
         long budget = Math.min(ns / LEAST_NS_PER_BYTE, PLENTY_BYTES + ns / NS_PER_BYTE_BEYOND);
-        boolean isGranted = ownBytes <= (double) budget * share / Taping.WHOLE
-                || tapedBytes.sum() * hosts < pooledBytes + Math.min(budget, PLENTY_BYTES) / 2;
+        long allBytes = tapedBytes.sum() * hosts;
+double unused = Math.max(0, 1 - (double) allBytes / (budget + pooledBytes + 1));
+boolean isGranted = allBytes < pooledBytes || ownBytes <= Math.pow(2, SLACK_DOUBLINGS * unused) * (budget + pooledBytes) * share / Taping.WHOLE;
         if (isGranted) {
             tapedBytes.add(moreBytes);
         }

@@ -139,7 +139,7 @@ public final class TapeReader {
 
     private void take(List<int[]> pieces) {
         isFetching = false;
-        int more = pieces.stream().mapToInt(piece -> piece.length).sum();
+        int more = pieces.stream().mapToInt(ZeroPacking::countOf).sum();
         if (end + more > words.length) {
             int[] larger = end - at + more > words.length ? new int[2 * (end - at) + more] : words;
             System.arraycopy(words, at, larger, 0, end - at);
@@ -148,10 +148,10 @@ public final class TapeReader {
             at = 0;
         }
         for (int[] piece : pieces) {
-            int passed = (int) Math.max(0, position - fetched);
-            System.arraycopy(piece, passed, words, end, piece.length - passed);
-            end += piece.length - passed;
-            fetched += piece.length;
+            ZeroPacking.unpack(piece, words, end);
+at += (int) Math.max(0, position - fetched);
+end += ZeroPacking.countOf(piece);
+fetched += ZeroPacking.countOf(piece);
             nextPiece++;
         }
         onArrival.run();

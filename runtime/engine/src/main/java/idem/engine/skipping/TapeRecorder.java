@@ -17,6 +17,7 @@ private final long pooledBytes;
 
     private long length;
     private int piece;
+private long storedWords;
 
     /** What follows the pieces that have been stored. */
     private int[] tail = NOTHING;
@@ -54,7 +55,7 @@ this.pooledBytes = pooledBytes;
     /** Stores the last piece, and returns the tape's length, or {@link Tape#DROPPED}. It may be called again. */
     long finish() {
         if (tailWords > 0) {
-            deck.store(object, tape, piece, Arrays.copyOf(tail, tailWords));
+            deck.store(object, tape, piece, ZeroPacking.pack(tail, tailWords));
         }
         return length;
     }
@@ -62,12 +63,14 @@ this.pooledBytes = pooledBytes;
     void write(ImageWriter out) {
         out.writeLong(length);
         out.writeInt(piece);
+out.writeLong(storedWords);
         out.writeInts(tail, 0, tailWords);
     }
 
     void read(ImageReader in) {
         length = in.readLong();
         piece = in.readInt();
+storedWords = in.readLong();
         tail = in.readInts();
         tailWords = tail.length;
     }
@@ -90,8 +93,9 @@ this.pooledBytes = pooledBytes;
     }
 
     private void storeTail() {
-        if (deck.affords(tailWords, length, share, pooledBytes)) {
-            deck.store(object, tape, piece++, tail);
+        int[] packed = ZeroPacking.pack(tail, tailWords);
+storedWords += packed.length;
+if (deck.affords(packed.length, storedWords, share, pooledBytes)) { deck.store(object, tape, piece++, packed);
             tailWords = 0;
         } else {
             drop();
