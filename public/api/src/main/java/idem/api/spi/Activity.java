@@ -29,15 +29,17 @@ public abstract class Activity {
     }
 
     /** Tells the calling thread's activity, if it has one, that it is being shown something that follows from an object's id. */
-public static void noteId() {
-Activity activity = CURRENT.get();
-if (activity != null) { activity.sawId(); }
-}
+    public static void noteId() {
+        Activity activity = CURRENT.get();
+        if (activity != null) {
+            activity.sawId();
+        }
+    }
 
-/** Hears of a {@link #noteId}. Such an object may do otherwise once another is wired in before it. */
-protected void sawId() {}
+    /** Hears of a {@link #noteId}. Such an object may do otherwise once another is wired in before it. */
+    protected void sawId() {}
 
-/** Implements {@link idem.api.Idem#serve}. */
+    /** Implements {@link idem.api.Idem#serve}. */
     public abstract void serve(Sender sender);
 
     /**

@@ -1,6 +1,5 @@
 package idem.testkit.simulation;
 
-import org.jspecify.annotations.Nullable;
 import idem.engine.ports.CacheDisk;
 import idem.engine.reuse.CacheSettings;
 import idem.engine.reuse.Tally;
@@ -12,15 +11,17 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The remembered tasks on each simulated machine, as one run sees them. It reuses all that the runs before it have left. */
 final class Caches {
     final Tally tally = new Tally();
 
     /** Null unless the runs skip unchanged objects too. */
-@Nullable Records records;
+    @Nullable
+    Records records;
 
-private final CacheSettings settings;
+    private final CacheSettings settings;
     private final Dice dice;
     private final int run;
 
@@ -40,9 +41,12 @@ private final CacheSettings settings;
     }
 
     /** Has this run and the later ones skip unchanged objects too. With no {@code pooledBytes}, few objects have tapes. */
-Caches skipping(long pooledBytes) { records = new Records(pooledBytes, 0, null); return this; }
+    Caches skipping(long pooledBytes) {
+        records = new Records(pooledBytes, 0, null);
+        return this;
+    }
 
-/** Returns a copy of the disks for the next run. */
+    /** Returns a copy of the disks for the next run. */
     Caches next() {
         return next(settings.build(), 0);
     }
@@ -50,12 +54,13 @@ Caches skipping(long pooledBytes) { records = new Records(pooledBytes, 0, null);
     Caches next(String build, int recheckGap) {
         Map<Integer, Map<String, byte[]>> copy = new TreeMap<>();
         disks.forEach((machine, files) -> copy.put(machine, new TreeMap<>(files)));
-        var next = new Caches(new CacheSettings(build, true, true, recheckGap, 0, settings.indexBytes()),
+        var next = new Caches(
+                new CacheSettings(build, true, true, recheckGap, 0, settings.indexBytes()),
                 new Dice(dice.anyLong()),
                 run + 1,
                 copy);
-next.records = records == null ? null : records.next(build.equals(settings.build()), recheckGap);
-return next;
+        next.records = records == null ? null : records.next(build.equals(settings.build()), recheckGap);
+        return next;
     }
 
     /** Changes each file. */

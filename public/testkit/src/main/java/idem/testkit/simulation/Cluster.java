@@ -28,9 +28,9 @@ final class Cluster {
     final @Nullable Caches caches;
 
     /** Null unless it skips unchanged objects too. */
-final @Nullable Records records;
+    final @Nullable Records records;
 
-final Wires wires;
+    final Wires wires;
 
     /** The packets for hosts that a test wants lost. */
     Predicate<byte[]> lost = _ -> false;
@@ -75,7 +75,9 @@ final Wires wires;
         this.dice = dice;
         this.conditions = conditions;
         records = caches == null ? null : caches.records;
-layout = records == null ? subject.inShards(conditions.shards()) : records.layoutOf(subject, conditions.shards());
+        layout = records == null
+                ? subject.inShards(conditions.shards())
+                : records.layoutOf(subject, conditions.shards());
         wires = new Wires(timeline, dice, conditions.latencyNs());
         storage = new Storage(this);
         while (machines.size() < conditions.machines()) {

@@ -21,29 +21,31 @@ public final class Layout {
 
     private final Submission submission;
     private final byte[] plan;
-private final InputReader input;
+    private final InputReader input;
     private final String planSha256;
     private final Map<Integer, LoadedProgram> loaded = new ConcurrentHashMap<>();
     private final Map<String, Optional<String>> objections = new ConcurrentHashMap<>();
 
     /** One thread runs all the nodes, and can't wait for a chunk, so they read the {@code input} where the wiring did. */
-    Layout(Submission submission, InputReader input) { this(submission, submission.plan(), input); }
+    Layout(Submission submission, InputReader input) {
+        this(submission, submission.plan(), input);
+    }
 
-private Layout(Submission submission, byte[] plan, InputReader input) {
-this.plan = plan;
-this.input = input;
+    private Layout(Submission submission, byte[] plan, InputReader input) {
+        this.plan = plan;
+        this.input = input;
         this.submission = submission;
         planSha256 = Storage.sha256(submission.plan());
     }
 
     /** Returns the layout of nodes that load a smaller plan instead. */
-Layout running(byte[] smallerPlan) {
-var smaller = new Layout(submission, smallerPlan, input);
-smaller.log = log;
-return smaller;
-}
+    Layout running(byte[] smallerPlan) {
+        var smaller = new Layout(submission, smallerPlan, input);
+        smaller.log = log;
+        return smaller;
+    }
 
-public Submission submission() {
+    public Submission submission() {
         return submission;
     }
 

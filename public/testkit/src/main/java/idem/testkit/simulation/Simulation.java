@@ -1,6 +1,5 @@
 package idem.testkit.simulation;
 
-import java.util.Objects;
 import idem.engine.frames.ProgramThread;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.ExecutionState;
@@ -16,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -39,7 +39,7 @@ public final class Simulation {
     private final Map<Promise, Checker> checkers = new EnumMap<>(Promise.class);
     private final Set<Violation> violations = new LinkedHashSet<>();
     private RunState seen;
-private boolean hasGivenUp;
+    private boolean hasGivenUp;
 
     Simulation(Subject subject, Conditions conditions, long seed) {
         this(subject, conditions, seed, null);
@@ -109,14 +109,16 @@ private boolean hasGivenUp;
     /** As {@link #run}, with the tasks that earlier runs have left in {@code caches}, to which it adds its own. */
     static Verdict run(Subject subject, Conditions conditions, long seed, Caches caches) {
         return onOwnThread(() -> {
-var first = new Simulation(subject, conditions, seed, caches);
-Verdict verdict = first.finish();
-if (!first.hasGivenUp || !verdict.violations().isEmpty()) { return verdict; }
-// A real cluster gives the whole plan new hosts too.
-Verdict whole = new Simulation(subject, conditions, seed, caches).finish();
-whole.coverage().count("smaller plans given up");
-return whole;
-});
+            var first = new Simulation(subject, conditions, seed, caches);
+            Verdict verdict = first.finish();
+            if (!first.hasGivenUp || !verdict.violations().isEmpty()) {
+                return verdict;
+            }
+            // A real cluster gives the whole plan new hosts too.
+            Verdict whole = new Simulation(subject, conditions, seed, caches).finish();
+            whole.coverage().count("smaller plans given up");
+            return whole;
+        });
     }
 
     private static Verdict onOwnThread(Supplier<Verdict> schedule) {
@@ -147,15 +149,18 @@ return whole;
         if (cluster.replays != null) {
             cluster.replays.judge(cluster.layout.loadedOn(0), cluster.coverage, breach(Promise.P5));
         }
-        if (hasGivenUp) { Objects.requireNonNull(cluster.records).gaveUp(seen); } else if (seen.phase() == Phase.RUNNING) { breach(Promise.PROGRESS)
+        if (hasGivenUp) {
+            Objects.requireNonNull(cluster.records).gaveUp(seen);
+        } else if (seen.phase() == Phase.RUNNING) {
+            breach(Promise.PROGRESS)
                     .accept("the run is stuck in epoch " + seen.execution().epoch());
         } else {
             Outcome outcome = outcome();
             checkers.forEach((promise, checker) -> checker.stopped(seen, outcome, breach(promise)));
-if (cluster.records != null) {
-cluster.records.stopped(seen, outcome, cluster.storage);
-cluster.coverage.add("objects skipped", seen.skipping().report().skipped());
-}
+            if (cluster.records != null) {
+                cluster.records.stopped(seen, outcome, cluster.storage);
+                cluster.coverage.add("objects skipped", seen.skipping().report().skipped());
+            }
         }
         Coverage coverage = cluster.coverage;
         coverage.count("runs " + seen.phase().name().toLowerCase(Locale.ROOT));
@@ -181,11 +186,15 @@ cluster.coverage.add("objects skipped", seen.skipping().report().skipped());
     }
 
     private void committed(Entry entry) {
-        if (hasGivenUp) { return; }
-RunState before = seen;
+        if (hasGivenUp) {
+            return;
+        }
+        RunState before = seen;
         seen = entry.state;
-hasGivenUp = before.skipping().isSmaller() && entry.command instanceof RunCommand.RunWhole;
-if (hasGivenUp) { return; }
+        hasGivenUp = before.skipping().isSmaller() && entry.command instanceof RunCommand.RunWhole;
+        if (hasGivenUp) {
+            return;
+        }
         checkers.forEach((promise, checker) -> checker.committed(before, entry.command, entry.state, breach(promise)));
         if (entry.command instanceof RunCommand.Keep) {
             cluster.coverage.count("records of chunks");

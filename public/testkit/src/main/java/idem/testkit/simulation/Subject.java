@@ -1,12 +1,12 @@
 package idem.testkit.simulation;
 
-import java.util.List;
 import idem.engine.plan.Submission;
 import idem.reference.Reference;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.outcome.TapeFormat;
 import idem.verifier.program.CheckedProgram;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -20,7 +20,7 @@ public final class Subject {
     private final Outcome outcome;
     private final boolean isAudited;
     private final Map<Integer, Layout> layouts = new ConcurrentHashMap<>();
-private final Map<List<Long>, Layout> recordedLayouts = new ConcurrentHashMap<>();
+    private final Map<List<Long>, Layout> recordedLayouts = new ConcurrentHashMap<>();
 
     /** Runs the reference. That uses up a checked program, so {@code check} is asked for two. */
     public Subject(Supplier<CheckedProgram> check) {
@@ -51,12 +51,14 @@ private final Map<List<Long>, Layout> recordedLayouts = new ConcurrentHashMap<>(
     }
 
     /** Returns the layout of a run that leaves a record of its objects. */
-Layout recorded(int shards, long pooledBytes) {
-Submission plain = inShards(shards).submission();
-return recordedLayouts.computeIfAbsent(List.of((long) shards, pooledBytes), _ -> new Layout(plain.recorded(program, pooledBytes), program.input()));
-}
+    Layout recorded(int shards, long pooledBytes) {
+        Submission plain = inShards(shards).submission();
+        return recordedLayouts.computeIfAbsent(
+                List.of((long) shards, pooledBytes),
+                _ -> new Layout(plain.recorded(program, pooledBytes), program.input()));
+    }
 
-boolean isTape(String result) {
+    boolean isTape(String result) {
         return isAudited && TapeFormat.isTape(result);
     }
 }

@@ -8,7 +8,8 @@ final class EditedGraphs {
      * A one-way graph. Each word of {@code feeds.txt} is a feed, named by its first letter. All send to a merged pool, which sends to a
      * report. The other objects each show one hazard.
      */
-    static final EditedModel ONE_WAY = new EditedModel("""
+    static final EditedModel ONE_WAY = new EditedModel(
+            """
             package model;
 
             import idem.api.*;
@@ -168,7 +169,8 @@ final class EditedGraphs {
      * A cycle. In each round a driver asks a hub for a number, and passes it to two workers, which report to the hub. The hub's next reply
      * follows from the first worker's report, and its results from both.
      */
-    static final EditedModel CYCLE = new EditedModel("""
+    static final EditedModel CYCLE =
+            new EditedModel("""
             package model;
 
             import idem.api.*;

@@ -247,7 +247,7 @@ class ReuseTest {
     }
 
     /** Stands for a faulty machine: its tasks have the right keys, and return something else. */
-    private static CheckedProgram misreading(CheckedProgram right) {
+    static CheckedProgram misreading(CheckedProgram right) {
         var files = new TreeMap<>(right.input().files());
         files.replaceAll((_, file) -> new FileContent() {
             @Override

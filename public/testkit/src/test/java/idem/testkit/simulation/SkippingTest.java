@@ -7,6 +7,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
+import idem.testkit.libraries.Compiled;
+import idem.engine.run.RunState;
 import idem.engine.run.SkipReport;
 import idem.engine.skipping.Taping;
 import idem.examples.catloss.CatLoss;
@@ -42,29 +44,35 @@ class SkippingTest {
         return Stream.of(
                 argumentSet("none", ONE_WAY, "", 0),
                 argumentSet("lines", ONE_WAY.code("final class Sums", "\n\nfinal class Sums"), "", 0),
-                argumentSet("a first state", ONE_WAY.file("feeds.txt", "a bb c d."), "feed-b: its first state differs", 3),
-                argumentSet("a state that no history shows", knobs("9 0 0 0 0 0"), "pool: its first state differs", 2),
-                argumentSet("a request of the wiring's", knobs("0 9 0 0 0 0"), "wired-sink: its first state differs", 1),
-                argumentSet("a reply", knobs("0 0 9 0 0 0"), "asked: its first state differs", 4),
-                argumentSet("a holder of a future", knobs("0 0 0 9 0 0"), "holder: its first state differs", 4),
-                argumentSet("a reply to the wiring", knobs("0 0 0 0 9 0"), "early: its first state differs", 3),
-                argumentSet("a holder of that", knobs("0 0 0 0 0 9"), "late: its first state differs", 3),
-                argumentSet("a file", ONE_WAY.file("rates.txt", "7"), "hander: its file rates.txt differs", 3),
-                argumentSet("a file in a request", ONE_WAY.file("told.txt", "7"), "told: its file told.txt differs", 2),
-                argumentSet("a method", ONE_WAY.code("31 * sum", "32 * sum"), "pool: its code differs", 2),
-                argumentSet("a value's method", ONE_WAY.code("side * side", "side + side"), "pool: its code differs", 2),
-                argumentSet("a default method", ONE_WAY.code("amount + 2", "amount + 4"), "pool: its code differs", 2),
-                argumentSet("a task", ONE_WAY.code("41L", "42L"), "feed-a: its code differs", 6),
-                argumentSet("the report", ONE_WAY.code("Total: ", "Sum: "), "report: its code differs", 11),
+                argumentSet(
+                        "a first state", ONE_WAY.file("feeds.txt", "a bb c d."), "feed-b: it has another first state", 3),
+                argumentSet("a state that no history shows", knobs("9 0 0 0 0 0"), "pool: it has another first state", 2),
+                argumentSet(
+                        "a request of the wiring's", knobs("0 9 0 0 0 0"), "wired-sink: it has another first state", 1),
+                argumentSet("a reply", knobs("0 0 9 0 0 0"), "asked: it has another first state", 4),
+                argumentSet("a holder of a future", knobs("0 0 0 9 0 0"), "holder: it has another first state", 4),
+                argumentSet("a reply to the wiring", knobs("0 0 0 0 9 0"), "early: it has another first state", 3),
+                argumentSet("a holder of that", knobs("0 0 0 0 0 9"), "late: it has another first state", 3),
+                argumentSet("a file", ONE_WAY.file("rates.txt", "7"), "hander: its file rates.txt has other bytes", 3),
+                argumentSet("a file in a request", ONE_WAY.file("told.txt", "7"), "told: its file told.txt has other bytes", 2),
+                argumentSet("a method", ONE_WAY.code("31 * sum", "32 * sum"), "pool: it has other code", 2),
+                argumentSet(
+                        "a value's method", ONE_WAY.code("side * side", "side + side"), "pool: it has other code", 2),
+                argumentSet("a default method", ONE_WAY.code("amount + 2", "amount + 4"), "pool: it has other code", 2),
+                argumentSet("a task", ONE_WAY.code("41L", "42L"), "feed-a: it has other code", 6),
+                argumentSet("the report", ONE_WAY.code("Total: ", "Sum: "), "report: it has other code", 11),
                 argumentSet(
                         "the numbers of requests",
-                        ONE_WAY.code("void flat(int period, long amount); }", "void flat(int period, long amount); void a(int key); }")
+                        ONE_WAY.code(
+                                        "void flat(int period, long amount); }",
+                                        "void flat(int period, long amount); void a(int key); }")
                                 .code("final Main.Sink report;", "final Main.Sink report; public void a(int key) {}"),
-                        "pool: its code differs",
+                        "pool: it has other code",
                         6),
-                argumentSet("the order of senders", ONE_WAY.file("feeds.txt", "b a c d."), "pool: its senders differ", 15),
+                argumentSet(
+                        "the order of senders", ONE_WAY.file("feeds.txt", "b a c d."), "pool: it has other senders", 15),
                 argumentSet("an inserted object", ONE_WAY.file("feeds.txt", "a e b c d."), "feed-e: it is new", 16),
-                argumentSet("a removed object", ONE_WAY.file("feeds.txt", "a c d."), "pool: its senders differ", 15));
+                argumentSet("a removed object", ONE_WAY.file("feeds.txt", "a c d."), "pool: it has other senders", 15));
     }
 
     @ParameterizedTest
@@ -119,7 +127,9 @@ class SkippingTest {
                 argumentSet("trouble", ONE_WAY.file("feeds.txt", "a b+ c d."), ""),
                 argumentSet(
                         "children",
-                        ONE_WAY.code("sink.take(file.read(0, 1)[0]);", "Idem.spawn(Main.Asked.class, Constant::new, 1L).value();"),
+                        ONE_WAY.code(
+                                "sink.take(file.read(0, 1)[0]);",
+                                "Idem.spawn(Main.Asked.class, Constant::new, 1L).value();"),
                         "objects had children"),
                 argumentSet(
                         "a task that throws",
@@ -180,6 +190,20 @@ class SkippingTest {
     }
 
     @Test
+void aWrongHistoryOfTheBaseIsCaughtByARecheck() throws IOException {
+var compiled = new Compiled(Files.createTempDirectory(folder, "model"), ONE_WAY.source());
+var caches = new Caches(1).skipping(Taping.POOLED_BYTES);
+run(new Subject(() -> ReuseTest.misreading(compiled.check(MemoryInput.ofText(ONE_WAY.input())))), caches);
+
+var simulation = new Simulation(subject(ONE_WAY), CALM, 1, caches.next("a build", 1));
+var _ = simulation.finish();
+
+String error = simulation.cluster.log.state().error();
+assertThat(error).contains("has another history than in the run that is being reused");
+assertThat(RunState.disputesResults(error)).isTrue();
+}
+
+@Test
     void aRunThatSkippedPassesItsBaseOnAndOneThatGaveUpIsABaseItself() {
         Caches second = leftBy(CYCLE).next();
         run(subject(cycle("3 7 quiet plain none")), second);
@@ -197,7 +221,8 @@ class SkippingTest {
         var caches = new Caches(1).skipping(Taping.POOLED_BYTES);
         run(catLoss("", ""), caches);
 
-        assertThat(run(catLoss("1,100,900", "1,50,900"), caches.next()).skipped()).isGreaterThan(8);
+        assertThat(run(catLoss("1,100,900", "1,50,900"), caches.next()).skipped())
+                .isGreaterThan(8);
     }
 
     @Test

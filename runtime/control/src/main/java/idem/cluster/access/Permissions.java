@@ -1,6 +1,5 @@
 package idem.cluster.access;
 
-import idem.engine.run.Skipping;
 import idem.cluster.ledger.IdentitySeed;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.Origin;
@@ -13,6 +12,7 @@ import idem.cluster.transport.Principal;
 import idem.cluster.transport.Role;
 import idem.cluster.transport.Service;
 import idem.engine.run.RunState;
+import idem.engine.run.Skipping;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -230,6 +230,7 @@ public final class Permissions {
                                 state.execution().shards().size())
                         .along(state.line())
                         .withInput(state.input())
-                        .withWiringInput(state.wiringInput()).with(Skipping.of(state.skipping().fingerprints())));
+                        .withWiringInput(state.wiringInput())
+                        .with(Skipping.of(state.skipping().fingerprints())));
     }
 }

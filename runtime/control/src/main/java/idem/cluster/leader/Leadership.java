@@ -1,6 +1,5 @@
 package idem.cluster.leader;
 
-import idem.cluster.leader.runs.PlanShrinker;
 import idem.cluster.consensus.LocalVoters;
 import idem.cluster.consensus.Quorum;
 import idem.cluster.consensus.Replica;
@@ -27,6 +26,7 @@ import idem.cluster.leader.queue.RunQueue;
 import idem.cluster.leader.runs.Coordinators;
 import idem.cluster.leader.runs.DeletionHandler;
 import idem.cluster.leader.runs.OldOutcomeReader;
+import idem.cluster.leader.runs.PlanShrinker;
 import idem.cluster.leader.runs.RunHandler;
 import idem.cluster.leader.runs.RunPorts;
 import idem.cluster.leader.voters.ChangeAudit;
@@ -175,7 +175,9 @@ public final class Leadership implements BlobCatalogue {
                 confirmations,
                 planCheck,
                 blobs,
-                new FirstWirings(term, clock, buildCalls, replicationCheck), new PlanShrinker(term, replicationCheck, blobs, ports)); this.deletions = new DeletionHandler(term, indexes, ports);
+                new FirstWirings(term, clock, buildCalls, replicationCheck),
+                new PlanShrinker(term, replicationCheck, blobs, ports));
+        this.deletions = new DeletionHandler(term, indexes, ports);
         this.access = new AccessHandler(
                 term, indexes, ports::wallClockMs, request -> notes.cover(request, dispatch(request)));
         local.foreignDisks().forEach(recovery::haltUnlessReconciled);

@@ -29,19 +29,20 @@ public final class Bases {
     }
 
     /** Finds the latest of a run's sources that has left a record of its objects. */
-public static Optional<RunRecord> latestWhole(Reuse granted, Origin origin, Ledger ledger) {
-return granted.sources().stream()
-.flatMap(source -> ledger.runWithIdentity(source).stream())
-.filter(run -> run.state().skipping().profiles() != null && objection(origin, run).isEmpty())
-.findFirst();
-}
+    public static Optional<RunRecord> latestWhole(Reuse granted, Origin origin, Ledger ledger) {
+        return granted.sources().stream()
+                .flatMap(source -> ledger.runWithIdentity(source).stream())
+                .filter(run -> run.state().skipping().profiles() != null
+                        && objection(origin, run).isEmpty())
+                .findFirst();
+    }
 
-/** Returns a submission's first state, with its whole plan if the base has been deleted or disputed since the leader made a smaller. */
-static RunState firstState(RunState sent, Reuse granted) {
-return sent.skipping().isSmaller() && !granted.isGranted() ? sent.withWholePlan(granted.whyNot()) : sent;
-}
+    /** Returns a submission's first state, with its whole plan if the base has been deleted or disputed since the leader made a smaller. */
+    static RunState firstState(RunState sent, Reuse granted) {
+        return sent.skipping().isSmaller() && !granted.isGranted() ? sent.withWholePlan(granted.whyNot()) : sent;
+    }
 
-/**
+    /**
      * A run that has disagreed with itself may have taken a wrong reply from any of its sources, or have given one to others. So those
      * are marked, with all the runs that could take from them. A mark outlives the run that caused it.
      */

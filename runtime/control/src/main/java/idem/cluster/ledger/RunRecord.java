@@ -59,7 +59,9 @@ public record RunRecord(
         return new RunRecord(
                 id,
                 submit.identity(),
-                origin, Bases.firstState(submit.state(), origin.booking().reuse()), false,
+                origin,
+                Bases.firstState(submit.state(), origin.booking().reuse()),
+                false,
                 Set.of(),
                 false,
                 ticket,
@@ -208,11 +210,11 @@ public record RunRecord(
         RunState next = namingBuildsIfFailed(
                 Recomputation.keepingEndOf(state, coordinatedState().apply(command)));
         if (command instanceof RunCommand.RunWhole && !next.plan().equals(state.plan())) {
-// Hosts and coordinators keep their plan, so the whole one is another attempt.
-QueueTicket again = ticket.startedOver();
-return with(next).with(ticket.queued() ? again : again.admitted(ticket.shared()));
-}
-if (!isTwin()) {
+            // Hosts and coordinators keep their plan, so the whole one is another attempt.
+            QueueTicket again = ticket.startedOver();
+            return with(next).with(ticket.queued() ? again : again.admitted(ticket.shared()));
+        }
+        if (!isTwin()) {
             return with(next);
         }
         boolean goesOn = next.phase() == Phase.RUNNING;

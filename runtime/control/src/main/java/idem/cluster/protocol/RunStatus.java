@@ -1,10 +1,10 @@
 package idem.cluster.protocol;
 
-import idem.engine.run.SkipReport;
 import idem.cluster.ledger.Origin;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.Progress;
+import idem.engine.run.SkipReport;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,8 @@ public record RunStatus(
         List<Integer> owners,
         int placeInQueue,
         int requeues,
-        String hold, SkipReport skipping) {
+        String hold,
+        SkipReport skipping) {
     public boolean isQueued() {
         return placeInQueue > 0;
     }

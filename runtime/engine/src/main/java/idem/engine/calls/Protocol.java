@@ -56,9 +56,11 @@ public abstract class Protocol implements Dispatcher {
     }
 
     /** {@return how an outcome names a request} */
-public final String reportedName(int method) { return type.getSimpleName() + "." + methodName(method); }
+    public final String reportedName(int method) {
+        return type.getSimpleName() + "." + methodName(method);
+    }
 
-public final boolean returnsFuture(int method) {
+    public final boolean returnsFuture(int method) {
         return returnsFuture[method];
     }
 

@@ -37,9 +37,11 @@ public final class Requests {
     }
 
     /** Lists each request's name and descriptor, by its number. */
-public static List<String> signaturesOf(Class<?> type) { return NUMBERED.get(type); }
+    public static List<String> signaturesOf(Class<?> type) {
+        return NUMBERED.get(type);
+    }
 
-public static int numberOf(Class<?> type, Method request) {
+    public static int numberOf(Class<?> type, Method request) {
         return NUMBERED.get(type).indexOf(signature(request));
     }
 

@@ -91,7 +91,7 @@ public abstract class Stub implements ObjectReference {
     @Override
     public final int hashCode() {
         Activity.noteId();
-return Long.hashCode(outlet.receiver());
+        return Long.hashCode(outlet.receiver());
     }
 
     @Override

@@ -1,9 +1,9 @@
 package idem.engine.calls;
 
-import idem.api.spi.Activity;
 import idem.api.Future;
 import idem.api.RequestFailedException;
 import idem.api.Sender;
+import idem.api.spi.Activity;
 import idem.api.spi.Misuse;
 import idem.api.spi.NamedFuture;
 import idem.api.spi.Ready;
@@ -245,11 +245,11 @@ public final class Values {
                 Primitives.write(tag, value, out);
             }
             case Sender sender -> {
-Activity.noteId();
-writeClass(RECORD, Sender.class, out).writeComponents(sender, this, out, depth);
-}
-case Record record when names.isProgramClass(record.getClass())
-                    || TableValues.contains(record.getClass()) ->
+                Activity.noteId();
+                writeClass(RECORD, Sender.class, out).writeComponents(sender, this, out, depth);
+            }
+            case Record record
+            when names.isProgramClass(record.getClass()) || TableValues.contains(record.getClass()) ->
                 writeClass(RECORD, record.getClass(), out).writeComponents(record, this, out, depth);
             case Enum<?> constant
             when names.isKnownEnum(constant.getDeclaringClass()) -> {

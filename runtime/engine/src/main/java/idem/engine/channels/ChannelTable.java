@@ -2,7 +2,6 @@ package idem.engine.channels;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.LongPredicate;
 import idem.engine.blocks.Blocks;
 import idem.engine.futures.CellWriter;
 import idem.engine.futures.FutureTable;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +64,7 @@ public final class ChannelTable implements Deliveries {
 
     boolean phaseEnded;
 
-LongPredicate isSkipped = _ -> false;
+    LongPredicate isSkipped = _ -> false;
 
     private @Nullable Receivers receivers;
     private @Nullable Senders sendingEnds;
@@ -106,9 +106,11 @@ LongPredicate isSkipped = _ -> false;
     }
 
     /** Has all that is sent to some objects dropped, as if they had halted. Call it before there is any inbox. */
-public void discardFor(LongPredicate skipped) { isSkipped = skipped; }
+    public void discardFor(LongPredicate skipped) {
+        isSkipped = skipped;
+    }
 
-Senders sendingEnds() {
+    Senders sendingEnds() {
         return requireNonNull(sendingEnds);
     }
 

@@ -12,7 +12,7 @@ public final class EntryReader extends WordReader {
     private @Nullable Inbox inbox;
     private int code;
     private int end;
-private boolean hasReadFuture;
+    private boolean hasReadFuture;
 
     EntryReader() {}
 
@@ -31,9 +31,11 @@ private boolean hasReadFuture;
     }
 
     /** Says whether any of the entry's words that have been read named a future. */
-public boolean hasReadFuture() { return hasReadFuture; }
+    public boolean hasReadFuture() {
+        return hasReadFuture;
+    }
 
-/** Removes the entry from its inbox. */
+    /** Removes the entry from its inbox. */
     public void finish() {
         requireNonNull(inbox).removeEntry(end);
         inbox = null;
@@ -43,7 +45,7 @@ public boolean hasReadFuture() { return hasReadFuture; }
     @Override
     protected Future<?> future(long caller, long number) {
         hasReadFuture = true;
-return requireNonNull(inbox).readFuture(caller, number);
+        return requireNonNull(inbox).readFuture(caller, number);
     }
 
     void open(Inbox from) {
@@ -51,7 +53,7 @@ return requireNonNull(inbox).readFuture(caller, number);
             throw new IllegalStateException("a request is being read already");
         }
         inbox = from;
-hasReadFuture = false;
+        hasReadFuture = false;
         words = from.array();
         code = Entry.code(words[from.at]);
         at = Entry.start(words, from.at);

@@ -97,8 +97,8 @@ public final class Inbox extends BlockQueue {
         sender = channel.sender();
         receiver = channel.receiver();
         replies = channel.replies();
-discarding = table.isSkipped.test(receiver);
-}
+        discarding = table.isSkipped.test(receiver);
+    }
 
     public long sender() {
         return sender;
@@ -110,9 +110,11 @@ discarding = table.isSkipped.test(receiver);
     }
 
     /** Says whether its sender has closed, as far as {@link #nextKey} has seen. */
-public boolean isClosed() { return closed; }
+    public boolean isClosed() {
+        return closed;
+    }
 
-/** Has the object in {@code slot} woken once, when more comes. */
+    /** Has the object in {@code slot} woken once, when more comes. */
     public void whenWritten(int slot) {
         waiter = slot;
     }

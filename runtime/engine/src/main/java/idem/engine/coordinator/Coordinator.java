@@ -2,7 +2,6 @@ package idem.engine.coordinator;
 
 import static java.util.function.Predicate.not;
 
-import idem.engine.run.Skipping;
 import idem.engine.placement.Rebalancer;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Member;
@@ -17,7 +16,7 @@ import idem.engine.run.Progress;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.ShardRecord;
-import idem.engine.wire.RecordCodec;
+import idem.engine.run.Skipping;
 import idem.verifier.outcome.Outcome;
 import java.lang.System.Logger.Level;
 import java.util.Collection;
@@ -67,7 +66,7 @@ public final class Coordinator {
 
     private TerminationDetector termination = TerminationDetector.UNKNOWN;
     private volatile Skipping skipping = Skipping.NONE;
-private boolean checkpointWanted;
+    private boolean checkpointWanted;
     private boolean mayFinish = true;
 
     /** It is null until {@link #survey} is first called. */
@@ -89,7 +88,8 @@ private boolean checkpointWanted;
         this.blobs = blobs;
         this.nanoClock = nanoClock;
         long nowNs = nanoClock.getAsLong();
-        proposer = new Proposer(this, command -> propose.apply(skipping.isSmaller() ? Ending.forSmallerPlan(command) : command));
+        proposer = new Proposer(
+                this, command -> propose.apply(skipping.isSmaller() ? Ending.forSmallerPlan(command) : command));
         pool = new NodePool(nanoClock);
         broadcaster = new ViewBroadcaster(network, pool, nanoClock);
         mover = new ShardMover(network, proposer, pool, nanoClock, nowNs);
@@ -170,7 +170,7 @@ private boolean checkpointWanted;
         see(members, absent);
         ExecutionState execution = state.execution();
         latestExecution = execution;
-skipping = state.skipping();
+        skipping = state.skipping();
         if (known == null || execution.epoch() > known.epoch().number()) {
             // A new leader guesses that the hosts are up to date, since the whole view is large.
             int previous = known == null

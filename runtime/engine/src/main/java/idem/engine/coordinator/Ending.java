@@ -47,7 +47,8 @@ final class Ending {
     private static CompletableFuture<RunCommand> join(
             Outcome own, Map<Integer, History> histories, SkippedPart skipped, Blobs blobs) {
         Optional<String> other = skipped.repeated().entrySet().stream()
-                .map(expected -> Map.entry(Objects.requireNonNull(histories.get(expected.getKey())), expected.getValue()))
+                .map(expected ->
+                        Map.entry(Objects.requireNonNull(histories.get(expected.getKey())), expected.getValue()))
                 .filter(pair -> pair.getKey().hash() != pair.getValue())
                 .map(pair -> pair.getKey().name())
                 .findFirst();
@@ -72,7 +73,8 @@ final class Ending {
     }
 
     private static CompletableFuture<RunCommand> store(Outcome outcome, List<byte[]> profiles, Blobs blobs) {
-        CompletableFuture<BlobRef> stored = blobs.putDurable(RecordCodec.of(Outcome.class).encode(outcome));
+        CompletableFuture<BlobRef> stored =
+                blobs.putDurable(RecordCodec.of(Outcome.class).encode(outcome));
         CompletableFuture<RunCommand> finish = profiles.isEmpty()
                 ? stored.thenApply(blob -> RunCommand.finish(outcome, blob))
                 : stored.thenCombine(blobs.putDurable(Profiles.join(profiles)), RunCommand.Finish::new);

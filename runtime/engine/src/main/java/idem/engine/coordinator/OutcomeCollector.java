@@ -1,6 +1,5 @@
 package idem.engine.coordinator;
 
-import java.util.SortedMap;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
@@ -14,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -38,7 +38,7 @@ final class OutcomeCollector {
     private final Map<Integer, Long> askedNs = new HashMap<>();
 
     private long firstAskedNs;
-private final SortedMap<Integer, byte[]> profiles = new TreeMap<>();
+    private final SortedMap<Integer, byte[]> profiles = new TreeMap<>();
 
     /** Takes the {@code question} that asks a host for the parts of some of its shards. */
     OutcomeCollector(Function<List<Integer>, Direction> question) {
@@ -65,7 +65,9 @@ private final SortedMap<Integer, byte[]> profiles = new TreeMap<>();
                 rest.thrown().plus(part.thrown()),
                 rest.traces().plus(part.traces()));
         parts.set(ended.shard());
-if (ended.profiles().length > 0) { profiles.put(ended.shard(), ended.profiles()); }
+        if (ended.profiles().length > 0) {
+            profiles.put(ended.shard(), ended.profiles());
+        }
         idsByShard.put(ended.shard(), ended.ids());
     }
 
@@ -108,11 +110,15 @@ if (ended.profiles().length > 0) { profiles.put(ended.shard(), ended.profiles())
         return parts.cardinality();
     }
 
-    Map<Integer, History> histories() { return histories; }
+    Map<Integer, History> histories() {
+        return histories;
+    }
 
-List<byte[]> profiles() { return List.copyOf(profiles.values()); }
+    List<byte[]> profiles() {
+        return List.copyOf(profiles.values());
+    }
 
-Outcome outcome() {
+    Outcome outcome() {
         return new Outcome(
                 List.copyOf(histories.values()),
                 rest.children(),

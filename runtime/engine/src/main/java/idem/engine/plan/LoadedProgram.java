@@ -1,7 +1,5 @@
 package idem.engine.plan;
 
-import idem.engine.skipping.Skips;
-import idem.engine.skipping.Taping;
 import idem.api.spi.InputReader;
 import idem.engine.calls.Protocol;
 import idem.engine.calls.Values;
@@ -9,6 +7,8 @@ import idem.engine.frames.ContinuationContext;
 import idem.engine.frames.ResumePoints;
 import idem.engine.ports.BlobRef;
 import idem.engine.reuse.ProgramCode;
+import idem.engine.skipping.Skips;
+import idem.engine.skipping.Taping;
 import idem.engine.trace.Naming;
 import idem.verifier.heap.StaticObjects;
 import idem.verifier.logs.LogMessage;
@@ -36,8 +36,8 @@ public final class LoadedProgram implements Naming {
     private final InputReader input;
     private final Map<String, List<BlobRef>> inputChunks;
     private final boolean isAudited;
-private final @Nullable Taping taping;
-private final @Nullable Skips skips;
+    private final @Nullable Taping taping;
+    private final @Nullable Skips skips;
 
     /** The hash of each wired object's name above its id, sorted. Few runs ever need it. */
     private volatile long @Nullable [] idsByName;
@@ -73,8 +73,8 @@ private final @Nullable Skips skips;
         lastPack = plan.lastPack();
         rules = new GraphRules(plan);
         isAudited = plan.isAudited();
-taping = plan.taping();
-skips = plan.skips();
+        taping = plan.taping();
+        skips = plan.skips();
         inputChunks = plan.input();
         input = openInput.apply(plan.input());
     }
@@ -165,16 +165,24 @@ skips = plan.skips();
         return isAudited;
     }
 
-    public @Nullable Taping taping() { return taping; }
+    public @Nullable Taping taping() {
+        return taping;
+    }
 
-public @Nullable Skips skips() { return skips; }
+    public @Nullable Skips skips() {
+        return skips;
+    }
 
-/** Returns what the keys of the tapes that it writes or reads begin with. */
-public byte[] tapeSalt() { return skips != null ? skips.salt() : taping != null ? taping.salt() : new byte[0]; }
+    /** Returns what the keys of the tapes that it writes or reads begin with. */
+    public byte[] tapeSalt() {
+        return skips != null ? skips.salt() : taping != null ? taping.salt() : new byte[0];
+    }
 
-public boolean isSkipped(long id) { return skips != null && skips.isSkipped(id); }
+    public boolean isSkipped(long id) {
+        return skips != null && skips.isSkipped(id);
+    }
 
-public InputReader input() {
+    public InputReader input() {
         return input;
     }
 

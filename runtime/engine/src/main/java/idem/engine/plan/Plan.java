@@ -1,14 +1,14 @@
 package idem.engine.plan;
 
-import org.jspecify.annotations.Nullable;
+import idem.engine.ports.BlobRef;
 import idem.engine.skipping.Skips;
 import idem.engine.skipping.Taping;
-import idem.engine.ports.BlobRef;
 import idem.engine.wire.Deflation;
 import idem.engine.wire.RecordCodec;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What every node needs to know about a run's program.
@@ -35,7 +35,9 @@ public record Plan(
         int[] lastPack,
         SortedMap<Integer, List<String>> patterns,
         SortedMap<String, List<BlobRef>> input,
-        boolean isAudited, @Nullable Taping taping, @Nullable Skips skips) {
+        boolean isAudited,
+        @Nullable Taping taping,
+        @Nullable Skips skips) {
     private static final RecordCodec<Plan> CODEC = RecordCodec.of(Plan.class);
 
     public static Plan decode(byte[] encoded) {
@@ -43,19 +45,48 @@ public record Plan(
     }
 
     Plan audited() {
-        return new Plan(checked, runnable, names, shardOf, childShards, firstPack, lastPack, patterns, input, true, taping, skips); }
+        return new Plan(
+                checked,
+                runnable,
+                names,
+                shardOf,
+                childShards,
+                firstPack,
+                lastPack,
+                patterns,
+                input,
+                true,
+                taping,
+                skips);
+    }
 
-/** Returns the plan of a run that leaves a record of its objects. */
-Plan with(Taping nextTaping) { return with(nextTaping, null); }
+    /** Returns the plan of a run that leaves a record of its objects. */
+    Plan with(Taping nextTaping) {
+        return with(nextTaping, null);
+    }
 
-/** Returns the plan of a run that skips some objects. It leaves no record. */
-public Plan smaller(Skips nextSkips) { return with(null, nextSkips); }
+    /** Returns the plan of a run that skips some objects. It leaves no record. */
+    public Plan smaller(Skips nextSkips) {
+        return with(null, nextSkips);
+    }
 
-private Plan with(@Nullable Taping nextTaping, @Nullable Skips nextSkips) {
-return new Plan(checked, runnable, names, shardOf, childShards, firstPack, lastPack, patterns, input, isAudited, nextTaping, nextSkips);
-}
+    private Plan with(@Nullable Taping nextTaping, @Nullable Skips nextSkips) {
+        return new Plan(
+                checked,
+                runnable,
+                names,
+                shardOf,
+                childShards,
+                firstPack,
+                lastPack,
+                patterns,
+                input,
+                isAudited,
+                nextTaping,
+                nextSkips);
+    }
 
-public byte[] encode() {
+    public byte[] encode() {
         return Deflation.deflate(CODEC.encode(this));
     }
 }

@@ -1,14 +1,13 @@
 package idem.engine.plan;
 
-import org.jspecify.annotations.Nullable;
-import idem.engine.skipping.Fingerprinter;
-import idem.engine.skipping.Taping;
 import idem.engine.calls.Stubs;
 import idem.engine.partition.Colocation;
 import idem.engine.partition.Partition;
 import idem.engine.partition.PlacementOrder;
 import idem.engine.partition.ShardGranularity;
 import idem.engine.ports.BlobRef;
+import idem.engine.skipping.Fingerprinter;
+import idem.engine.skipping.Taping;
 import idem.verifier.classes.ApiLibrary;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.WiredObject;
@@ -21,6 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A checked program as the blobs that a run starts from. The files that its objects read are not among them, but the
@@ -29,7 +29,13 @@ import java.util.stream.Stream;
  * @param originals what a leader needs for its {@link SecondCheck}
  * @param fingerprints null unless it is {@link #recorded}
  */
-public record Submission(byte[] plan, List<byte[]> packs, byte[] originals, int shards, PlacementOrder line, byte @Nullable [] fingerprints) {
+public record Submission(
+        byte[] plan,
+        List<byte[]> packs,
+        byte[] originals,
+        int shards,
+        PlacementOrder line,
+        byte @Nullable [] fingerprints) {
     /** Enough for a lost node's work to spread, and for a move to be a small step; each costs a checkpoint an epoch. */
     private static final int SHARDS_PER_CORE = 6;
 
@@ -102,23 +108,32 @@ public record Submission(byte[] plan, List<byte[]> packs, byte[] originals, int 
 
     /** Has the run keep a tape of each wired object, among its results. */
     public Submission audited() {
-        return new Submission(Plan.decode(plan).audited().encode(), packs, originals, shards, line, fingerprints); }
+        return new Submission(Plan.decode(plan).audited().encode(), packs, originals, shards, line, fingerprints);
+    }
 
     /** Has the run leave a record of its objects, so that later ones can skip them, unless they are too many. */
-public Submission recorded(CheckedProgram program) {
-return recorded(program, Taping.POOLED_BYTES);
-}
+    public Submission recorded(CheckedProgram program) {
+        return recorded(program, Taping.POOLED_BYTES);
+    }
 
-/** Does the same, with other {@link Taping#pooledBytes}. */
-public Submission recorded(CheckedProgram program, long pooledBytes) {
-Plan whole = Plan.decode(plan);
-return Fingerprinter.of(program, whole.input()).map(wiring -> {
-byte[] encoded = wiring.encode();
-return new Submission(whole.with(Taping.of(wiring, encoded, pooledBytes)).encode(), packs, originals, shards, line, encoded);
-}).orElse(this);
-}
+    /** Does the same, with other {@link Taping#pooledBytes}. */
+    public Submission recorded(CheckedProgram program, long pooledBytes) {
+        Plan whole = Plan.decode(plan);
+        return Fingerprinter.of(program, whole.input())
+                .map(wiring -> {
+                    byte[] encoded = wiring.encode();
+                    return new Submission(
+                            whole.with(Taping.of(wiring, encoded, pooledBytes)).encode(),
+                            packs,
+                            originals,
+                            shards,
+                            line,
+                            encoded);
+                })
+                .orElse(this);
+    }
 
-/** Returns the {@link idem.engine.run.RunState#packs} of a run on a cluster. */
+    /** Returns the {@link idem.engine.run.RunState#packs} of a run on a cluster. */
     public List<byte[]> packsAndOriginals() {
         return Stream.concat(packs.stream(), Stream.of(originals)).toList();
     }
@@ -145,7 +160,10 @@ return new Submission(whole.with(Taping.of(wiring, encoded, pooledBytes)).encode
                 packing.firstPack(),
                 packing.lastPack(),
                 patternsIn(program),
-                input.get(), false, null, null);
+                input.get(),
+                false,
+                null,
+                null);
         PlacementOrder line = partition.line();
         if (together != Together.NONE
                 && packing.packs().stream().mapToLong(pack -> pack.length).sum() <= MOST_COLOCATED_BYTES) {
@@ -155,7 +173,12 @@ return new Submission(whole.with(Taping.of(wiring, encoded, pooledBytes)).encode
             line = line.withColocated(shards.toArray());
         }
         return new Submission(
-                plan.encode(), packing.packs(), SecondCheck.encode(program.originals()), partition.shards(), line, null);
+                plan.encode(),
+                packing.packs(),
+                SecondCheck.encode(program.originals()),
+                partition.shards(),
+                line,
+                null);
     }
 
     private static SortedMap<String, List<BlobRef>> unstoredInput(CheckedProgram program) {

@@ -87,8 +87,10 @@ public sealed interface Report {
 
     /** A shard's part of the outcome, when it is asked for; {@code ids} are those of its histories. Its {@code profiles} are encoded, or empty. */
     record Ended(int shard, int[] ids, Outcome part, byte[] profiles) implements Report {
-public Ended(int shard, int[] ids, Outcome part) { this(shard, ids, part, new byte[0]); }
-}
+        public Ended(int shard, int[] ids, Outcome part) {
+            this(shard, ids, part, new byte[0]);
+        }
+    }
 
     /** The same with only the histories, of a shard that may go on. That of an object in the middle of a request has the hash 0. */
     record Histories(Ended soFar, List<TurnEnd> turns) implements Report {}

@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import idem.api.Sender;
-import java.util.HexFormat;
 import idem.verifier.heap.FieldNote;
 import idem.verifier.runtime.Identified;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -49,7 +49,7 @@ final class CodeClosure {
     private static final String CONSTRUCTOR = "<init>";
     private static final String RECORD = "java/lang/Record";
     private static final String ENUM = "java/lang/Enum";
-private static final String SENDER = Type.getInternalName(Sender.class);
+    private static final String SENDER = Type.getInternalName(Sender.class);
 
     /** The platform's supertypes that let it call nothing but {@link #CALLED_ON_ANY}. */
     private static final Set<String> CLOSED_TYPES =
@@ -81,7 +81,7 @@ private static final String SENDER = Type.getInternalName(Sender.class);
 
     private boolean readsIds;
 
-private CodeClosure(ParsedClasses classes) {
+    private CodeClosure(ParsedClasses classes) {
         this.classes = classes;
     }
 
@@ -92,28 +92,32 @@ private CodeClosure(ParsedClasses classes) {
         closure.addFunction(closure.require(function));
         inArgument.forEach(name -> closure.addValue(closure.require(name)));
         closure.readAll();
-return closure.describe(function);
-}
+        return closure.describe(function);
+    }
 
-/**
- * Does the same for an object. It may be sent any record or enum constant, and may run whatever its tasks and children do.
- *
- * @param inState the program's classes that its first state holds or names, and the interfaces of its own and its references'
- * @param requests the names and descriptors of its interface's
- */
-static ObjectCode ofObject(ParsedClasses classes, Set<String> inState, List<String> requests) {
-var closure = new CodeClosure(classes);
-closure.calledVirtually.addAll(requests);
-classes.all().forEach(closure::addInitializer);
-classes.all().stream().filter(type -> type.superName.equals(RECORD) || type.superName.equals(ENUM)).forEach(closure::addValue);
-inState.forEach(name -> closure.addValue(closure.require(name)));
-closure.readAll();
-return new ObjectCode(HexFormat.of().formatHex(closure.describe("").sha256()), closure.readsIds);
-}
+    /**
+     * Does the same for an object. It may be sent any record or enum constant, and may run whatever its tasks and children do.
+     *
+     * @param inState the program's classes that its first state holds or names, and the interfaces of its own and its references'
+     * @param requests the names and descriptors of its interface's
+     */
+    static ObjectCode ofObject(ParsedClasses classes, Set<String> inState, List<String> requests) {
+        var closure = new CodeClosure(classes);
+        closure.calledVirtually.addAll(requests);
+        classes.all().forEach(closure::addInitializer);
+        classes.all().stream()
+                .filter(type -> type.superName.equals(RECORD) || type.superName.equals(ENUM))
+                .forEach(closure::addValue);
+        inState.forEach(name -> closure.addValue(closure.require(name)));
+        closure.readAll();
+        return new ObjectCode(HexFormat.of().formatHex(closure.describe("").sha256()), closure.readsIds);
+    }
 
-private void readAll() {
-while (!unread.isEmpty()) { read(unread.remove().method()); }
-}
+    private void readAll() {
+        while (!unread.isEmpty()) {
+            read(unread.remove().method());
+        }
+    }
 
     private ClassNode require(String binaryName) {
         return requireNonNull(classes.find(binaryName.replace('.', '/')), binaryName);
@@ -292,7 +296,7 @@ while (!unread.isEmpty()) { read(unread.remove().method()); }
 
     private void call(int opcode, String owner, String name, String descriptor) {
         name(owner);
-readsIds |= owner.equals(SENDER) && (name.equals("id") || name.equals(CONSTRUCTOR));
+        readsIds |= owner.equals(SENDER) && (name.equals("id") || name.equals(CONSTRUCTOR));
         if (opcode == Opcodes.INVOKEVIRTUAL || opcode == Opcodes.INVOKEINTERFACE) {
             calledVirtually.add(name + descriptor);
             requireNonNullElse(dormant.remove(name + descriptor), List.<Member>of())

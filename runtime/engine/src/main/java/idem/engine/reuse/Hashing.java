@@ -1,11 +1,11 @@
 package idem.engine.reuse;
 
 import idem.engine.ports.BlobRef;
-import java.util.List;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.List;
 
 /** A SHA-256 of several parts. Each is preceded by its length, so no two lists of parts give the same bytes. One thread uses it. */
 public final class Hashing {
@@ -55,13 +55,13 @@ public final class Hashing {
     }
 
     /** Stands for the bytes of a file of the input. */
-public static byte[] ofChunks(List<BlobRef> chunks) {
-var all = new Hashing();
-chunks.forEach(chunk -> all.add(chunk.sha256() + " " + chunk.size()));
-return all.finish();
-}
+    public static byte[] ofChunks(List<BlobRef> chunks) {
+        var all = new Hashing();
+        chunks.forEach(chunk -> all.add(chunk.sha256() + " " + chunk.size()));
+        return all.finish();
+    }
 
-/** Returns the hash, and begins anew. */
+    /** Returns the hash, and begins anew. */
     public byte[] finish() {
         return digest.digest();
     }

@@ -1,8 +1,8 @@
 package idem.engine.reuse;
 
+import java.lang.ref.SoftReference;
 import java.util.HashMap;
 import java.util.List;
-import java.lang.ref.SoftReference;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -20,8 +20,8 @@ public final class ProgramCode {
 
     private record ObjectMix(Set<String> classes, List<String> requests) {}
 
-private final SortedMap<String, byte[]> checked;
-private final Map<ObjectMix, ObjectCode> byObject = new HashMap<>();
+    private final SortedMap<String, byte[]> checked;
+    private final Map<ObjectMix, ObjectCode> byObject = new HashMap<>();
     private final Map<Class<?>, TaskCode> byFunction = new ConcurrentHashMap<>();
     private final Map<Mix, TaskCode> byMix = new ConcurrentHashMap<>();
     private SoftReference<@Nullable ParsedClasses> parsed = new SoftReference<>(null);
@@ -60,17 +60,20 @@ private final Map<ObjectMix, ObjectCode> byObject = new HashMap<>();
     }
 
     /** Returns what a wired object may run. Once there have been too many mixes of classes, each is taken to hold them all. */
-public synchronized ObjectCode ofObject(Set<String> inState, List<String> requests) {
-Set<String> classes = byObject.size() < MOST_MIXES ? inState : checked.keySet();
-ObjectCode known = byObject.get(new ObjectMix(inState, requests));
-return known != null ? known : byObject.computeIfAbsent(new ObjectMix(classes, requests), _ -> CodeClosure.ofObject(parsed(), classes, requests));
-}
+    public synchronized ObjectCode ofObject(Set<String> inState, List<String> requests) {
+        Set<String> classes = byObject.size() < MOST_MIXES ? inState : checked.keySet();
+        ObjectCode known = byObject.get(new ObjectMix(inState, requests));
+        return known != null
+                ? known
+                : byObject.computeIfAbsent(
+                        new ObjectMix(classes, requests), _ -> CodeClosure.ofObject(parsed(), classes, requests));
+    }
 
-private synchronized TaskCode follow(Class<?> function, Set<String> inArgument) {
-return CodeClosure.of(parsed(), function.getName(), inArgument);
-}
+    private synchronized TaskCode follow(Class<?> function, Set<String> inArgument) {
+        return CodeClosure.of(parsed(), function.getName(), inArgument);
+    }
 
-private ParsedClasses parsed() {
+    private ParsedClasses parsed() {
         ParsedClasses classes = parsed.get();
         if (classes == null) {
             classes = new ParsedClasses(checked.values());

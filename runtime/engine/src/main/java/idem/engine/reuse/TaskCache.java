@@ -1,9 +1,9 @@
 package idem.engine.reuse;
 
-import idem.engine.skipping.TapeBudget;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.ports.CacheDisk;
 import idem.engine.ports.Network;
+import idem.engine.skipping.TapeBudget;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +26,7 @@ public final class TaskCache {
     private final CacheSettings settings;
     private final Tally tally;
     private final TapeBudget tapeBudget;
-private final Recorder recorder;
+    private final Recorder recorder;
     private final Seeker seeker;
     private final AtomicLong hits;
     private final Map<Long, AtomicLong> missesByFunction = new ConcurrentHashMap<>();
@@ -48,7 +48,7 @@ private final Recorder recorder;
         this.tally = tally;
         recorder = new Recorder(disk);
         tapeBudget = new TapeBudget(() -> liveNodes.get().size());
-seeker = new Seeker(liveNodes, this::send, chance);
+        seeker = new Seeker(liveNodes, this::send, chance);
         hits = new AtomicLong(chance);
     }
 
@@ -77,13 +77,19 @@ seeker = new Seeker(liveNodes, this::send, chance);
     }
 
     /** Stores a piece of a tape. */
-public void keep(Query piece, SealedReply words) { recorder.add(piece, words); }
+    public void keep(Query piece, SealedReply words) {
+        recorder.add(piece, words);
+    }
 
-public TapeBudget tapeBudget() { return tapeBudget; }
+    public TapeBudget tapeBudget() {
+        return tapeBudget;
+    }
 
-public String build() { return settings.build(); }
+    public String build() {
+        return settings.build();
+    }
 
-public boolean reuses() {
+    public boolean reuses() {
         return settings.reuses();
     }
 
@@ -116,7 +122,7 @@ public boolean reuses() {
         }
         tally.reused.increment();
         tally.sparedNs.add(hit.costNs());
-tapeBudget.worked(hit.costNs());
+        tapeBudget.worked(hit.costNs());
         return true;
     }
 

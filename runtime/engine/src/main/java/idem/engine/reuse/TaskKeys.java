@@ -2,7 +2,6 @@ package idem.engine.reuse;
 
 import idem.engine.calls.ValueContents;
 import idem.engine.plan.LoadedProgram;
-import idem.engine.ports.BlobRef;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

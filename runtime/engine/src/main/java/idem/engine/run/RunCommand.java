@@ -1,6 +1,5 @@
 package idem.engine.run;
 
-import org.jspecify.annotations.Nullable;
 import idem.engine.checkpoint.NewLayers;
 import idem.engine.ports.BlobRef;
 import idem.engine.trace.ResultTrace;
@@ -11,6 +10,7 @@ import idem.verifier.stored.Tag;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /** An entry in the control group's log. One that names an epoch has no effect in any other, so repeats are harmless. */
 public sealed interface RunCommand {
@@ -97,16 +97,20 @@ public sealed interface RunCommand {
 
     @Tag(4)
     record Finish(@Tag(1) BlobRef outcome, @Tag(2) @Nullable BlobRef profiles) implements RunCommand {
-public Finish(BlobRef outcome) { this(outcome, null); }
-}
+        public Finish(BlobRef outcome) {
+            this(outcome, null);
+        }
+    }
 
-/** Starts a run again with its whole plan, if it has a smaller one. Its results stay. */
-@Tag(30)
-record RunWhole(@Tag(1) String why) implements RunCommand {
-private static final int MOST_CHARS = 500;
+    /** Starts a run again with its whole plan, if it has a smaller one. Its results stay. */
+    @Tag(30)
+    record RunWhole(@Tag(1) String why) implements RunCommand {
+        private static final int MOST_CHARS = 500;
 
-public RunWhole { why = Excerpts.of(why, MOST_CHARS); }
-}
+        public RunWhole {
+            why = Excerpts.of(why, MOST_CHARS);
+        }
+    }
 
     /** The reason may quote the program's own names and messages, and is kept for good, so a long one loses its middle. */
     @Tag(3)

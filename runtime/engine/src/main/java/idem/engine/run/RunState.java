@@ -44,14 +44,17 @@ public record RunState(
         @Tag(10) Map<String, BlobRef> openChunks,
         @Tag(11) List<BlobRef> input,
         @Tag(12) List<BlobRef> wiringInput,
-        @Tag(13) Set<String> outOfOrder, @Tag(14) Skipping skipping) {
+        @Tag(13) Set<String> outOfOrder,
+        @Tag(14) Skipping skipping) {
     /** Ends the error of a run that a replay disagrees with. Stored errors are known by it, so it never changes. */
     public static final String EITHER_IS_WRONG = ", so the program or a machine is not deterministic; what was saved"
             + " is kept, but may be the wrong one of the two, so check it with `idem verify` before you use it";
 
-    public RunState { skipping = Objects.requireNonNullElse(skipping, Skipping.NONE); }
+    public RunState {
+        skipping = Objects.requireNonNullElse(skipping, Skipping.NONE);
+    }
 
-/** Says whether a run that has failed with this error may have saved wrong results. */
+    /** Says whether a run that has failed with this error may have saved wrong results. */
     public static boolean disputesResults(String error) {
         return error.endsWith(EITHER_IS_WRONG);
     }
@@ -70,7 +73,8 @@ public record RunState(
                 Map.of(),
                 List.of(),
                 List.of(),
-                Set.of(), Skipping.NONE);
+                Set.of(),
+                Skipping.NONE);
     }
 
     public RunState along(PlacementOrder firstLine) {
@@ -87,7 +91,8 @@ public record RunState(
                 openChunks,
                 input,
                 wiringInput,
-                outOfOrder, skipping);
+                outOfOrder,
+                skipping);
     }
 
     public RunState withTrace(RunTrace nextTrace) {
@@ -104,7 +109,8 @@ public record RunState(
                 openChunks,
                 input,
                 wiringInput,
-                outOfOrder, skipping);
+                outOfOrder,
+                skipping);
     }
 
     public RunState withInput(List<BlobRef> chunks) {
@@ -121,7 +127,8 @@ public record RunState(
                 openChunks,
                 chunks,
                 wiringInput,
-                outOfOrder, skipping);
+                outOfOrder,
+                skipping);
     }
 
     public RunState withWiringInput(List<BlobRef> blobs) {
@@ -138,22 +145,39 @@ public record RunState(
                 openChunks,
                 input,
                 blobs,
-                outOfOrder, skipping);
+                outOfOrder,
+                skipping);
     }
 
-    public RunState with(Skipping next) { return with(plan, next); }
+    public RunState with(Skipping next) {
+        return with(plan, next);
+    }
 
-/** Gives a run that has not begun a plan with the same packs. */
-public RunState with(BlobRef nextPlan, Skipping next) {
-return new RunState(phase, nextPlan, packs, line, execution, results, trace, outcome, error, openChunks, input, wiringInput, outOfOrder, next);
-}
+    /** Gives a run that has not begun a plan with the same packs. */
+    public RunState with(BlobRef nextPlan, Skipping next) {
+        return new RunState(
+                phase,
+                nextPlan,
+                packs,
+                line,
+                execution,
+                results,
+                trace,
+                outcome,
+                error,
+                openChunks,
+                input,
+                wiringInput,
+                outOfOrder,
+                next);
+    }
 
-/** Has a run that has not begun skip nothing, for a reason. */
-public RunState withWholePlan(String why) {
-return with(Objects.requireNonNullElse(skipping.wholePlan(), plan), skipping.givenUp(why));
-}
+    /** Has a run that has not begun skip nothing, for a reason. */
+    public RunState withWholePlan(String why) {
+        return with(Objects.requireNonNullElse(skipping.wholePlan(), plan), skipping.givenUp(why));
+    }
 
-/** Takes the run back to its beginning, with another plan. Its results stay, so what it publishes is compared with them. */
+    /** Takes the run back to its beginning, with another plan. Its results stay, so what it publishes is compared with them. */
     public RunState rewired(BlobRef nextPlan, List<BlobRef> nextPacks, int shards, PlacementOrder nextLine) {
         return new RunState(
                 phase,
@@ -165,7 +189,11 @@ return with(Objects.requireNonNullElse(skipping.wholePlan(), plan), skipping.giv
                 trace,
                 outcome,
                 error,
-                Map.of(), input, wiringInput, outOfOrder, skipping.rewired());
+                Map.of(),
+                input,
+                wiringInput,
+                outOfOrder,
+                skipping.rewired());
     }
 
     /** Returns the state in which the run would be submitted with its present plan, with other references to the same bytes. */
@@ -176,7 +204,8 @@ return with(Objects.requireNonNullElse(skipping.wholePlan(), plan), skipping.giv
                         execution.shards().size())
                 .along(line)
                 .withInput(input.stream().map(change).toList())
-                .withWiringInput(wiringInput.stream().map(change).toList()).with(skipping.withBlobs(change));
+                .withWiringInput(wiringInput.stream().map(change).toList())
+                .with(skipping.withBlobs(change));
     }
 
     /** Does as {@link #rewired}, from a state that was {@link #submitted}, and even if the run has finished. It keeps its outcome. */
@@ -202,7 +231,8 @@ return with(Objects.requireNonNullElse(skipping.wholePlan(), plan), skipping.giv
                 openChunks,
                 input,
                 wiringInput,
-                outOfOrder, skipping);
+                outOfOrder,
+                skipping);
     }
 
     /** Says whether a result or the outcome has no holder, which is how a recovery marks what it did not find. */
@@ -241,7 +271,9 @@ return with(Objects.requireNonNullElse(skipping.wholePlan(), plan), skipping.giv
                 error,
                 open,
                 input.stream().map(change).toList(),
-                wiringInput.stream().map(change).toList(), outOfOrder, skipping.withBlobs(change));
+                wiringInput.stream().map(change).toList(),
+                outOfOrder,
+                skipping.withBlobs(change));
     }
 
     /** Takes the run off all nodes. A coordinator places it again, from its checkpoints. */
@@ -269,7 +301,8 @@ return with(Objects.requireNonNullElse(skipping.wholePlan(), plan), skipping.giv
                 Map.of(),
                 List.of(),
                 List.of(),
-                Set.of(), Skipping.NONE);
+                Set.of(),
+                Skipping.NONE);
     }
 
     /**
@@ -317,7 +350,7 @@ return with(Objects.requireNonNullElse(skipping.wholePlan(), plan), skipping.giv
             blobs.addAll(openChunks.values());
         }
         blobs.addAll(input);
-skipping.blobs().forEach(blobs::add);
+        skipping.blobs().forEach(blobs::add);
         return blobs;
     }
 
@@ -331,8 +364,14 @@ skipping.blobs().forEach(blobs::add);
             case RunCommand.Commit commit -> with(execution.commit(commit), results);
             case RunCommand.Save save -> save(save);
             case RunCommand.Keep keep -> withOpenChunks(keep.chunks(), List.of());
-            case RunCommand.Finish finish -> with(skipping.withProfiles(finish.profiles())).stop(Phase.FINISHED, finish.outcome(), "");
-case RunCommand.RunWhole whole -> skipping.isSmaller() ? withWholePlan(whole.why()).with(execution.restarted(execution.shards().size()), results).withoutOpenChunks() : this;
+            case RunCommand.Finish finish ->
+                with(skipping.withProfiles(finish.profiles())).stop(Phase.FINISHED, finish.outcome(), "");
+            case RunCommand.RunWhole whole ->
+                skipping.isSmaller()
+                        ? withWholePlan(whole.why())
+                                .with(execution.restarted(execution.shards().size()), results)
+                                .withoutOpenChunks()
+                        : this;
             case RunCommand.FinishInTrouble finish -> stop(Phase.FINISHED, finish.outcome(), finish.trouble());
             case RunCommand.Fail fail -> stop(Phase.FAILED, null, fail.why());
             case RunCommand.Cancel _ -> stop(Phase.CANCELLED, null, "");
@@ -361,9 +400,11 @@ case RunCommand.RunWhole whole -> skipping.isSmaller() ? withWholePlan(whole.why
         return with(execution, next).withTrace(trace.with(command.traces())).withOpenChunks(List.of(), nowSaved);
     }
 
-    private RunState withoutOpenChunks() { return withOpenChunks(List.of(), List.copyOf(openChunks.values())); }
+    private RunState withoutOpenChunks() {
+        return withOpenChunks(List.of(), List.copyOf(openChunks.values()));
+    }
 
-/** Versions of the state share the map, so this takes logarithmic time for each chunk. */
+    /** Versions of the state share the map, so this takes logarithmic time for each chunk. */
     private RunState withOpenChunks(List<BlobRef> added, List<BlobRef> removed) {
         PMap<String, BlobRef> open =
                 openChunks instanceof PMap<String, BlobRef> shared ? shared : HashTreePMap.from(openChunks);
@@ -385,7 +426,8 @@ case RunCommand.RunWhole whole -> skipping.isSmaller() ? withWholePlan(whole.why
                 open,
                 input,
                 wiringInput,
-                outOfOrder, skipping);
+                outOfOrder,
+                skipping);
     }
 
     private RunState with(ExecutionState nextExecution, List<SavedResult> nextResults) {
@@ -402,7 +444,8 @@ case RunCommand.RunWhole whole -> skipping.isSmaller() ? withWholePlan(whole.why
                 openChunks,
                 input,
                 wiringInput,
-                outOfOrder, skipping);
+                outOfOrder,
+                skipping);
     }
 
     private RunState withOutOfOrder(Set<String> names) {
@@ -419,7 +462,8 @@ case RunCommand.RunWhole whole -> skipping.isSmaller() ? withWholePlan(whole.why
                 openChunks,
                 input,
                 wiringInput,
-                names, skipping);
+                names,
+                skipping);
     }
 
     private RunState stop(Phase last, @Nullable BlobRef finalOutcome, String why) {
@@ -434,6 +478,9 @@ case RunCommand.RunWhole whole -> skipping.isSmaller() ? withWholePlan(whole.why
                 finalOutcome,
                 why,
                 Map.of(),
-                input, List.of(), Set.of(), skipping.stopped());
+                input,
+                List.of(),
+                Set.of(),
+                skipping.stopped());
     }
 }

@@ -2,9 +2,6 @@ package idem.engine.serving;
 
 import static java.util.Objects.requireNonNull;
 
-import idem.engine.skipping.HubGuard;
-import idem.engine.skipping.Feeder;
-import idem.engine.skipping.Profiler;
 import idem.api.Selective;
 import idem.engine.calls.Fold;
 import idem.engine.calls.Protocol;
@@ -17,6 +14,9 @@ import idem.engine.frames.ContinuationContext;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
+import idem.engine.skipping.Feeder;
+import idem.engine.skipping.HubGuard;
+import idem.engine.skipping.Profiler;
 import idem.engine.snapshot.Tracker;
 import idem.engine.tasks.OwnTask;
 import idem.engine.trace.Traced;
@@ -97,13 +97,16 @@ final class ActiveObject extends Traced implements Caller, Runnable {
     Set<String> published;
 
     /** At most one of these three is set, and only for a wired object: see {@link TapeRoles}. */
-@Nullable Profiler profiler;
+    @Nullable
+    Profiler profiler;
 
-@Nullable Feeder feeder;
+    @Nullable
+    Feeder feeder;
 
-@Nullable TapePlayer player;
+    @Nullable
+    TapePlayer player;
 
-// The rest is not checkpointed. A restored object is woken, and finds it out again.
+    // The rest is not checkpointed. A restored object is woken, and finds it out again.
 
     Cohort cohort = Cohort.NONE;
 
@@ -200,9 +203,12 @@ final class ActiveObject extends Traced implements Caller, Runnable {
     }
 
     /** Returns null unless it is the hub of a smaller plan. */
-@Nullable HubGuard guard() { return feeder == null ? null : feeder.guard(); }
+    @Nullable
+    HubGuard guard() {
+        return feeder == null ? null : feeder.guard();
+    }
 
-/** Notes that the next checkpoint must read it. */
+    /** Notes that the next checkpoint must read it. */
     void touch() {
         requireNonNull(group).touch();
     }

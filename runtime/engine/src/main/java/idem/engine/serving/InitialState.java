@@ -2,13 +2,13 @@ package idem.engine.serving;
 
 import static java.util.Objects.requireNonNull;
 
-import idem.engine.skipping.Role;
-import idem.engine.skipping.Skips;
 import idem.engine.channels.Channel;
 import idem.engine.futures.Cell;
 import idem.engine.futures.CellWriter;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
+import idem.engine.skipping.Role;
+import idem.engine.skipping.Skips;
 import idem.engine.snapshot.ImageReader;
 import idem.verifier.program.ObjectIds;
 import java.util.Arrays;
@@ -21,18 +21,20 @@ public final class InitialState {
     /** Reads into an empty population. {@code wiringsHome} says whether replies to the wiring come to this shard. */
     public static void read(Population population, Services services, boolean wiringsHome, ImageReader in) {
         var externals = new ShardExternals(population, services, CellWriter.forMessage());
-var inert = new InertExternals(population.program());
-Skips skips = population.program().skips();
+        var inert = new InertExternals(population.program());
+        Skips skips = population.program().skips();
         for (int left = in.readInt(); left > 0; left--) {
             int id = in.readInt();
             String type = in.readString();
-long[] senders = Arrays.stream(in.readInts()).asLongStream().toArray();
-if (skips != null && skips.isSkipped(id)) {
-var _ = in.readGraph(inert);
-if (skips.roleOf(id) != Role.ABSENT) { population.giveType(population.add(id, new long[0]), type); }
-continue;
-}
-ActiveObject object = population.add(id, senders);
+            long[] senders = Arrays.stream(in.readInts()).asLongStream().toArray();
+            if (skips != null && skips.isSkipped(id)) {
+                var _ = in.readGraph(inert);
+                if (skips.roleOf(id) != Role.ABSENT) {
+                    population.giveType(population.add(id, new long[0]), type);
+                }
+                continue;
+            }
+            ActiveObject object = population.add(id, senders);
             population.giveType(object, type);
             services.enter(object);
             ObjectHeap.restore(object, (Object[]) requireNonNull(in.readGraph(externals)));
@@ -52,9 +54,11 @@ ActiveObject object = population.add(id, senders);
             long future = in.readLong();
             int[] arguments = in.readInts();
             long[] numbers = in.readLongs();
-if (population.program().isSkipped(id)) { continue; }
-ActiveObject receiver = requireNonNull(population.find(id));
-List<Cell> mentioned = Arrays.stream(numbers)
+            if (population.program().isSkipped(id)) {
+                continue;
+            }
+            ActiveObject receiver = requireNonNull(population.find(id));
+            List<Cell> mentioned = Arrays.stream(numbers)
                     .mapToObj(number -> futures.named(new FutureName(ObjectIds.WIRING, number)))
                     .toList();
             receiver.fromWiring = population.channelTable().inbox(Channel.requests(ObjectIds.WIRING, receiver.id));

@@ -58,7 +58,9 @@ public final class OutcomeReporter {
                         population.requestsByMethod(),
                         failures,
                         waits,
-                        population.thrown, population.traces), TapeRoles.profilesOf(population));
+                        population.thrown,
+                        population.traces),
+                TapeRoles.profilesOf(population));
     }
 
     public static Report.Histories soFar(int shard, Population population, Direction.SendHistories asked) {
@@ -89,7 +91,9 @@ public final class OutcomeReporter {
                 || (object.fromSelf != null && object.fromSelf.hasRequest())
                 || (object.fromWiring != null && object.fromWiring.hasRequest())
                 || (object.merge != null && object.merge.countSorted() > 0);
-        if (!queued && (object.feeder == null || object.feeder.isDone())) { return null; }
+        if (!queued && (object.feeder == null || object.feeder.isDone())) {
+            return null;
+        }
         long sender = object.merge != null ? object.merge.awaitedSender() : object.chosen;
         return new Wait(object.id, object.name, sender(sender, program), "");
     }

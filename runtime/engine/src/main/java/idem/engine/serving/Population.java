@@ -2,7 +2,6 @@ package idem.engine.serving;
 
 import static java.util.Objects.requireNonNull;
 
-import idem.engine.skipping.TapeDeck;
 import idem.engine.calls.PlainReader;
 import idem.engine.calls.Protocol;
 import idem.engine.channels.Channel;
@@ -16,6 +15,7 @@ import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
 import idem.engine.futures.PartImages;
 import idem.engine.plan.LoadedProgram;
+import idem.engine.skipping.TapeDeck;
 import idem.engine.snapshot.Scale;
 import idem.engine.trace.Tracer;
 import idem.verifier.outcome.Children;
@@ -43,7 +43,7 @@ public final class Population implements ChannelTable.Receivers {
     private final ChannelCollector collector;
     private final FutureTable futures;
     private final Tracer tracer;
-final TapeDeck deck;
+    final TapeDeck deck;
     private final Map<Long, ActiveObject> objects = new LinkedHashMap<>();
     private final Slots<ActiveObject> slots = new Slots<>();
     private final List<ObjectGroup> groups = new ArrayList<>();
@@ -75,14 +75,16 @@ final TapeDeck deck;
             SendTable sends,
             ChannelCollector collector,
             FutureTable futures,
-            Tracer tracer, TapeDeck deck, long queueBytes) {
+            Tracer tracer,
+            TapeDeck deck,
+            long queueBytes) {
         this.program = program;
         this.channelTable = channelTable;
         this.sends = sends;
         this.collector = collector;
         this.futures = futures;
         this.tracer = tracer;
-this.deck = deck;
+        this.deck = deck;
         var parts = new PartImages(futures);
         var scale = new Scale(program.statics(), ObjectHeap::isExternal, object -> parts.partOf(object) != null);
         childMemory = new ChildMemory(scale, queueBytes);
@@ -245,7 +247,7 @@ this.deck = deck;
         object.merge = protocol.merged() && object.inboxes.length > 0
                 ? new Merge(channelTable, object.id, object.inboxes, protocol)
                 : null;
-TapeRoles.assign(object, this);
+        TapeRoles.assign(object, this);
     }
 
     /** Removes a child that is idle and that nobody can call again. */

@@ -125,7 +125,7 @@ public final class PopulationImage {
             out.writeLong(object.id);
             out.writeLongs(senders(object));
             writeCounters(object, out);
-TapeRoles.write(object, out);
+            TapeRoles.write(object, out);
             Spool.write(object.spool, held, out);
             writeHeap(object, externals, out);
         }
@@ -136,7 +136,7 @@ TapeRoles.write(object, out);
             ActiveObject object = population.add(in.readLong(), in.readLongs());
             services.enter(object);
             readCounters(population, object, in);
-TapeRoles.read(object, in);
+            TapeRoles.read(object, in);
             object.spool = Spool.read(population.sends(), object.id, in);
             readHeap(object, externals, in);
         }

@@ -2,7 +2,6 @@ package idem.engine.serving;
 
 import static java.util.Objects.requireNonNull;
 
-import idem.engine.skipping.Profiler;
 import idem.api.spi.NamedFuture;
 import idem.engine.calls.FlatLayout;
 import idem.engine.calls.Fold;
@@ -10,6 +9,7 @@ import idem.engine.calls.Words;
 import idem.engine.channels.Inbox;
 import idem.engine.channels.OpenRun;
 import idem.engine.frames.ContinuationContext;
+import idem.engine.skipping.Profiler;
 import org.jspecify.annotations.Nullable;
 
 /** Serves flat requests in the loop that was generated for their method, until one needs more than a plain call. */
@@ -30,11 +30,11 @@ final class RunServer extends OpenRun {
 
     long lastSender;
 
-/** The object's count of requests when the run began, and how many since are on its profiler's tape. */
-private long before;
+    /** The object's count of requests when the run began, and how many since are on its profiler's tape. */
+    private long before;
 
-private int taped;
-private final Runnable tapeBegun = this::tapeBegun;
+    private int taped;
+    private final Runnable tapeBegun = this::tapeBegun;
 
     /** Takes any object, to stand in until the first is served. */
     RunServer(ActiveObject nobody, @Nullable TapeWriter tapes) {
@@ -53,12 +53,14 @@ private final Runnable tapeBegun = this::tapeBegun;
             prefetchRows();
         }
         before = receiver.served;
-Profiler profiler = receiver.profiler;
-if (profiler != null) {
-taped = 0;
-profiler.beforeResult(tapeBegun);
-if (future() != null) { profiler.metFuture(); }
-}
+        Profiler profiler = receiver.profiler;
+        if (profiler != null) {
+            taped = 0;
+            profiler.beforeResult(tapeBegun);
+            if (future() != null) {
+                profiler.metFuture();
+            }
+        }
         Throwable failure = null;
         try {
             requireNonNull(receiver.protocol).dispatchRun(requireNonNull(receiver.state), method(), this);
@@ -69,11 +71,13 @@ if (future() != null) { profiler.metFuture(); }
         receiver.cohort.served[method()] += served;
         lastSender = senderAt(first() + Math.max(served - 1, 0) * step());
         if (profiler != null) {
-profiler.served(lastSender, method(), served);
-tapeBegun();
-profiler.beforeResult(null);
-}
-if (receiver.recording != null || tapes != null) { recordServed(receiver.recording); }
+            profiler.served(lastSender, method(), served);
+            tapeBegun();
+            profiler.beforeResult(null);
+        }
+        if (receiver.recording != null || tapes != null) {
+            recordServed(receiver.recording);
+        }
         close(served);
         return failure;
     }
@@ -94,18 +98,18 @@ if (receiver.recording != null || tapes != null) { recordServed(receiver.recordi
     }
 
     /** Taping each request as it begins would slow the loop for all objects. Those on a tape carry no future. */
-private void tapeBegun() {
-Profiler profiler = requireNonNull(object.profiler);
-if (profiler.isTaping()) {
-int words = FlatLayout.of(requireNonNull(object.protocol), method()).words();
-for (; taped < object.served - before; taped++) {
-int at = first() + taped * step();
-profiler.request(senderAt(at), method(), array(), rowAt(at), rowAt(at) + words);
-}
-}
-}
+    private void tapeBegun() {
+        Profiler profiler = requireNonNull(object.profiler);
+        if (profiler.isTaping()) {
+            int words = FlatLayout.of(requireNonNull(object.protocol), method()).words();
+            for (; taped < object.served - before; taped++) {
+                int at = first() + taped * step();
+                profiler.request(senderAt(at), method(), array(), rowAt(at), rowAt(at) + words);
+            }
+        }
+    }
 
-private void recordServed(@Nullable ObjectRecording recording) {
+    private void recordServed(@Nullable ObjectRecording recording) {
         FlatLayout layout = FlatLayout.of(requireNonNull(object.protocol), method());
         NamedFuture<?> carried = (NamedFuture<?>) future();
         int futureTag = carried == null ? 0 : Words.briefTag(carried);
@@ -119,7 +123,6 @@ private void recordServed(@Nullable ObjectRecording recording) {
             if (tapes != null) {
                 tapes.request(senderAt(at), method(), false, arguments, 0, arguments.length);
             }
-
         }
     }
 

@@ -2,8 +2,6 @@ package idem.engine.serving;
 
 import static java.util.Objects.requireNonNull;
 
-import idem.engine.skipping.HubGuard;
-import idem.engine.skipping.Tape;
 import idem.api.RequestFailedException;
 import idem.api.spi.Activity;
 import idem.api.spi.Misuse;
@@ -20,6 +18,8 @@ import idem.engine.channels.SendTable;
 import idem.engine.channels.Spool;
 import idem.engine.frames.ContinuationContext;
 import idem.engine.futures.Cell;
+import idem.engine.skipping.HubGuard;
+import idem.engine.skipping.Tape;
 import idem.engine.tasks.OwnTask;
 import idem.engine.tasks.TaskRunner;
 import idem.verifier.heap.RawFields;
@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * also ends where the requests start to carry another future, and all objects finish one phase before they go on.
  */
 public final class Server {
-    
+
     private static final long BIRTH = -4;
 
     /** What is spent between two looks at the clock. The briefest request costs one, and a step that may be of any length far more. */
@@ -124,8 +124,11 @@ public final class Server {
                 services.enter(object);
                 sends.beginTurn(object, object.id);
                 long lookedNs = population.tracer().lookedNs();
-turn(object); passOn();
-if (object.profiler != null) { object.profiler.spent(population.tracer().lookedNs() - lookedNs); }
+                turn(object);
+                passOn();
+                if (object.profiler != null) {
+                    object.profiler.spent(population.tracer().lookedNs() - lookedNs);
+                }
                 if (services.tapes != null) {
                     services.tapes.endTurn(object.id);
                 }
@@ -133,11 +136,14 @@ if (object.profiler != null) { object.profiler.spent(population.tracer().lookedN
                     population.observer.endTurn(object);
                 }
                 population.endTurn(object, wasHeld);
-if (object.feeder != null && object.feeder.feed(object.served)) { population.wake(object); lookAtClock(); }
+                if (object.feeder != null && object.feeder.feed(object.served)) {
+                    population.wake(object);
+                    lookAtClock();
+                }
                 lookIfClassMayChange(object);
             }
             runAhead.worked(population.tracer().lookedNs() - startNs);
-population.deck.worked(population.tracer().lookedNs() - startNs);
+            population.deck.worked(population.tracer().lookedNs() - startNs);
         } finally {
             sends.surge().end();
             context.endSlice();
@@ -180,8 +186,11 @@ population.deck.worked(population.tracer().lookedNs() - startNs);
         if (population.observer != null) {
             population.observer.beginTurn(object);
         }
-        if (object.player != null) { play(object, object.player); return; }
-if (object.protocol == null && object.failure == null) {
+        if (object.player != null) {
+            play(object, object.player);
+            return;
+        }
+        if (object.protocol == null && object.failure == null) {
             bear(object);
             var _ = object.sealSpool();
         }
@@ -199,7 +208,11 @@ if (object.protocol == null && object.failure == null) {
                 return;
             }
             HubGuard guard = object.guard();
-if (object.spool != null) { unspool(object, object.spool); } else if (guard != null && !guard.isReady()) { return; } else {
+            if (object.spool != null) {
+                unspool(object, object.spool);
+            } else if (guard != null && !guard.isReady()) {
+                return;
+            } else {
                 boolean moved = object.suspended == null ? serveNext(object) : carryOn(object, object.suspended);
                 if (!object.sealSpool() && !moved) {
                     return;
@@ -210,14 +223,19 @@ if (object.spool != null) { unspool(object, object.spool); } else if (guard != n
     }
 
     private void play(ActiveObject object, TapePlayer player) {
-while (!outOfTime && player.step(services)) {
-countStep();
-if (object.interrupted) { object.interrupted = false; lookAtClock(); }
-}
-if (outOfTime) { population.wake(object); }
-}
+        while (!outOfTime && player.step(services)) {
+            countStep();
+            if (object.interrupted) {
+                object.interrupted = false;
+                lookAtClock();
+            }
+        }
+        if (outOfTime) {
+            population.wake(object);
+        }
+    }
 
-/** What an object has sent must arrive even if it has halted since. */
+    /** What an object has sent must arrive even if it has halted since. */
     private void unspool(ActiveObject object, Spool spool) {
         object.heldBy = spool.fullOutbox();
         if (object.heldBy == null && !spool.sendPage()) {
@@ -304,7 +322,9 @@ if (outOfTime) { population.wake(object); }
     private static boolean isReady(@Nullable Inbox inbox, ActiveObject waiter) {
         if (inbox != null && inbox.isEmpty()) {
             inbox.whenWritten(waiter.slot);
-if (waiter.feeder != null) { waiter.feeder.awaits(inbox.sender()); }
+            if (waiter.feeder != null) {
+                waiter.feeder.awaits(inbox.sender());
+            }
             return false;
         }
         return inbox != null;
@@ -317,8 +337,10 @@ if (waiter.feeder != null) { waiter.feeder.awaits(inbox.sender()); }
             return;
         }
         HubGuard guard = object.guard();
-if (guard != null) { guard.request(inbox.sender(), OpenRun.methodOf(inbox)); }
-int most = onlyOne || guard != null ? 1 : object.cohort.requestsPerLook(OpenRun.methodOf(inbox));
+        if (guard != null) {
+            guard.request(inbox.sender(), OpenRun.methodOf(inbox));
+        }
+        int most = onlyOne || guard != null ? 1 : object.cohort.requestsPerLook(OpenRun.methodOf(inbox));
         Throwable failure = runs.serve(object, inbox, most, context);
         if (failure != null || context.suspending()) {
             conclude(object, object.served, runs.method(), runs.lastSender, -1, null, failure);
@@ -339,18 +361,20 @@ int most = onlyOne || guard != null ? 1 : object.cohort.requestsPerLook(OpenRun.
             future = Words.getLong(entry.array(), argumentsEnd);
         }
         HubGuard guard = object.guard();
-if (guard != null) { guard.request(inbox.sender(), method); }
-object.beginRequest(inbox.sender(), method, entry.array(), entry.cursor(), argumentsEnd);
+        if (guard != null) {
+            guard.request(inbox.sender(), method);
+        }
+        object.beginRequest(inbox.sender(), method, entry.array(), entry.cursor(), argumentsEnd);
         if (services.tapes != null) {
             services.tapes.request(inbox.sender(), method, future >= 0, entry.array(), entry.cursor(), argumentsEnd);
         }
         if (object.recording != null) {
             object.recording.request(inbox, entry, future);
         }
-if (object.profiler != null) {
-object.profiler.served(inbox.sender(), method, 1);
-object.profiler.request(inbox.sender(), method, entry.array(), entry.cursor(), argumentsEnd);
-}
+        if (object.profiler != null) {
+            object.profiler.served(inbox.sender(), method, 1);
+            object.profiler.request(inbox.sender(), method, entry.array(), entry.cursor(), argumentsEnd);
+        }
         Object result = null;
         Throwable failure = null;
         try {
@@ -358,8 +382,10 @@ object.profiler.request(inbox.sender(), method, entry.array(), entry.cursor(), a
         } catch (Throwable thrown) {
             failure = thrown;
         }
-        if (object.profiler != null && entry.hasReadFuture()) { object.profiler.metFuture(); }
-entry.finish();
+        if (object.profiler != null && entry.hasReadFuture()) {
+            object.profiler.metFuture();
+        }
+        entry.finish();
         if (future >= 0 || failure != null || context.suspending()) {
             conclude(object, object.served, method, inbox.sender(), future, result, failure);
         }
@@ -508,10 +534,14 @@ entry.finish();
         if (services.tapes != null) {
             services.tapes.reply(reply.array(), wordsInHistory);
         }
-        if (object.profiler != null) { object.profiler.reply(sender, reply, wordsInHistory); }
-HubGuard guard = object.guard();
-if (guard != null) { guard.reply(reply); }
-sends.outbox(new Channel(object.id, sender, true)).reply(future, reply);
+        if (object.profiler != null) {
+            object.profiler.reply(sender, reply, wordsInHistory);
+        }
+        HubGuard guard = object.guard();
+        if (guard != null) {
+            guard.reply(reply);
+        }
+        sends.outbox(new Channel(object.id, sender, true)).reply(future, reply);
     }
 
     private ThrowSite siteOf(ActiveObject object, long number, int method, long sender) {

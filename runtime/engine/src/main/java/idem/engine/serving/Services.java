@@ -2,8 +2,6 @@ package idem.engine.serving;
 
 import static java.util.Objects.requireNonNull;
 
-import idem.engine.calls.WordReader;
-import idem.engine.skipping.Tape;
 import idem.api.Future;
 import idem.api.Publisher;
 import idem.api.Sender;
@@ -14,11 +12,13 @@ import idem.engine.calls.Fold;
 import idem.engine.calls.Protocol;
 import idem.engine.calls.Stub;
 import idem.engine.calls.WordList;
+import idem.engine.calls.WordReader;
 import idem.engine.channels.Channel;
 import idem.engine.channels.Outbox;
 import idem.engine.frames.ContinuationContext;
 import idem.engine.futures.Cell;
 import idem.engine.protocol.Ordinal;
+import idem.engine.skipping.Tape;
 import idem.engine.tasks.OwnTask;
 import idem.engine.tasks.TaskQueue;
 import idem.engine.trace.Traced;
@@ -34,7 +34,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What program code can ask of the engine, on behalf of whichever of a shard's objects is running. */
 public final class Services extends Activity {
-    
 
     private final Population population;
     private final TaskQueue tasks;
@@ -210,18 +209,24 @@ public final class Services extends Activity {
     }
 
     @Override
-protected void sawId() {
-if (running != null && running.profiler != null) { running.profiler.sawId(); }
-}
+    protected void sawId() {
+        if (running != null && running.profiler != null) {
+            running.profiler.sawId();
+        }
+    }
 
-/** Publishes or appends what a tape has. */
-void repeat(int event, WordReader nameAndBytes) {
-String name = (String) requireNonNull(population.program().values().read(nameAndBytes));
-byte[] bytes = (byte[]) requireNonNull(population.program().values().read(nameAndBytes));
-if (event == Tape.PUBLICATION) { publish(name, bytes); } else { append(name, bytes); }
-}
+    /** Publishes or appends what a tape has. */
+    void repeat(int event, WordReader nameAndBytes) {
+        String name = (String) requireNonNull(population.program().values().read(nameAndBytes));
+        byte[] bytes = (byte[]) requireNonNull(population.program().values().read(nameAndBytes));
+        if (event == Tape.PUBLICATION) {
+            publish(name, bytes);
+        } else {
+            append(name, bytes);
+        }
+    }
 
-/** Suspends the running object until {@code future} has a value. */
+    /** Suspends the running object until {@code future} has a value. */
     public void await(Cell future) {
         ContinuationContext.current().suspend();
         running().awaitedFuture = future;
@@ -335,7 +340,9 @@ if (event == Tape.PUBLICATION) { publish(name, bytes); } else { append(name, byt
         WordList words = encode(name);
         population.program().values().write(bytes, words);
         object.history = Fold.words(Fold.of(object.history, event), words.array(), 0, words.size());
-if (object.profiler != null) { object.profiler.result(event, words); }
+        if (object.profiler != null) {
+            object.profiler.result(event, words);
+        }
     }
 
     private void pauseSoonIf(boolean isCrowded) {

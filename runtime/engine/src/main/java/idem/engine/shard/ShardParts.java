@@ -1,7 +1,5 @@
 package idem.engine.shard;
 
-import java.util.function.LongToIntFunction;
-import idem.engine.skipping.TapeDeck;
 import idem.engine.blocks.Blocks;
 import idem.engine.channels.BatchAssembler;
 import idem.engine.channels.BatchReceiver;
@@ -22,12 +20,14 @@ import idem.engine.protocol.Direction;
 import idem.engine.serving.Population;
 import idem.engine.serving.Services;
 import idem.engine.serving.StallFinder;
+import idem.engine.skipping.TapeDeck;
 import idem.engine.snapshot.Paging;
 import idem.engine.tasks.OwnTask;
 import idem.engine.tasks.Recall;
 import idem.engine.tasks.TaskQueue;
 import idem.engine.trace.Traced;
 import idem.engine.trace.Tracer;
+import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The pieces of one incarnation of a shard, wired to each other. */
@@ -87,9 +87,12 @@ final class ShardParts {
                 program.values(), world.sharedParts(), id -> program.shardOf(id) == index, subscriptions, this::await);
         assembler = new BatchAssembler(index, links, tracer);
         gauge = new LoadGauge(index, links::takeTraffic, world.nanoClock().getAsLong());
-        // What a skipped object would be sent is dropped where it is sent, and what it would send is fed where it is served.
-LongToIntFunction shardOf = id -> program.isSkipped(id) ? index : program.shardOf(id);
-channelTable = new ChannelTable(index, shardOf,
+        // What a skipped object would be sent is dropped where it is sent, and what it would send is fed where it is
+        // served.
+        LongToIntFunction shardOf = id -> program.isSkipped(id) ? index : program.shardOf(id);
+        channelTable = new ChannelTable(
+                index,
+                shardOf,
                 futures,
                 blocks,
                 assembler,
@@ -97,7 +100,9 @@ channelTable = new ChannelTable(index, shardOf,
                 world.tuning().paging().threads(),
                 world.nanoClock());
         channelTable.discardFor(program::isSkipped);
-sends = new SendTable(index, shardOf,
+        sends = new SendTable(
+                index,
+                shardOf,
                 futures,
                 blocks,
                 channelTable,
@@ -112,7 +117,10 @@ sends = new SendTable(index, shardOf,
                 channelTable,
                 sends,
                 collector,
-                futures, tracer, new TapeDeck(world.cache(), program.tapeSalt(), driver::post, this::fail), world.tuning().queueBytes());
+                futures,
+                tracer,
+                new TapeDeck(world.cache(), program.tapeSalt(), driver::post, this::fail),
+                world.tuning().queueBytes());
         channelTable.tell(population, sends);
         results = new Results(index, incarnation, world, driver, tracer);
         tasks = new TaskQueue(

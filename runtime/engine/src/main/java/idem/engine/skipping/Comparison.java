@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -87,18 +88,19 @@ final class Comparison {
         Fingerprints.Kind kind = now.kindOf(id);
         Fingerprints.Kind old = base.kindOf(idInBase[id]);
         if (!kind.code().equals(old.code()) || !kind.hasInterfaceOf(old)) {
-            return Optional.of("its code differs");
+            return Optional.of("it has other code");
         } else if (!Arrays.equals(now.of(id).state(), base.of(idInBase[id]).state())) {
-            return Optional.of("its first state differs");
+            return Optional.of("it has another first state");
         } else if (!hasSameSenders(id)) {
-            return Optional.of("its senders differ");
+            return Optional.of("it has other senders");
         } else if (idsHaveShifted && (kind.readsIds() || profileOf(id).sawIds())) {
             return Optional.of("it looks at ids, and those have shifted");
         }
         return kind.files().keySet().stream()
-                .filter(file -> !kind.files().get(file).equals(old.files().get(file)))
+                .filter(file ->
+                        !Objects.equals(kind.files().get(file), old.files().get(file)))
                 .findFirst()
-                .map(file -> "its file " + file + " differs");
+                .map(file -> "its file " + file + " has other bytes");
     }
 
     private boolean hasShifted(int id) {

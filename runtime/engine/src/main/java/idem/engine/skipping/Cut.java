@@ -66,10 +66,12 @@ record Cut(int hub, BitSet dirty, BitSet guessed, BitSet running) {
         }
 
         private Cut cut(int hub, BitSet dirty, BitSet guessed, IntPredicate isWanted) {
-            var needs = new Edges(wirings.size(), id -> IntStream.of(wirings.now.of(id).senders())
-                    .filter(sender -> !wirings.canBeFed(id)
-                            || wirings.placeInBase(sender, id) < 0
-                            || (guessed.get(sender) && id != hub)));
+            var needs = new Edges(
+                    wirings.size(),
+                    id -> IntStream.of(wirings.now.of(id).senders())
+                            .filter(sender -> !wirings.canBeFed(id)
+                                    || wirings.placeInBase(sender, id) < 0
+                                    || (guessed.get(sender) && id != hub)));
             BitSet running = needs.and(answerers)
                     .reachedFrom(IntStream.range(0, wirings.size())
                             .filter(id -> dirty.get(id) || !canBeSkipped(id, guessed.get(id)) || isWanted.test(id)));

@@ -14,7 +14,9 @@ final class Edges {
     private final List<int[]> targets;
 
     Edges(int size, IntFunction<IntStream> targetsOf) {
-        targets = IntStream.range(0, size).mapToObj(id -> targetsOf.apply(id).toArray()).toList();
+        targets = IntStream.range(0, size)
+                .mapToObj(id -> targetsOf.apply(id).toArray())
+                .toList();
     }
 
     IntStream from(int id) {

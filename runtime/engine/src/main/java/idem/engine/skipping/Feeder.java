@@ -72,9 +72,11 @@ public final class Feeder {
     }
 
     /** Returns null unless the object is the hub. */
-public @Nullable HubGuard guard() { return guard; }
+    public @Nullable HubGuard guard() {
+        return guard;
+    }
 
-/** Hears that the object has found nothing in a sender's inbox. */
+    /** Hears that the object has found nothing in a sender's inbox. */
     public void awaits(long sender) {
         awaited = skips.isSkipped(sender) ? (int) sender : NOBODY;
     }
@@ -124,7 +126,8 @@ public @Nullable HubGuard guard() { return guard; }
 
     private boolean feedBatch(long served) {
         long start = tape.position();
-        long enough = start + Math.max(BATCH_WORDS, (long) LEAST_WORDS_PER_MARK * cue.ends().size());
+        long enough = start
+                + Math.max(BATCH_WORDS, (long) LEAST_WORDS_PER_MARK * cue.ends().size());
         unservedWords = served == servedWhenFed ? unservedWords : 0;
         servedWhenFed = served;
         long lastKey = Long.MIN_VALUE;

@@ -31,6 +31,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -123,8 +124,8 @@ public final class Fingerprinter {
         List<String> requests = Requests.signaturesOf(contents.type);
         ObjectCode reached = code.ofObject(contents.classes, requests);
         SortedMap<String, String> files = new TreeMap<>();
-        contents.files.forEach(file -> files.put(
-                file, HexFormat.of().formatHex(Hashing.ofChunks(input.getOrDefault(file, List.of())))));
+        contents.files.forEach(file ->
+                files.put(file, HexFormat.of().formatHex(Hashing.ofChunks(input.getOrDefault(file, List.of())))));
         return new Fingerprints.Kind(
                 requests, Merged.class.isAssignableFrom(contents.type), reached.sha256(), reached.readsIds(), files);
     }
@@ -193,7 +194,7 @@ public final class Fingerprinter {
 
         private long placeAmongRequests(NamedFuture<?> future, int answerer) {
             return requireNonNull(requestsByReceiver.get(answerer)).stream()
-                    .takeWhile(request -> !future.equals(request.future()))
+                    .takeWhile(request -> !Objects.equals(future, request.future()))
                     .count();
         }
 

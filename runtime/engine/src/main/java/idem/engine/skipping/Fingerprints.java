@@ -22,10 +22,13 @@ public record Fingerprints(List<Kind> kinds, List<Fingerprint> objects) {
      * @param readsIds whether that code asks a {@link idem.api.Sender} for its id, or makes one
      * @param files a SHA-256 of each file that it was handed
      */
-    record Kind(List<String> requests, boolean isMerged, String code, boolean readsIds, SortedMap<String, String> files) {
-        boolean mayReply() { return requests.stream().anyMatch(request -> !request.endsWith(")V")); }
+    record Kind(
+            List<String> requests, boolean isMerged, String code, boolean readsIds, SortedMap<String, String> files) {
+        boolean mayReply() {
+            return requests.stream().anyMatch(request -> !request.endsWith(")V"));
+        }
 
-/** Says whether a request has the same words and the same place in the order for both. */
+        /** Says whether a request has the same words and the same place in the order for both. */
         boolean hasInterfaceOf(Kind other) {
             return requests.equals(other.requests) && isMerged == other.isMerged;
         }

@@ -51,7 +51,9 @@ public final class HubGuard {
                 || !Arrays.equals(words, 0, words.length, tape.array(), tape.from(), tape.to())) {
             deck.giveUp(name + " gave another reply than in the base");
         }
-        if (ValueContents.of(words, values).filter(found -> found.files().isEmpty()).isEmpty()) {
+        if (ValueContents.of(words, values)
+                .filter(found -> found.files().isEmpty())
+                .isEmpty()) {
             deck.giveUp(name + " replies with a file of the input");
         }
         advance();

@@ -1,6 +1,5 @@
 package idem.engine.skipping;
 
-import org.jspecify.annotations.Nullable;
 import idem.engine.calls.Protocol;
 import idem.engine.calls.WordList;
 import idem.engine.channels.Inbox;
@@ -11,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers one wired object's {@link Profile}, and writes its tapes. It is part of the object's checkpoint. */
 public final class Profiler {
@@ -33,7 +33,7 @@ public final class Profiler {
     private boolean calledItself;
     private boolean sawIds;
     private boolean metFutures;
-private @Nullable Runnable beforeResult;
+    private @Nullable Runnable beforeResult;
 
     /** Takes the object's inboxes in wiring order. */
     public Profiler(int id, String name, Protocol protocol, Inbox[] inboxes, Taping taping, TapeDeck deck) {
@@ -80,12 +80,16 @@ private @Nullable Runnable beforeResult;
     }
 
     /** Takes what tells it of the requests that have begun, while it is not told of each at once. */
-public void beforeResult(@Nullable Runnable catchUp) { beforeResult = catchUp; }
+    public void beforeResult(@Nullable Runnable catchUp) {
+        beforeResult = catchUp;
+    }
 
-/** Takes {@link Tape#PUBLICATION} or {@link Tape#APPENDING}, and the words of the name and the bytes. */
+    /** Takes {@link Tape#PUBLICATION} or {@link Tape#APPENDING}, and the words of the name and the bytes. */
     public void result(int event, WordList words) {
-        if (beforeResult != null) { beforeResult.run(); }
-history.add(event, 0, words.array(), 0, words.size());
+        if (beforeResult != null) {
+            beforeResult.run();
+        }
+        history.add(event, 0, words.array(), 0, words.size());
         results.add(event, 0, words.array(), 0, words.size());
     }
 

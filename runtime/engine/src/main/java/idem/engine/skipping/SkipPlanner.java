@@ -1,14 +1,12 @@
 package idem.engine.skipping;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import idem.engine.ports.BlobRef;
-import idem.engine.run.Skipping;
-import idem.engine.run.RunState;
 import idem.engine.plan.Plan;
+import idem.engine.ports.BlobRef;
 import idem.engine.reuse.Hashing;
+import idem.engine.run.RunState;
 import idem.engine.run.SkipReport;
 import idem.engine.run.SkippedPart;
+import idem.engine.run.Skipping;
 import idem.verifier.outcome.History;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.outcome.Thrown;
@@ -20,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,14 +44,20 @@ public final class SkipPlanner {
 
     /** Has a smaller plan unless the report says why not. */
     public record Decision(SkipReport report, @Nullable Smaller smaller) {
-/** Yields the state that a run is to begin with, once what that needs has been stored. */
-public CompletableFuture<RunState> appliedTo(RunState whole, Function<byte[], CompletableFuture<BlobRef>> store) {
-BlobRef fingerprints = whole.skipping().fingerprints();
-return smaller == null
-? CompletableFuture.completedFuture(whole.with(new Skipping(fingerprints, null, null, null, report)))
-: store.apply(smaller.plan).thenCombine(store.apply(smaller.skippedPart), (plan, part) -> whole.with(plan, new Skipping(fingerprints, null, whole.plan(), part, report)));
-}
-}
+        /** Yields the state that a run is to begin with, once what that needs has been stored. */
+        public CompletableFuture<RunState> appliedTo(
+                RunState whole, Function<byte[], CompletableFuture<BlobRef>> store) {
+            BlobRef fingerprints = whole.skipping().fingerprints();
+            return smaller == null
+                    ? CompletableFuture.completedFuture(
+                            whole.with(new Skipping(fingerprints, null, null, null, report)))
+                    : store.apply(smaller.plan)
+                            .thenCombine(
+                                    store.apply(smaller.skippedPart),
+                                    (plan, part) -> whole.with(
+                                            plan, new Skipping(fingerprints, null, whole.plan(), part, report)));
+        }
+    }
 
     private final Base base;
     private final Profiles profiles;
@@ -83,7 +89,10 @@ return smaller == null
         return objectionTo(base.outcome)
                 .map(why -> new Decision(SkipReport.declined("in run " + base.number + ", " + why), null))
                 .orElseGet(() -> new SkipPlanner(Fingerprints.decode(fingerprints), base)
-                        .decide(wholePlan, Hashing.prefixOf(new Hashing().add(fingerprints).finish()), recheckGap));
+                        .decide(
+                                wholePlan,
+                                Hashing.prefixOf(new Hashing().add(fingerprints).finish()),
+                                recheckGap));
     }
 
     /** An outcome has only sums of these, from which no object's part can be taken. */
@@ -116,7 +125,8 @@ return smaller == null
                 .mapToObj(id -> roleOf(id, cut))
                 .toArray(Role[]::new);
         byte[] plan = Plan.decode(wholePlan).smaller(skipsOf(roles, cut)).encode();
-        return new Decision(report(skipped, ""), new Smaller(plan, partOf(roles, cut).encode()));
+        return new Decision(
+                report(skipped, ""), new Smaller(plan, partOf(roles, cut).encode()));
     }
 
     private SkipReport report(int skipped, String whyNot) {

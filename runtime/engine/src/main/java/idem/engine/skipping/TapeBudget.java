@@ -16,20 +16,17 @@ public final class TapeBudget {
 
     private static final long NS_PER_BYTE_BEYOND = 2_000;
 
-    
-
     /** What others leave unused lets an object exceed its share, by two to this power while nothing is used. */
-private static final int SLACK_DOUBLINGS = 12;
+    private static final int SLACK_DOUBLINGS = 12;
 
-private final IntSupplier nodes;
-    
+    private final IntSupplier nodes;
+
     private final LongAdder workNs = new LongAdder();
     private final LongAdder tapedBytes = new LongAdder();
 
     public TapeBudget(IntSupplier nodes) {
-        
+
         this.nodes = nodes;
-        
     }
 
     /** Counts time that objects or tasks have taken, or that a remembered task once took. */
@@ -48,8 +45,9 @@ private final IntSupplier nodes;
         long ns = workNs.sum() * hosts;
         long budget = Math.min(ns / LEAST_NS_PER_BYTE, PLENTY_BYTES + ns / NS_PER_BYTE_BEYOND);
         long allBytes = tapedBytes.sum() * hosts;
-double unused = Math.max(0, 1 - (double) allBytes / (budget + pooledBytes + 1));
-boolean isGranted = allBytes < pooledBytes || ownBytes <= Math.pow(2, SLACK_DOUBLINGS * unused) * (budget + pooledBytes) * share / Taping.WHOLE;
+        double unused = Math.max(0, 1 - (double) allBytes / (budget + pooledBytes + 1));
+        boolean isGranted = allBytes < pooledBytes
+                || ownBytes <= Math.pow(2, SLACK_DOUBLINGS * unused) * (budget + pooledBytes) * share / Taping.WHOLE;
         if (isGranted) {
             tapedBytes.add(moreBytes);
         }

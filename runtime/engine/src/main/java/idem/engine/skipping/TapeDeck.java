@@ -22,7 +22,7 @@ public final class TapeDeck {
 
     private final @Nullable TaskCache cache;
     private final byte[] build;
-private final byte[] salt;
+    private final byte[] salt;
     private final Executor shard;
     private final Consumer<String> failure;
     private final Hashing hashing = new Hashing();
@@ -38,7 +38,7 @@ private final byte[] salt;
     public TapeDeck(@Nullable TaskCache cache, byte[] salt, Executor shard, Consumer<String> failure) {
         this.cache = cache;
         this.salt = salt;
-build = hashing.add(cache == null ? "" : cache.build()).finish();
+        build = hashing.add(cache == null ? "" : cache.build()).finish();
         this.shard = shard;
         this.failure = failure;
     }
@@ -69,7 +69,8 @@ build = hashing.add(cache == null ? "" : cache.build()).finish();
     }
 
     boolean affords(long moreWords, long ownWords, int share, long pooledBytes) {
-        return cache != null && cache.tapeBudget().grants(Integer.BYTES * moreWords, Integer.BYTES * ownWords, share, pooledBytes);
+        return cache != null
+                && cache.tapeBudget().grants(Integer.BYTES * moreWords, Integer.BYTES * ownWords, share, pooledBytes);
     }
 
     void store(String object, Tape tape, int piece, int[] words) {
@@ -114,7 +115,12 @@ build = hashing.add(cache == null ? "" : cache.build()).finish();
     }
 
     private byte[] keyOf(String object, Tape tape, int piece) {
-        return hashing.add(build).add(salt).add(object).add(tape.name()).add(new int[] {piece}).finish();
+        return hashing.add(build)
+                .add(salt)
+                .add(object)
+                .add(tape.name())
+                .add(new int[] {piece})
+                .finish();
     }
 
     private static Query queryOf(String object, byte[] key) {

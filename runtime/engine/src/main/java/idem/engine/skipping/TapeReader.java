@@ -149,9 +149,9 @@ public final class TapeReader {
         }
         for (int[] piece : pieces) {
             ZeroPacking.unpack(piece, words, end);
-at += (int) Math.max(0, position - fetched);
-end += ZeroPacking.countOf(piece);
-fetched += ZeroPacking.countOf(piece);
+            at += (int) Math.max(0, position - fetched);
+            end += ZeroPacking.countOf(piece);
+            fetched += ZeroPacking.countOf(piece);
             nextPiece++;
         }
         onArrival.run();

@@ -12,12 +12,12 @@ final class TapeRecorder {
     private final String object;
     private final Tape tape;
     private final int share;
-private final long pooledBytes;
+    private final long pooledBytes;
     private final int[] head = new int[Tape.HEAD_WORDS];
 
     private long length;
     private int piece;
-private long storedWords;
+    private long storedWords;
 
     /** What follows the pieces that have been stored. */
     private int[] tail = NOTHING;
@@ -29,7 +29,7 @@ private long storedWords;
         this.object = object;
         this.tape = tape;
         this.share = share;
-this.pooledBytes = pooledBytes;
+        this.pooledBytes = pooledBytes;
     }
 
     boolean isOn() {
@@ -63,14 +63,14 @@ this.pooledBytes = pooledBytes;
     void write(ImageWriter out) {
         out.writeLong(length);
         out.writeInt(piece);
-out.writeLong(storedWords);
+        out.writeLong(storedWords);
         out.writeInts(tail, 0, tailWords);
     }
 
     void read(ImageReader in) {
         length = in.readLong();
         piece = in.readInt();
-storedWords = in.readLong();
+        storedWords = in.readLong();
         tail = in.readInts();
         tailWords = tail.length;
     }
@@ -94,8 +94,9 @@ storedWords = in.readLong();
 
     private void storeTail() {
         int[] packed = ZeroPacking.pack(tail, tailWords);
-storedWords += packed.length;
-if (deck.affords(packed.length, storedWords, share, pooledBytes)) { deck.store(object, tape, piece++, packed);
+        storedWords += packed.length;
+        if (deck.affords(packed.length, storedWords, share, pooledBytes)) {
+            deck.store(object, tape, piece++, packed);
             tailWords = 0;
         } else {
             drop();

@@ -1,9 +1,9 @@
 package idem.engine.skipping;
 
-import java.util.stream.IntStream;
-import java.util.BitSet;
 import idem.engine.reuse.Hashing;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /**
  * What a whole plan needs to be a base for skipping.
@@ -13,15 +13,14 @@ import java.util.Arrays;
  * @param pooledBytes objects don't get on evenly, so none is held to its share while all the tapes together are this small
  */
 public record Taping(byte[] salt, int[] shares, long pooledBytes) {
-public static final long POOLED_BYTES = 64 << 20;
-
+    public static final long POOLED_BYTES = 64 << 20;
 
     static final int WHOLE = 1 << 24;
 
     /** An object's own work is saved only if its senders' ids shift. */
-private static final double OWN_WORK = 1.0 / 64;
+    private static final double OWN_WORK = 1.0 / 64;
 
-/** In a deep graph, each layer's tapes would save nearly all the work again. */
+    /** In a deep graph, each layer's tapes would save nearly all the work again. */
     private static final double MOST_LAYERS = 3;
 
     /**
@@ -30,28 +29,35 @@ private static final double OWN_WORK = 1.0 / 64;
      */
     public static Taping of(Fingerprints wiring, byte[] encoded, long pooledBytes) {
         double[] saved = objectsSaved(wiring);
-Arrays.setAll(saved, id -> saved[id] - 1 + OWN_WORK);
-withinCycles(wiring).forEach(id -> saved[id] = 0);
+        Arrays.setAll(saved, id -> saved[id] - 1 + OWN_WORK);
+        withinCycles(wiring).forEach(id -> saved[id] = 0);
         double all = Math.max(saved.length, Arrays.stream(saved).sum() / MOST_LAYERS);
         return new Taping(
                 new Hashing().add(encoded).finish(),
                 Arrays.stream(saved)
-                        .mapToInt(objects -> (int) Math.ceil(objects / all * WHOLE)).toArray(), pooledBytes);
+                        .mapToInt(objects -> (int) Math.ceil(objects / all * WHOLE))
+                        .toArray(),
+                pooledBytes);
     }
 
     /** A tape of results saves at least the work of its own object. */
-int shareOfResults(int id) { return Math.max(shares[id], WHOLE / shares.length); }
+    int shareOfResults(int id) {
+        return Math.max(shares[id], WHOLE / shares.length);
+    }
 
-/** Lists the objects that a reply may reach, and that lead to one that may reply. No tape can feed those while a {@link Cut} guesses. */
-private static IntStream withinCycles(Fingerprints wiring) {
-var upstream = new Edges(wiring.size(), id -> Arrays.stream(wiring.of(id).senders()));
-int[] repliers = IntStream.range(0, wiring.size()).filter(id -> wiring.kindOf(id).mayReply()).toArray();
-BitSet within = upstream.reachedFrom(Arrays.stream(repliers));
-within.and(upstream.reversed().reachedFrom(Arrays.stream(repliers).flatMap(upstream::from)));
-return within.stream().filter(id -> !wiring.kindOf(id).mayReply());
-}
+    /** Lists the objects that a reply may reach, and that lead to one that may reply. No tape can feed those while a {@link Cut} guesses. */
+    private static IntStream withinCycles(Fingerprints wiring) {
+        var upstream =
+                new Edges(wiring.size(), id -> Arrays.stream(wiring.of(id).senders()));
+        int[] repliers = IntStream.range(0, wiring.size())
+                .filter(id -> wiring.kindOf(id).mayReply())
+                .toArray();
+        BitSet within = upstream.reachedFrom(Arrays.stream(repliers));
+        within.and(upstream.reversed().reachedFrom(Arrays.stream(repliers).flatMap(upstream::from)));
+        return within.stream().filter(id -> !wiring.kindOf(id).mayReply());
+    }
 
-/** Walks upstream, depth first. A sender that closes a cycle counts only for itself. */
+    /** Walks upstream, depth first. A sender that closes a cycle counts only for itself. */
     private static double[] objectsSaved(Fingerprints wiring) {
         int[] receivers = new int[wiring.size()];
         wiring.objects().forEach(object -> Arrays.stream(object.senders()).forEach(sender -> receivers[sender]++));

@@ -103,7 +103,7 @@ public final class Recall {
     /** Takes a reply that was computed in this run, while its task still has its argument. */
     void computed(OwnTask task, int[] reply, long costNs, boolean hasLogged) {
         computed++;
-cache.tapeBudget().worked(costNs);
+        cache.tapeBudget().worked(costNs);
         int[] remembered = expected.isEmpty() ? null : expected.remove(task);
         if (remembered != null) {
             if (!Arrays.equals(remembered, reply)) {

@@ -1,6 +1,5 @@
 package idem.cluster.client;
 
-import idem.engine.run.Skipping;
 import idem.cluster.ledger.Builds;
 import idem.cluster.ledger.IdentitySeed;
 import idem.cluster.ledger.InputHashes;
@@ -21,6 +20,7 @@ import idem.engine.plan.SecondCheck;
 import idem.engine.plan.Submission;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.RunState;
+import idem.engine.run.Skipping;
 import idem.verifier.input.RunInput;
 import idem.verifier.input.UnreadableInputError;
 import idem.verifier.program.CheckedProgram;
@@ -172,15 +172,20 @@ final class Submitter {
                     uploads::start,
                     () -> wiring.handedOver(awaitInput(uploads)));
             submission = booking.reuse().remembers() ? submission.recorded(program) : submission;
-submission = booking.checks().audit() ? submission.audited() : submission;
-Stream.ofNullable(submission.fingerprints()).forEach(uploads::start);
+            submission = booking.checks().audit() ? submission.audited() : submission;
+            Stream.ofNullable(submission.fingerprints()).forEach(uploads::start);
             uploads.start(submission.plan());
             uploads.start(submission.originals());
             byte[] hashes = InputHashes.CODEC.encode(inputHashes.get());
             uploads.start(hashes);
             byte[] files = wiring.list(uploads.input().chunksByFile());
             uploads.start(files);
-            contents = Stream.of(Stream.of(jar, hashes, files, submission.plan()), submission.packsAndOriginals().stream(), Stream.ofNullable(submission.fingerprints())).flatMap(blobs -> blobs).toList();
+            contents = Stream.of(
+                            Stream.of(jar, hashes, files, submission.plan()),
+                            submission.packsAndOriginals().stream(),
+                            Stream.ofNullable(submission.fingerprints()))
+                    .flatMap(blobs -> blobs)
+                    .toList();
             stored = await(uploads, contents);
             stamp = line.status().stamp();
         } catch (ClusterException e) {
@@ -189,7 +194,9 @@ Stream.ofNullable(submission.fingerprints()).forEach(uploads::start);
         for (int attempt = 1; ; ) {
             Origin origin = originOf.apply(stored.get(0), stored.get(1));
             int packsEnd = 4 + submission.packsAndOriginals().size();
-RunState planned = RunState.submitted(stored.get(3), stored.subList(4, packsEnd), submission.shards()).along(submission.line()).with(Skipping.of(submission.fingerprints() == null ? null : stored.getLast()));
+            RunState planned = RunState.submitted(stored.get(3), stored.subList(4, packsEnd), submission.shards())
+                    .along(submission.line())
+                    .with(Skipping.of(submission.fingerprints() == null ? null : stored.getLast()));
             RunState state =
                     wiring.nameIn(planned, stored.get(2), uploads.input().chunksByFile());
             var cut = new Request.Cut(cores.length, IntStream.of(cores).sum());

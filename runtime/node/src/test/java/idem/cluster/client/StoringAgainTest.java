@@ -3,7 +3,6 @@ package idem.cluster.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import idem.engine.run.SkipReport;
 import idem.api.Program;
 import idem.api.Wiring;
 import idem.cluster.index.ResultIndex;
@@ -33,6 +32,7 @@ import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.Progress;
+import idem.engine.run.SkipReport;
 import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
@@ -211,7 +211,10 @@ class StoringAgainTest {
                             null,
                             "",
                             List.of(),
-                            0, 0, "", SkipReport.NONE));
+                            0,
+                            0,
+                            "",
+                            SkipReport.NONE));
                 }
                 assertThat(folder.resolve("uploads").toFile().delete()).isTrue();
                 yield new Reply.StoreAgain(List.of(submit.state().plan()));

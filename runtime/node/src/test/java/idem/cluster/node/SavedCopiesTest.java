@@ -2,7 +2,6 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.engine.run.Skipping;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.Reply;
@@ -13,6 +12,7 @@ import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
+import idem.engine.run.Skipping;
 import idem.engine.trace.RunTrace;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -157,7 +157,8 @@ class SavedCopiesTest {
                 Map.of(),
                 List.of(),
                 List.of(),
-                Set.of(), Skipping.NONE);
+                Set.of(),
+                Skipping.NONE);
         Request submit = new Request.Submit(name, new Origin(name, blob, "", blob, "", "", 0), end);
         InProcessCluster.await(() -> cluster.ask(submit) instanceof Reply.Submitted);
         return cluster.recorded().indexOf(name) + 1;

@@ -1,15 +1,15 @@
 package idem.cli.report;
 
-import java.util.stream.Stream;
-import idem.engine.run.SkipReport;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.Reuse;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.reuse.Tally;
+import idem.engine.run.SkipReport;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * What a run took from its base, and what it computed again.
@@ -21,7 +21,9 @@ public record ReuseReport(Reuse reuse, SkipReport skipping, Collection<Map<Strin
     public static ReuseReport of(ClusterClient client, RunStatus run) {
         Reuse reuse = run.origin().booking().reuse();
         return new ReuseReport(
-                reuse, run.skipping(), reuse.isGranted() ? client.counters(run.id()).values() : List.of());
+                reuse,
+                run.skipping(),
+                reuse.isGranted() ? client.counters(run.id()).values() : List.of());
     }
 
     public static boolean isWanted(Reuse reuse) {
@@ -29,25 +31,35 @@ public record ReuseReport(Reuse reuse, SkipReport skipping, Collection<Map<Strin
     }
 
     public String text() {
-        return reuse.isGranted() ? tasks() + "; " + objects() : "nothing is reused, since " + Table.printable(reuse.whyNot());
-}
+        return reuse.isGranted()
+                ? tasks() + "; " + objects()
+                : "nothing is reused, since " + Table.printable(reuse.whyNot());
+    }
 
-/** Lists the first few objects that differ from the base's, a line each. */
-public List<String> changedObjects() {
-int unnamed = skipping.changed() - skipping.changes().size();
-return Stream.concat(
-skipping.changes().stream().map(change -> Table.printable(change.object() + " has changed: " + change.cause())),
-Stream.of(String.format(Locale.ROOT, "and %,d more objects have changed", unnamed)).filter(_ -> unnamed > 0)).toList();
-}
+    /** Lists the first few objects that differ from the base's, a line each. */
+    public List<String> changedObjects() {
+        int unnamed = skipping.changed() - skipping.changes().size();
+        return Stream.concat(
+                        skipping.changes().stream()
+                                .map(change -> Table.printable(change.object() + " has changed: " + change.cause())),
+                        Stream.of(String.format(Locale.ROOT, "and %,d more objects have changed", unnamed))
+                                .filter(_ -> unnamed > 0))
+                .toList();
+    }
 
-private String objects() {
-return skipping.whyNot().isEmpty()
-? String.format(Locale.ROOT, "objects skipped: %,d of %,d, whose logs are those of run %d", skipping.skipped(), skipping.objects(), skipping.comparedWith())
-: "no object is skipped, since " + Table.printable(skipping.whyNot());
-}
+    private String objects() {
+        return skipping.whyNot().isEmpty()
+                ? String.format(
+                        Locale.ROOT,
+                        "objects skipped: %,d of %,d, whose logs are those of run %d",
+                        skipping.skipped(),
+                        skipping.objects(),
+                        skipping.comparedWith())
+                : "no object is skipped, since " + Table.printable(skipping.whyNot());
+    }
 
-private String tasks() {
-if (!isCounted()) {
+    private String tasks() {
+        if (!isCounted()) {
             return "it reused run " + reuse.baseNumber() + ", but no node still has the counts";
         }
         return String.format(
@@ -64,7 +76,9 @@ if (!isCounted()) {
 
     public Json json() {
         Json json = new Json().put("base", reuse.base()).put("why_not", reuse.whyNot());
-if (reuse.isGranted()) { json.put("skipping", skippingJson()); }
+        if (reuse.isGranted()) {
+            json.put("skipping", skippingJson());
+        }
         return reuse.isGranted() && isCounted()
                 ? json.put(Tally.REUSED, sum(Tally.REUSED))
                         .put(Tally.COMPUTED, sum(Tally.COMPUTED))
@@ -74,11 +88,22 @@ if (reuse.isGranted()) { json.put("skipping", skippingJson()); }
     }
 
     private Json skippingJson() {
-return new Json().put("compared_with", skipping.comparedWith()).put("objects", skipping.objects()).put("skipped", skipping.skipped()).put("why_not", skipping.whyNot()).put("changed", skipping.changed())
-.put("changes", skipping.changes().stream().map(change -> new Json().put("object", change.object()).put("cause", change.cause())).toList());
-}
+        return new Json()
+                .put("compared_with", skipping.comparedWith())
+                .put("objects", skipping.objects())
+                .put("skipped", skipping.skipped())
+                .put("why_not", skipping.whyNot())
+                .put("changed", skipping.changed())
+                .put(
+                        "changes",
+                        skipping.changes().stream()
+                                .map(change -> new Json()
+                                        .put("object", change.object())
+                                        .put("cause", change.cause()))
+                                .toList());
+    }
 
-private boolean isCounted() {
+    private boolean isCounted() {
         return counters.stream().anyMatch(node -> node.containsKey(Tally.REUSED));
     }
 

@@ -96,7 +96,7 @@ public final class StatusCommand extends ClientCommand {
             ReuseReport reused = ReuseReport.of(client, status);
             Optional<EditReport> edits = edits(client, status, inspection);
             text.append(System.lineSeparator() + "  " + reused.text());
-reused.changedObjects().forEach(line -> text.append(System.lineSeparator() + "    " + line));
+            reused.changedObjects().forEach(line -> text.append(System.lineSeparator() + "    " + line));
             edits.ifPresent(
                     found -> found.lines().forEach(line -> text.append(System.lineSeparator() + "    " + line)));
             fields.put(

@@ -1,6 +1,5 @@
 package idem.cli.submit;
 
-import idem.engine.run.SkipReport;
 import idem.cli.archive.Archiver;
 import idem.cli.command.CommandException;
 import idem.cli.command.Deadline;
@@ -21,6 +20,7 @@ import idem.cluster.protocol.RunStatus;
 import idem.engine.run.Phase;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
+import idem.engine.run.SkipReport;
 import idem.verifier.outcome.Outcome;
 import java.io.IOException;
 import java.io.PrintWriter;

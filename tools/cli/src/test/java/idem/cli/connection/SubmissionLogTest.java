@@ -3,7 +3,6 @@ package idem.cli.connection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import idem.engine.run.SkipReport;
 import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.Tombstones;
@@ -16,6 +15,7 @@ import idem.cluster.transport.ClusterGeneration;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.Progress;
+import idem.engine.run.SkipReport;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -100,7 +100,11 @@ class SubmissionLogTest {
                 null,
                 "",
                 List.of(),
-                0, 0, "", SkipReport.NONE); return new ClusterStatus(
+                0,
+                0,
+                "",
+                SkipReport.NONE);
+        return new ClusterStatus(
                 ClusterGeneration.FIRST,
                 new Leader(1, Address.loopback(1)),
                 List.of(),

@@ -2,13 +2,13 @@ package idem.cli.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.engine.run.SkipReport;
 import idem.cluster.client.RunInspection;
 import idem.cluster.ledger.Origin;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.Progress;
+import idem.engine.run.SkipReport;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,7 +31,10 @@ class RunReportTest {
             null,
             "",
             List.of(3),
-            0, 0, "", SkipReport.NONE);
+            0,
+            0,
+            "",
+            SkipReport.NONE);
 
     @Test
     void aCheckpointsAgeIsUnknownWhileNoNodeWithShardsAnswers() {

@@ -428,7 +428,9 @@ public final class Coordinators {
                         .flatMap(result -> result.chunks().stream())
                         .toList();
             case RunCommand.Keep keep -> keep.chunks();
-            case RunCommand.Finish finish -> Stream.concat(Stream.of(finish.outcome()), Stream.ofNullable(finish.profiles())).toList();
+            case RunCommand.Finish finish ->
+                Stream.concat(Stream.of(finish.outcome()), Stream.ofNullable(finish.profiles()))
+                        .toList();
             case RunCommand.FinishInTrouble finish -> List.of(finish.outcome());
             default -> List.of();
         };

@@ -64,14 +64,20 @@ public final class PlanShrinker {
         }
         int recheckGap = submit.origin().checks().spot() ? CacheSettings.RECHECK_GAP : 0;
         return replicationCheck
-                .spare(RunHandler.blobsOf(submit), () -> shrink(whole, base.get(), recheckGap, given.get().blobs()))
+                .spare(
+                        RunHandler.blobsOf(submit),
+                        () -> shrink(whole, base.get(), recheckGap, given.get().blobs()))
                 .handleAsync(
                         (state, failure) -> {
                             if (state != null) {
                                 return state;
                             }
-                            LOG.warn("can't compare a submission with run {}", base.get().id(), failure);
-                            return whole.withWholePlan("the record of run " + base.get().id() + " could not be read");
+                            LOG.warn(
+                                    "can't compare a submission with run {}",
+                                    base.get().id(),
+                                    failure);
+                            return whole.withWholePlan(
+                                    "the record of run " + base.get().id() + " could not be read");
                         },
                         term.loop());
     }

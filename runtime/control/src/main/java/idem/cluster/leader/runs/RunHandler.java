@@ -60,7 +60,7 @@ public final class RunHandler {
     private final PlanCheck planCheck;
     private final BlobTracker tracker;
     private final FirstWirings firstWirings;
-private final PlanShrinker shrinker;
+    private final PlanShrinker shrinker;
     private final List<Watcher> watchers = new ArrayList<>();
 
     /** The submissions that are being looked into, by identity. A client asks again long before a large one has been. */
@@ -78,8 +78,9 @@ private final PlanShrinker shrinker;
             SaveConfirmer confirmations,
             PlanCheck planCheck,
             BlobTracker tracker,
-            FirstWirings firstWirings, PlanShrinker shrinker) {
-this.shrinker = shrinker;
+            FirstWirings firstWirings,
+            PlanShrinker shrinker) {
+        this.shrinker = shrinker;
         this.firstWirings = firstWirings;
         this.confirmations = confirmations;
         this.planCheck = planCheck;
@@ -157,10 +158,11 @@ this.shrinker = shrinker;
     private CompletableFuture<Reply> accept(Request.Submit submit) {
         submissions.values().removeIf(CompletableFuture::isDone);
         return submissions.computeIfAbsent(
-                submit.identity(), _ -> confirm(submit, shrinker.firstStateOf(submit).thenCompose(state -> {
-var planned = new Request.Submit(submit.identity(), submit.origin(), state, submit.stamp());
-return replicationCheck.name(blobsOf(planned), () -> commit(planned));
-})));
+                submit.identity(),
+                _ -> confirm(submit, shrinker.firstStateOf(submit).thenCompose(state -> {
+                    var planned = new Request.Submit(submit.identity(), submit.origin(), state, submit.stamp());
+                    return replicationCheck.name(blobsOf(planned), () -> commit(planned));
+                })));
     }
 
     private CompletableFuture<Reply> confirm(Request.Submit submit, CompletableFuture<Ledger> recorded) {
@@ -267,7 +269,8 @@ return replicationCheck.name(blobsOf(planned), () -> commit(planned));
                         .toList(),
                 queue.placeOf(run, ledger),
                 run.ticket().requeues(),
-                run.lifecycle().hold(), state.skipping().report());
+                run.lifecycle().hold(),
+                state.skipping().report());
     }
 
     public void close() {

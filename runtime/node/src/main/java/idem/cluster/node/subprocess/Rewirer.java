@@ -130,9 +130,10 @@ public final class Rewirer {
         Request.Cut cut = request.cut();
         Submission plain = Submission.of(program, cut.nodes(), cut.cores(), _ -> {}, files::handedOver);
         Origin claimed = request.claimed();
-Submission recorded = claimed != null && claimed.booking().reuse().remembers() ? plain.recorded(program) : plain;
-Submission submission = request.isAudited() ? recorded.audited() : recorded;
-byte[] fingerprints = submission.fingerprints();
+        Submission recorded =
+                claimed != null && claimed.booking().reuse().remembers() ? plain.recorded(program) : plain;
+        Submission submission = request.isAudited() ? recorded.audited() : recorded;
+        byte[] fingerprints = submission.fingerprints();
         List<BlobRef> packs = Stream.concat(submission.packs().stream(), Stream.of(originals))
                 .map(this::store)
                 .toList();
@@ -143,7 +144,8 @@ byte[] fingerprints = submission.fingerprints();
                 store(submission.plan()),
                 packs,
                 submission.shards(),
-                submission.line(), fingerprints == null ? null : store(fingerprints));
+                submission.line(),
+                fingerprints == null ? null : store(fingerprints));
     }
 
     private byte[] fetch(BlobRef blob) {
