@@ -61,7 +61,8 @@ class SkippedObjectsTest extends OnOneNode {
     private String reusing(int base, String program, Path input) {
         String reused = node.idem(0, "submit", program, "--input", input, "--json", "--reuse=" + base)
                 .out();
-        String plain = node.idem(0, "submit", program, "--input", input, "--json").out();
+        String plain =
+                node.idem(0, "submit", program, "--input", input, "--json").out();
         assertThat(field(reused, "receipt")).isEqualTo(field(plain, "receipt"));
         assertThat(field(reused, "requests")).isEqualTo(field(plain, "requests"));
         return reused;

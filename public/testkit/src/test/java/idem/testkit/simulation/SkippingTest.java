@@ -7,11 +7,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
-import idem.testkit.libraries.Compiled;
 import idem.engine.run.RunState;
 import idem.engine.run.SkipReport;
 import idem.engine.skipping.Taping;
 import idem.examples.catloss.CatLoss;
+import idem.testkit.libraries.Compiled;
 import idem.verifier.MemoryInput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -45,8 +45,12 @@ class SkippingTest {
                 argumentSet("none", ONE_WAY, "", 0),
                 argumentSet("lines", ONE_WAY.code("final class Sums", "\n\nfinal class Sums"), "", 0),
                 argumentSet(
-                        "a first state", ONE_WAY.file("feeds.txt", "a bb c d."), "feed-b: it has another first state", 3),
-                argumentSet("a state that no history shows", knobs("9 0 0 0 0 0"), "pool: it has another first state", 2),
+                        "a first state",
+                        ONE_WAY.file("feeds.txt", "a bb c d."),
+                        "feed-b: it has another first state",
+                        3),
+                argumentSet(
+                        "a state that no history shows", knobs("9 0 0 0 0 0"), "pool: it has another first state", 2),
                 argumentSet(
                         "a request of the wiring's", knobs("0 9 0 0 0 0"), "wired-sink: it has another first state", 1),
                 argumentSet("a reply", knobs("0 0 9 0 0 0"), "asked: it has another first state", 4),
@@ -54,7 +58,11 @@ class SkippingTest {
                 argumentSet("a reply to the wiring", knobs("0 0 0 0 9 0"), "early: it has another first state", 3),
                 argumentSet("a holder of that", knobs("0 0 0 0 0 9"), "late: it has another first state", 3),
                 argumentSet("a file", ONE_WAY.file("rates.txt", "7"), "hander: its file rates.txt has other bytes", 3),
-                argumentSet("a file in a request", ONE_WAY.file("told.txt", "7"), "told: its file told.txt has other bytes", 2),
+                argumentSet(
+                        "a file in a request",
+                        ONE_WAY.file("told.txt", "7"),
+                        "told: its file told.txt has other bytes",
+                        2),
                 argumentSet("a method", ONE_WAY.code("31 * sum", "32 * sum"), "pool: it has other code", 2),
                 argumentSet(
                         "a value's method", ONE_WAY.code("side * side", "side + side"), "pool: it has other code", 2),
@@ -70,7 +78,10 @@ class SkippingTest {
                         "pool: it has other code",
                         6),
                 argumentSet(
-                        "the order of senders", ONE_WAY.file("feeds.txt", "b a c d."), "pool: it has other senders", 15),
+                        "the order of senders",
+                        ONE_WAY.file("feeds.txt", "b a c d."),
+                        "pool: it has other senders",
+                        15),
                 argumentSet("an inserted object", ONE_WAY.file("feeds.txt", "a e b c d."), "feed-e: it is new", 16),
                 argumentSet("a removed object", ONE_WAY.file("feeds.txt", "a c d."), "pool: it has other senders", 15));
     }
@@ -190,20 +201,20 @@ class SkippingTest {
     }
 
     @Test
-void aWrongHistoryOfTheBaseIsCaughtByARecheck() throws IOException {
-var compiled = new Compiled(Files.createTempDirectory(folder, "model"), ONE_WAY.source());
-var caches = new Caches(1).skipping(Taping.POOLED_BYTES);
-run(new Subject(() -> ReuseTest.misreading(compiled.check(MemoryInput.ofText(ONE_WAY.input())))), caches);
+    void aWrongHistoryOfTheBaseIsCaughtByARecheck() throws IOException {
+        var compiled = new Compiled(Files.createTempDirectory(folder, "model"), ONE_WAY.source());
+        var caches = new Caches(1).skipping(Taping.POOLED_BYTES);
+        run(new Subject(() -> ReuseTest.misreading(compiled.check(MemoryInput.ofText(ONE_WAY.input())))), caches);
 
-var simulation = new Simulation(subject(ONE_WAY), CALM, 1, caches.next("a build", 1));
-var _ = simulation.finish();
+        var simulation = new Simulation(subject(ONE_WAY), CALM, 1, caches.next("a build", 1));
+        var _ = simulation.finish();
 
-String error = simulation.cluster.log.state().error();
-assertThat(error).contains("has another history than in the run that is being reused");
-assertThat(RunState.disputesResults(error)).isTrue();
-}
+        String error = simulation.cluster.log.state().error();
+        assertThat(error).contains("has another history than in the run that is being reused");
+        assertThat(RunState.disputesResults(error)).isTrue();
+    }
 
-@Test
+    @Test
     void aRunThatSkippedPassesItsBaseOnAndOneThatGaveUpIsABaseItself() {
         Caches second = leftBy(CYCLE).next();
         run(subject(cycle("3 7 quiet plain none")), second);
