@@ -71,6 +71,10 @@ public final class Inbox extends BlockQueue {
 
     boolean closed;
 
+    /** Null unless its sender is quiet. */
+    @Nullable
+    QuietSenders quietAmong;
+
     /** The low half of the number of the future that was read last, and how often in a row it has been, up to a phase's worth. */
     private int phaseNumber;
 
@@ -109,7 +113,7 @@ public final class Inbox extends BlockQueue {
         return sender == Channel.SORTED;
     }
 
-    /** Says whether its sender has closed, as far as {@link #nextKey} has seen. */
+    /** Says whether its sender has closed, as far as {@link Merge#nextKeyOf} has seen. */
     public boolean isClosed() {
         return closed;
     }
@@ -204,6 +208,10 @@ public final class Inbox extends BlockQueue {
         return head + receiver + lastKey + (delay == null ? 0 : 1);
     }
 
+    long digest() {
+        return Channel.digest(sender, receiver, replies, received, hash);
+    }
+
     Channel channel() {
         return new Channel(sender, receiver, replies);
     }
@@ -223,7 +231,7 @@ public final class Inbox extends BlockQueue {
     }
 
     /** Takes any marks and close from the front, and returns the lowest key that the sender can still be served at. */
-    public long nextKey(Protocol protocol) {
+    long nextKey(Protocol protocol) {
         while (load()) {
             int[] words = array();
             int code = Entry.code(words[at]);
@@ -332,6 +340,13 @@ public final class Inbox extends BlockQueue {
             int first = extend(Entry.MARK_WORDS);
             Entry.setMark(blocks.array(tail), first, key);
             arrived(Entry.MARK_WORDS);
+        }
+    }
+
+    void wakeWaiter() {
+        if (waiter != NOBODY) {
+            table.wake(waiter);
+            waiter = NOBODY;
         }
     }
 
@@ -455,11 +470,15 @@ public final class Inbox extends BlockQueue {
         receive(positions);
         if (discarding) {
             discard();
+        } else if (Channel.isOfMarks(receiver)) {
+            table.markChannels.take(this);
         } else if (replies) {
             fillFutures();
-        } else if (waiter != NOBODY && positions > 0) {
-            table.wake(waiter);
-            waiter = NOBODY;
+        } else if (positions > 0) {
+            if (quietAmong != null) {
+                quietAmong.hear(this);
+            }
+            wakeWaiter();
         }
     }
 

@@ -87,6 +87,6 @@ public record Plan(
     }
 
     public byte[] encode() {
-        return Deflation.deflate(CODEC.encode(this));
+        return Deflation.deflateInParts(CODEC.encode(this));
     }
 }

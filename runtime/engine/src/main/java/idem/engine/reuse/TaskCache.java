@@ -29,6 +29,7 @@ public final class TaskCache {
     private final Recorder recorder;
     private final Seeker seeker;
     private final AtomicLong hits;
+    private final LargeArguments largeArguments;
     private final Map<Long, AtomicLong> missesByFunction = new ConcurrentHashMap<>();
     private @Nullable CompletableFuture<ReplyIndex> index;
 
@@ -50,10 +51,11 @@ public final class TaskCache {
         tapeBudget = new TapeBudget(() -> liveNodes.get().size());
         seeker = new Seeker(liveNodes, this::send, chance);
         hits = new AtomicLong(chance);
+        largeArguments = new LargeArguments(settings.indexBytes() / 2);
     }
 
     public TaskKeys newKeys(LoadedProgram program) {
-        return new TaskKeys(settings.build(), program);
+        return new TaskKeys(settings.build(), program, largeArguments);
     }
 
     /** Says where to file a task that an object of {@code program} has started. */
@@ -64,16 +66,22 @@ public final class TaskCache {
                 program.isWired(caller) ? program.nameOf(caller).hashCode() : Long.hashCode(caller));
     }
 
-    public boolean isWorthRemembering(long costNs, int argumentWords, int replyWords) {
-        long words = (long) WORDS_PER_LEAST_TASK + argumentWords + replyWords;
-        return costNs >= settings.leastTaskNs() * words / WORDS_PER_LEAST_TASK
-                && replyWords <= SealedReply.MOST_WORDS
-                && settings.remembers();
+    public boolean remembers() {
+        return settings.remembers();
     }
 
-    public void remember(Query task, SealedReply reply) {
+    public boolean isWorthRemembering(long costNs, int argumentWords, int replyWords) {
+        long words = (long) WORDS_PER_LEAST_TASK + argumentWords + replyWords;
+        return costNs >= settings.leastTaskNs() * words / WORDS_PER_LEAST_TASK && settings.remembers();
+    }
+
+    /** Stores the {@link ReplyPieces} of a task's reply. */
+    public void remember(Query task, TaskKeys.Key key, List<int[]> pieces, long costNs, TaskKeys keys) {
         tally.remembered.increment();
-        recorder.add(task, reply);
+        for (int piece = 0; piece < pieces.size(); piece++) {
+            TaskKeys.Key its = keys.ofPiece(key, piece);
+            recorder.add(task.withKey(its), keys.seal(its, pieces.get(piece), costNs));
+        }
     }
 
     /** Stores a piece of a tape. */

@@ -42,11 +42,12 @@ public final class InitialState {
                     .program()
                     .rules()
                     .admit(
-                            object.name,
+                            object::name,
                             requireNonNull(object.protocol).type(),
                             requireNonNull(object.state),
                             object.inboxes.length);
         }
+        population.sends().wired(population.program()::isSkipped);
         FutureTable futures = population.futures();
         for (int left = in.readInt(); left > 0; left--) {
             int id = in.readInt();

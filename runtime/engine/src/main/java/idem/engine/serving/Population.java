@@ -25,7 +25,6 @@ import idem.verifier.outcome.Traces;
 import idem.verifier.program.ObjectIds;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -44,7 +43,7 @@ public final class Population implements ChannelTable.Receivers {
     private final FutureTable futures;
     private final Tracer tracer;
     final TapeDeck deck;
-    private final Map<Long, ActiveObject> objects = new LinkedHashMap<>();
+    private final ObjectsById objects = new ObjectsById();
     private final Slots<ActiveObject> slots = new Slots<>();
     private final List<ObjectGroup> groups = new ArrayList<>();
     private final TurnQueue turns = new TurnQueue(new ActiveObject(ActiveObject.NOBODY, new Inbox[0], this));
@@ -117,6 +116,11 @@ public final class Population implements ChannelTable.Receivers {
     }
 
     @Override
+    public Merge mergeOf(long receiver) {
+        return requireNonNull(requireNonNull(objects.get(receiver)).merge);
+    }
+
+    @Override
     public void wake(int slot) {
         ActiveObject object = slots.get(slot);
         if (object != null) {
@@ -134,7 +138,7 @@ public final class Population implements ChannelTable.Receivers {
     }
 
     public boolean isAlive(long id) {
-        return objects.containsKey(id);
+        return objects.get(id) != null;
     }
 
     /** Says whether an object here has still to make a future, as one that replays may. */
@@ -225,14 +229,13 @@ public final class Population implements ChannelTable.Receivers {
         var object = new ActiveObject(id, inboxes, this);
         enrol(object);
         wake(object);
-        object.name = program.isWired(id) ? program.nameOf(id) : "";
         object.fromWiring = channelTable.existingInbox(Channel.requests(ObjectIds.WIRING, id));
         object.fromSelf = channelTable.existingInbox(Channel.requests(id, id));
         return object;
     }
 
     private void enrol(ActiveObject object) {
-        objects.put(object.id, object);
+        objects.add(object);
         object.slot = slots.add(object);
         if (groups.isEmpty() || !groups.getLast().hasRoomFor(1)) {
             groups.add(new ObjectGroup());
@@ -252,7 +255,7 @@ public final class Population implements ChannelTable.Receivers {
 
     /** Removes a child that is idle and that nobody can call again. */
     void retire(ActiveObject child) {
-        if (objects.remove(child.id) != null) {
+        if (objects.remove(child.id)) {
             retired = retired.plus(Children.of(child.id, child.served, child.history));
             channelTable.drop(child.inboxes[0]);
             slots.remove(child.slot);
@@ -322,8 +325,12 @@ public final class Population implements ChannelTable.Receivers {
         return groups;
     }
 
-    Collection<ActiveObject> objects() {
-        return objects.values();
+    /** Lists its objects in the order in which they came. */
+    List<ActiveObject> objects() {
+        return groups.stream()
+                .flatMap(group -> group.members.stream())
+                .filter(object -> !object.retired)
+                .toList();
     }
 
     LoadedProgram program() {

@@ -18,7 +18,7 @@ import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
 import idem.verifier.program.ObjectIds;
 import java.util.List;
-import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Gives each wired object the part in {@linkplain idem.engine.skipping skipping} that its plan has for it. */
 final class TapeRoles {
@@ -36,26 +36,26 @@ final class TapeRoles {
         Protocol protocol = requireNonNull(object.protocol);
         TapeDeck deck = population.deck;
         if (taping != null) {
-            object.profiler = new Profiler(id, object.name, protocol, object.inboxes, taping, deck);
+            object.profiler = new Profiler(id, object.name(), protocol, object.inboxes, taping, deck);
         }
         Skips.Cue cue = skips == null ? null : skips.cues().get(id);
         if (skips == null || cue == null) {
             return;
         }
         Tape which = skips.roleOf(id) == Role.REPUBLISHES ? Tape.RESULTS : Tape.HISTORY;
-        var tape = new TapeReader(deck, object.name, which, cue.words(), object);
+        var tape = new TapeReader(deck, object.name(), which, cue.words(), object);
         if (skips.isSkipped(id)) {
             object.player = new TapePlayer(object, skips, tape);
             return;
         }
         object.feeder = new Feeder(
-                new Feeder.Receiver(id, object.name, protocol, object),
+                new Feeder.Receiver(id, object.name(), protocol, object),
                 skips,
                 cue,
                 population.sends(),
                 deck,
                 tape,
-                cue.isHub() ? new HubGuard(object.name, skips, program.values(), deck, tape) : null);
+                cue.isHub() ? new HubGuard(object.name(), skips, program.values(), deck, tape) : null);
     }
 
     static void write(ActiveObject object, ImageWriter out) {
@@ -81,9 +81,7 @@ final class TapeRoles {
     /** Returns the shard's part of the run's profiles, which is empty unless it has any. The run must have ended. */
     static byte[] profilesOf(Population population) {
         List<Profile> profiles = population.objects().stream()
-                .map(object -> object.profiler)
-                .filter(Objects::nonNull)
-                .map(Profiler::finish)
+                .flatMap(object -> Stream.ofNullable(object.profiler).map(profiler -> profiler.finish(object.merge)))
                 .toList();
         return profiles.isEmpty() ? new byte[0] : population.deck.finish(profiles);
     }

@@ -103,6 +103,7 @@ final class ShardParts {
         sends = new SendTable(
                 index,
                 shardOf,
+                program::nameOf,
                 futures,
                 blocks,
                 channelTable,

@@ -3,6 +3,7 @@ package idem.engine.skipping;
 import idem.engine.calls.Protocol;
 import idem.engine.calls.WordList;
 import idem.engine.channels.Inbox;
+import idem.engine.channels.Merge;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
 import java.util.Arrays;
@@ -10,6 +11,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers one wired object's {@link Profile}, and writes its tapes. It is part of the object's checkpoint. */
@@ -109,18 +111,18 @@ public final class Profiler {
         costNs += ns;
     }
 
-    /** Call it once the run has ended. */
-    public Profile finish() {
+    /** Call it once the run has ended, with the object's merge if it has one. */
+    public Profile finish(@Nullable Merge merge) {
         Map<String, Long> byMethod = new TreeMap<>();
         for (int method = 0; method < served.length; method++) {
             if (served[method] > 0) {
                 byMethod.merge(protocol.reportedName(method), served[method], Long::sum);
             }
         }
-        List<Skips.ChannelEnd> ends = isTaping() && protocol.merged()
-                ? Arrays.stream(inboxes)
-                        .map(inbox ->
-                                new Skips.ChannelEnd((int) inbox.sender(), inbox.nextKey(protocol), inbox.isClosed()))
+        List<Skips.ChannelEnd> ends = isTaping() && merge != null
+                ? IntStream.range(0, senders.length)
+                        .mapToObj(rank ->
+                                new Skips.ChannelEnd(senders[rank], merge.nextKeyOf(rank), inboxes[rank].isClosed()))
                         .toList()
                 : List.of();
         return new Profile(

@@ -13,6 +13,7 @@ import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.VoterConfiguration;
 import idem.cluster.protocol.VoterId;
+import idem.cluster.speed.Ratings;
 import idem.cluster.time.Tasks;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
@@ -30,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +42,17 @@ import org.slf4j.LoggerFactory;
  * Keeps the control group at five serving replicas on five machines, or as near as the cluster allows, one change at a time.
  * Each waits for the {@link ChangeAudit}.
  *
- * <p>A dead replica with no spare to take over is dropped from a group of odd size. The majority is then as large as before, but
+ * <p>A lost replica goes first, then one that is misplaced, and then one of the {@link WeakVoters}, but that only if a well node can take
+ * its place. A slow leader hands over at once, since that copies nothing.
+ *
+ * <p>A dead replica with no spare to take over is dropped from a group of five. The majority is then as large as before, but
  * a replica that restarts need no longer hear from the dead one. A group of even size keeps it, or would commit on fewer disks.
+ * Three keep it for as long as its node may be expected back, since in a pair it could not stand in for the next to die.
  */
 public final class VoterReconfigurer {
+    /** A server that has been away for this long is not expected back. */
+    public static final long SERVER_AWAY_MS = 3_600_000;
+
     /** How long a new leader waits for the node of a founding replica to join, before it counts that replica as lost. */
     private static final long TIME_TO_JOIN_MS = 2_200;
 
@@ -57,9 +66,15 @@ public final class VoterReconfigurer {
     /** A node that is only silent may be paused or cut off, and could still help the group if it woke. */
     private static final long DEAD_AFTER_MS = 60_000;
 
+    /** Each look passes over every node several times, so one that found nothing to do stands this long, unless there is news. */
+    private static final long IDLE_MS = 250;
+
     private static final long FIRST_BACK_OFF_MS = 20_000;
     private static final int MOST_DOUBLINGS = 5;
     private static final int FAILURES_BY_CHANCE = 1;
+
+    /** A slow node ranks as one that has failed so often. */
+    private static final int LAST_RESORT = FAILURES_BY_CHANCE + 1;
 
     private static final Logger LOG = LoggerFactory.getLogger(VoterReconfigurer.class);
 
@@ -69,12 +84,16 @@ public final class VoterReconfigurer {
     private final VoterDisk disk;
     private final Calls calls;
     private final AwakeClock clock;
+    private final WeakVoters weak;
     /** What each replica's node last said of it. */
     private final Map<VoterId, Boolean> serves = new HashMap<>();
 
     private final Map<VoterId, Long> absentSinceMs = new HashMap<>();
     /** The nodes that have refused a connection, and have not been heard from since. */
     private final Set<Address> refusing = ConcurrentHashMap.newKeySet();
+    /** The nodes that a recovery has given up, and that have not been heard from since. */
+    private final Set<Address> givenUp = new HashSet<>();
+
     /** The replicas whose folders have turned up at other addresses. */
     private final Set<VoterId> moved = new HashSet<>();
 
@@ -98,15 +117,26 @@ public final class VoterReconfigurer {
     private long offeredAtMs;
     private long offeredServedAtMs;
     private long retryAtMs;
+    private @Nullable Idle idle;
+
+    /** What the latest look at the replicas had before it, if that found nothing to do. */
+    private record Idle(Roster roster, List<VoterId> replicas, Map<VoterId, Boolean> serves, long untilMs) {}
 
     public VoterReconfigurer(
-            Term term, CurrentPolicy policy, ChangeAudit audit, VoterDisk disk, Calls calls, AwakeClock clock) {
+            Term term,
+            CurrentPolicy policy,
+            ChangeAudit audit,
+            VoterDisk disk,
+            Calls calls,
+            AwakeClock clock,
+            Supplier<Ratings> ratings) {
         this.policy = policy;
         this.audit = audit;
         this.disk = disk;
         this.term = term;
         this.calls = calls;
         this.clock = clock;
+        this.weak = new WeakVoters(term.voter(), ratings, clock);
         this.replicas = term.voter().configuration().all();
     }
 
@@ -149,6 +179,7 @@ public final class VoterReconfigurer {
     public Reply hear(Request.HoldsReplica report) {
         heard(report.node(), report.serving());
         refusing.remove(report.node());
+        givenUp.remove(report.node());
         replicas.stream()
                 .filter(replica -> report.held().contains(replica.id())
                         && !replica.address().equals(report.node()))
@@ -183,6 +214,11 @@ public final class VoterReconfigurer {
     /** Gives up the replica at an address even if no spare can take it. That lapses once a node there is live and not draining. */
     public void release(Address address) {
         leaving.add(address);
+    }
+
+    /** Has these nodes' replicas dropped as soon as the nodes are suspected, or the next restart would wait for them again. */
+    public void giveUp(Set<Address> nodes) {
+        givenUp.addAll(nodes);
     }
 
     /** Says whether a draining node still leads, or has a replica, though another node could take that over. */
@@ -229,11 +265,18 @@ public final class VoterReconfigurer {
     public void tick(Roster roster) {
         replicas = term.voter().configuration().all();
         abandonDeadOffer(roster);
+        if (idle != null
+                && clock.millis() < idle.untilMs
+                && idle.equals(new Idle(roster, replicas, serves, idle.untilMs))) {
+            return;
+        }
+        idle = null;
         leaving.removeIf(address -> roster.at(address).filter(NodeRecord::stays).isPresent());
         absentSinceMs.keySet().removeIf(replica -> !replicas.contains(replica) || isLive(replica, roster));
         replicas.stream()
                 .filter(replica -> !isLive(replica, roster))
                 .forEach(replica -> absentSinceMs.putIfAbsent(replica, clock.millis()));
+        weak.follow(replicas, roster);
         if (changing
                 || roster.lineage().forkedAt() != null
                 || clock.millis() < retryAtMs
@@ -242,6 +285,7 @@ public final class VoterReconfigurer {
         }
         if (!mend(roster)) {
             audit.end();
+            idle = new Idle(roster, replicas, Map.copyOf(serves), clock.millis() + IDLE_MS);
         }
     }
 
@@ -251,33 +295,97 @@ public final class VoterReconfigurer {
                 replicas.stream().filter(replica -> isLost(replica, roster)).toList();
         List<VoterId> serving =
                 replicas.stream().filter(replica -> !lost.contains(replica)).toList();
-        VoterId own = term.voter().replica();
-        Optional<VoterId> heir = othersOf(serving)
-                .filter(replica -> serves.containsKey(replica) && !isDraining(replica, roster))
-                .findAny();
-        if (isDraining(own, roster) && heir.isPresent()) {
+        Optional<VoterId> heir = heir(serving, roster);
+        if (heir.isPresent()) {
             changing = true;
             var _ = term.voter().handOver(heir.get()).whenCompleteAsync((_, _) -> pause(), term.loop());
             return false;
         }
-        // A node that keeps failing to take a replica is asked only when nothing else can be done.
+        if (!lost.isEmpty() && lost.stream().allMatch(replica -> mayYetWake(replica, serving, roster))) {
+            return false;
+        }
+        // A node that is slow, or keeps failing to take a replica, is asked only when nothing else can be done.
         Optional<Boolean> change = seat(lost, serving, roster, FAILURES_BY_CHANCE)
                 .or(() -> Optional.of(drop(lost, serving, roster)).filter(drops -> drops))
-                .or(() -> failedOffers.values().stream()
+                .or(() -> Stream.concat(failedOffers.values().stream(), Stream.of(LAST_RESORT))
                         .distinct()
                         .sorted()
                         .flatMap(failures -> seat(lost, serving, roster, failures).stream())
-                        .findFirst());
+                        .findFirst())
+                .or(() -> relieveAWeakOne(serving, roster));
         if (change.isEmpty() && replicas.size() == 1) {
             forgetPartner();
         }
         return change.orElse(false);
     }
 
+    /** Picks the replica that should lead in this one's place, if any should. */
+    private Optional<VoterId> heir(List<VoterId> serving, Roster roster) {
+        VoterId own = term.voter().replica();
+        boolean drains = isDraining(own, roster);
+        if (!drains && roster.serverAt(own.address()).filter(weak::isSlow).isEmpty()) {
+            return Optional.empty();
+        }
+        List<VoterId> heirs = othersOf(serving)
+                .filter(replica -> serves.containsKey(replica) && !isDraining(replica, roster))
+                .toList();
+        return heirs.stream()
+                .filter(replica -> !weak.trails(replica)
+                        && roster.serverAt(replica.address())
+                                .filter(weak::isKnownToBeWell)
+                                .isPresent())
+                .findFirst()
+                .or(() -> heirs.stream().filter(_ -> drains).findFirst());
+    }
+
+    /** A silence of seconds is waited out, unless the group could then bear no other loss. */
+    private boolean mayYetWake(VoterId replica, List<VoterId> serving, Roster roster) {
+        return serving.size() > replicas.size() / 2 + 1
+                && absentSinceMs.containsKey(replica)
+                && !hasBeenAwayFor(WeakVoters.PATIENCE_MS, replica)
+                && serves.getOrDefault(replica, true)
+                && !isDead(replica)
+                && !weak.isWeak(replica)
+                && !isLeaving(replica, roster)
+                && !isDraining(replica, roster);
+    }
+
+    /** Works towards a well node's taking the place of a weak replica. It says whether that can be, if there are both. */
+    private Optional<Boolean> relieveAWeakOne(List<VoterId> serving, Roster roster) {
+        return othersOf(serving)
+                .filter(weak::isWeak)
+                .flatMap(out -> reliefOf(out, serving, roster).stream().map(taker -> {
+                    if (weak.trails(out)) {
+                        // It passes the test of speed, and so would be the next spare.
+                        failedOffers.merge(out.address(), LAST_RESORT, Math::max);
+                    }
+                    return change(out, taker.address(), serving, roster);
+                }))
+                .findFirst();
+    }
+
+    /** A weak replica is better than one that leaves the zones less evenly covered. */
+    private Optional<NodeRecord> reliefOf(VoterId out, List<VoterId> serving, Roster roster) {
+        List<VoterId> staying =
+                serving.stream().filter(replica -> !replica.equals(out)).toList();
+        int outgoing = disksOf(List.of(out), roster).stream().findAny().orElse(-1);
+        return spare(staying, roster, node -> node.disk() != outgoing && isFit(node, FAILURES_BY_CHANCE))
+                .filter(taker -> {
+                    List<Integer> next = new ArrayList<>(disksOf(staying, roster));
+                    next.add(taker.disk());
+                    return !policy.of(roster).isInCrowdedZone(taker.disk(), next, disk -> disk == outgoing);
+                });
+    }
+
+    private boolean isFit(NodeRecord node, int mostFailures) {
+        return hasWaited(node)
+                && Math.max(weak.isSlow(node) ? LAST_RESORT : 0, failedOffers.getOrDefault(node.address(), 0))
+                        <= mostFailures;
+    }
+
     /** Works towards a new replica on a node that has failed at most so often. It says whether that can be, if there is such a node. */
     private Optional<Boolean> seat(List<VoterId> lost, List<VoterId> serving, Roster roster, int mostFailures) {
-        Predicate<NodeRecord> fit =
-                node -> hasWaited(node) && failedOffers.getOrDefault(node.address(), 0) <= mostFailures;
+        Predicate<NodeRecord> fit = node -> isFit(node, mostFailures);
         VoterId out = Stream.concat(
                         lost.stream(), othersOf(serving).filter(replica -> isMisplaced(replica, serving, roster, fit)))
                 .findFirst()
@@ -304,9 +412,8 @@ public final class VoterReconfigurer {
 
     private boolean drop(List<VoterId> lost, List<VoterId> serving, Roster roster) {
         return Stream.concat(lost.stream(), othersOf(serving))
-                .filter(replica -> isLeaving(replica, roster)
-                        || isSurplus(replica, serving, roster)
-                        || (replicas.size() % 2 == 1 && isDead(replica)))
+                .filter(replica ->
+                        isLeaving(replica, roster) || isSurplus(replica, serving, roster) || isPastWaitingFor(replica))
                 .findFirst()
                 .map(replica -> change(replica, null, serving, roster))
                 .orElse(false);
@@ -358,9 +465,21 @@ public final class VoterReconfigurer {
         return !replica.equals(term.voter().replica()) && (absent || !serves.getOrDefault(replica, true));
     }
 
+    /** A dead one of three also goes if another is to be removed, which could not be done beside it. */
+    private boolean isPastWaitingFor(VoterId replica) {
+        if (replicas.size() == 3 && addresses().stream().noneMatch(leaving::contains)) {
+            return hasBeenAwayFor(SERVER_AWAY_MS, replica);
+        }
+        return replicas.size() % 2 == 1 && isDead(replica);
+    }
+
     private boolean isDead(VoterId replica) {
+        return hasBeenAwayFor(refusing.contains(replica.address()) ? 0 : DEAD_AFTER_MS, replica);
+    }
+
+    private boolean hasBeenAwayFor(long timeMs, VoterId replica) {
         Long sinceMs = absentSinceMs.get(replica);
-        return sinceMs != null && (refusing.contains(replica.address()) || clock.millis() - sinceMs > DEAD_AFTER_MS);
+        return sinceMs != null && clock.millis() - sinceMs >= timeMs;
     }
 
     private boolean isMisplaced(VoterId replica, List<VoterId> serving, Roster roster, Predicate<NodeRecord> fit) {
@@ -386,7 +505,8 @@ public final class VoterReconfigurer {
 
     private boolean isLeaving(VoterId replica, Roster roster) {
         return roster.serverAt(replica.address())
-                .map(node -> (node.draining() || !node.isLive()) && leaving.contains(replica.address()))
+                .map(node -> ((node.draining() || !node.isLive()) && leaving.contains(replica.address()))
+                        || (!node.isLive() && givenUp.contains(replica.address())))
                 .orElseGet(() -> hasLeft(replica, roster));
     }
 
