@@ -60,7 +60,7 @@ public record RunRecord(
                 id,
                 submit.identity(),
                 origin,
-                submit.state(),
+                Bases.firstState(submit.state(), origin.booking().reuse()),
                 false,
                 Set.of(),
                 false,
@@ -218,6 +218,11 @@ public record RunRecord(
     RunRecord after(RunCommand command) {
         RunState next = namingBuildsIfFailed(
                 Recomputation.keepingEndOf(state, coordinatedState().apply(command)));
+        if (command instanceof RunCommand.RunWhole && !next.plan().equals(state.plan())) {
+            // Hosts and coordinators keep their plan, so the whole one is another attempt.
+            QueueTicket again = ticket.startedOver();
+            return with(next).with(ticket.queued() ? again : again.admitted(ticket.shared()));
+        }
         if (!isTwin()) {
             return with(next);
         }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,8 @@ public final class ChannelTable implements Deliveries {
 
     boolean phaseEnded;
 
+    LongPredicate isSkipped = _ -> false;
+
     private @Nullable Receivers receivers;
     private @Nullable Senders sendingEnds;
 
@@ -103,6 +106,11 @@ public final class ChannelTable implements Deliveries {
     public void tell(Receivers objects, Senders senders) {
         receivers = objects;
         sendingEnds = senders;
+    }
+
+    /** Has all that is sent to some objects dropped, as if they had halted. Call it before there is any inbox. */
+    public void discardFor(LongPredicate skipped) {
+        isSkipped = skipped;
     }
 
     Senders sendingEnds() {

@@ -340,7 +340,7 @@ public final class RunHost implements AutoCloseable {
         planFetch.cancel(false);
         dismissAll();
         if (cache != null) {
-            cache.close();
+            cache.flush();
         }
     }
 

@@ -59,7 +59,8 @@ public final class OutcomeReporter {
                         failures,
                         waits,
                         population.thrown,
-                        population.traces));
+                        population.traces),
+                TapeRoles.profilesOf(population));
     }
 
     public static Report.Histories soFar(int shard, Population population, Direction.SendHistories asked) {
@@ -90,7 +91,7 @@ public final class OutcomeReporter {
                 || (object.fromSelf != null && object.fromSelf.hasRequest())
                 || (object.fromWiring != null && object.fromWiring.hasRequest())
                 || (object.merge != null && object.merge.countSorted() > 0);
-        if (!queued) {
+        if (!queued && (object.feeder == null || object.feeder.isDone())) {
             return null;
         }
         long sender = object.merge != null ? object.merge.awaitedSender() : object.chosen;

@@ -15,6 +15,7 @@ import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
 import idem.engine.futures.PartImages;
 import idem.engine.plan.LoadedProgram;
+import idem.engine.skipping.TapeDeck;
 import idem.engine.snapshot.Scale;
 import idem.engine.trace.Tracer;
 import idem.verifier.outcome.Children;
@@ -41,6 +42,7 @@ public final class Population implements ChannelTable.Receivers {
     private final ChannelCollector collector;
     private final FutureTable futures;
     private final Tracer tracer;
+    final TapeDeck deck;
     private final ObjectsById objects = new ObjectsById();
     private final Slots<ActiveObject> slots = new Slots<>();
     private final List<ObjectGroup> groups = new ArrayList<>();
@@ -73,6 +75,7 @@ public final class Population implements ChannelTable.Receivers {
             ChannelCollector collector,
             FutureTable futures,
             Tracer tracer,
+            TapeDeck deck,
             long queueBytes) {
         this.program = program;
         this.channelTable = channelTable;
@@ -80,6 +83,7 @@ public final class Population implements ChannelTable.Receivers {
         this.collector = collector;
         this.futures = futures;
         this.tracer = tracer;
+        this.deck = deck;
         var parts = new PartImages(futures);
         var scale = new Scale(program.statics(), ObjectHeap::isExternal, object -> parts.partOf(object) != null);
         childMemory = new ChildMemory(scale, queueBytes);
@@ -154,9 +158,9 @@ public final class Population implements ChannelTable.Receivers {
         return turns.size();
     }
 
-    /** Counts the objects that could run, but would only fill memory. They go on by a {@link #tick} at the latest. */
+    /** Counts the objects that could run, but would only fill memory, and go on by a {@link #tick} at the latest; and those whose tapes are on their way. */
     public int deferred() {
-        return runAhead.deferredObjects();
+        return runAhead.deferredObjects() + deck.fetches();
     }
 
     public void tick(long nowNs) {
@@ -209,8 +213,7 @@ public final class Population implements ChannelTable.Receivers {
             long[] byMethod = cohort.served;
             for (int method = 0; method < byMethod.length; method++) {
                 if (byMethod[method] > 0) {
-                    String name = protocol.type().getSimpleName() + "." + protocol.methodName(method);
-                    counts.merge(name, byMethod[method], Long::sum);
+                    counts.merge(protocol.reportedName(method), byMethod[method], Long::sum);
                 }
             }
         });
@@ -247,6 +250,7 @@ public final class Population implements ChannelTable.Receivers {
         object.merge = protocol.merged() && object.inboxes.length > 0
                 ? new Merge(channelTable, object.id, object.inboxes, protocol)
                 : null;
+        TapeRoles.assign(object, this);
     }
 
     /** Removes a child that is idle and that nobody can call again. */

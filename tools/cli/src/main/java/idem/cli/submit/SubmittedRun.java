@@ -20,6 +20,7 @@ import idem.cluster.protocol.RunStatus;
 import idem.engine.run.Phase;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
+import idem.engine.run.SkipReport;
 import idem.verifier.outcome.Outcome;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -116,7 +117,7 @@ public final class SubmittedRun {
                 .filter(run -> run.identity().equals(identity))
                 .map(run -> run.origin().booking().reuse())
                 .filter(reuse -> !reuse.whyNot().isEmpty())
-                .forEach(reuse -> Errors.warn(err, new ReuseReport(reuse, List.of()).text()));
+                .forEach(reuse -> Errors.warn(err, new ReuseReport(reuse, SkipReport.NONE, List.of()).text()));
     }
 
     long id() {

@@ -16,6 +16,7 @@ import idem.cluster.transport.ClusterGeneration;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.Progress;
+import idem.engine.run.SkipReport;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -103,7 +104,8 @@ class SubmissionLogTest {
                 0,
                 0,
                 Scheduling.NONE,
-                "");
+                "",
+                SkipReport.NONE);
         return new ClusterStatus(
                 ClusterGeneration.FIRST,
                 new Leader(1, Address.loopback(1)),
