@@ -12,6 +12,7 @@ import idem.cluster.transport.Principal;
 import idem.cluster.transport.Role;
 import idem.cluster.transport.Service;
 import idem.engine.run.RunState;
+import idem.engine.run.Skipping;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -231,6 +232,7 @@ public final class Permissions {
                                 state.execution().shards().size())
                         .along(state.line())
                         .withInput(state.input())
-                        .withWiringInput(state.wiringInput()));
+                        .withWiringInput(state.wiringInput())
+                        .with(Skipping.of(state.skipping().fingerprints())));
     }
 }

@@ -4,6 +4,7 @@ import idem.cluster.ledger.Origin;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.Progress;
+import idem.engine.run.SkipReport;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,9 @@ public record RunStatus(
         List<Integer> owners,
         int placeInQueue,
         int requeues,
-        String hold) {
+        Scheduling scheduling,
+        String hold,
+        SkipReport skipping) {
     public boolean isQueued() {
         return placeInQueue > 0;
     }

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -37,6 +38,7 @@ final class OutcomeCollector {
     private final Map<Integer, Long> askedNs = new HashMap<>();
 
     private long firstAskedNs;
+    private final SortedMap<Integer, byte[]> profiles = new TreeMap<>();
 
     /** How many parts it will have once half of those that were last awaited have come. */
     private int partsAtHalf = Integer.MAX_VALUE;
@@ -66,6 +68,9 @@ final class OutcomeCollector {
                 rest.thrown().plus(part.thrown()),
                 rest.traces().plus(part.traces()));
         parts.set(ended.shard());
+        if (ended.profiles().length > 0) {
+            profiles.put(ended.shard(), ended.profiles());
+        }
         idsByShard.put(ended.shard(), ended.ids());
     }
 
@@ -115,6 +120,14 @@ final class OutcomeCollector {
 
     int parts() {
         return parts.cardinality();
+    }
+
+    Map<Integer, History> histories() {
+        return histories;
+    }
+
+    List<byte[]> profiles() {
+        return List.copyOf(profiles.values());
     }
 
     Outcome outcome() {

@@ -11,6 +11,7 @@ import idem.verifier.stored.Tag;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /** An entry in the control group's log. One that names an epoch has no effect in any other, so repeats are harmless. */
 public sealed interface RunCommand {
@@ -100,7 +101,21 @@ public sealed interface RunCommand {
     record Note(@Tag(1) List<Setback> setbacks) implements RunCommand {}
 
     @Tag(4)
-    record Finish(@Tag(1) BlobRef outcome) implements RunCommand {}
+    record Finish(@Tag(1) BlobRef outcome, @Tag(2) @Nullable BlobRef profiles) implements RunCommand {
+        public Finish(BlobRef outcome) {
+            this(outcome, null);
+        }
+    }
+
+    /** Starts a run again with its whole plan, if it has a smaller one. Its results stay. */
+    @Tag(30)
+    record RunWhole(@Tag(1) String why) implements RunCommand {
+        private static final int MOST_CHARS = 500;
+
+        public RunWhole {
+            why = Excerpts.of(why, MOST_CHARS);
+        }
+    }
 
     /** The reason may quote the program's own names and messages, and is kept for good, so a long one loses its middle. */
     @Tag(3)

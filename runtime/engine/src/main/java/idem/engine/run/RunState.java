@@ -44,10 +44,15 @@ public record RunState(
         @Tag(10) Map<String, BlobRef> openChunks,
         @Tag(11) List<BlobRef> input,
         @Tag(12) List<BlobRef> wiringInput,
-        @Tag(13) Set<String> outOfOrder) {
+        @Tag(13) Set<String> outOfOrder,
+        @Tag(14) Skipping skipping) {
     /** Ends the error of a run that a replay disagrees with. Stored errors are known by it, so it never changes. */
     public static final String EITHER_IS_WRONG = ", so the program or a machine is not deterministic; what was saved"
             + " is kept, but may be the wrong one of the two, so check it with `idem verify` before you use it";
+
+    public RunState {
+        skipping = Objects.requireNonNullElse(skipping, Skipping.NONE);
+    }
 
     /** Says whether a run that has failed with this error may have saved wrong results. */
     public static boolean disputesResults(String error) {
@@ -68,7 +73,8 @@ public record RunState(
                 Map.of(),
                 List.of(),
                 List.of(),
-                Set.of());
+                Set.of(),
+                Skipping.NONE);
     }
 
     public RunState along(PlacementOrder firstLine) {
@@ -85,7 +91,8 @@ public record RunState(
                 openChunks,
                 input,
                 wiringInput,
-                outOfOrder);
+                outOfOrder,
+                skipping);
     }
 
     public RunState withTrace(RunTrace nextTrace) {
@@ -102,7 +109,8 @@ public record RunState(
                 openChunks,
                 input,
                 wiringInput,
-                outOfOrder);
+                outOfOrder,
+                skipping);
     }
 
     public RunState withInput(List<BlobRef> chunks) {
@@ -119,7 +127,8 @@ public record RunState(
                 openChunks,
                 chunks,
                 wiringInput,
-                outOfOrder);
+                outOfOrder,
+                skipping);
     }
 
     public RunState withWiringInput(List<BlobRef> blobs) {
@@ -136,7 +145,36 @@ public record RunState(
                 openChunks,
                 input,
                 blobs,
-                outOfOrder);
+                outOfOrder,
+                skipping);
+    }
+
+    public RunState with(Skipping next) {
+        return with(plan, next);
+    }
+
+    /** Gives a run that has not begun a plan with the same packs. */
+    public RunState with(BlobRef nextPlan, Skipping next) {
+        return new RunState(
+                phase,
+                nextPlan,
+                packs,
+                line,
+                execution,
+                results,
+                trace,
+                outcome,
+                error,
+                openChunks,
+                input,
+                wiringInput,
+                outOfOrder,
+                next);
+    }
+
+    /** Has a run that has not begun skip nothing, for a reason. */
+    public RunState withWholePlan(String why) {
+        return with(Objects.requireNonNullElse(skipping.wholePlan(), plan), skipping.givenUp(why));
     }
 
     /** Takes the run back to its beginning, with another plan. Its results stay, so what it publishes is compared with them. */
@@ -154,7 +192,8 @@ public record RunState(
                 Map.of(),
                 input,
                 wiringInput,
-                outOfOrder);
+                outOfOrder,
+                skipping.rewired());
     }
 
     /** Returns the state in which the run would be submitted with its present plan, with other references to the same bytes. */
@@ -165,7 +204,8 @@ public record RunState(
                         execution.shards().size())
                 .along(line)
                 .withInput(input.stream().map(change).toList())
-                .withWiringInput(wiringInput.stream().map(change).toList());
+                .withWiringInput(wiringInput.stream().map(change).toList())
+                .with(skipping.withBlobs(change));
     }
 
     /** Does as {@link #rewired}, from a state that was {@link #submitted}, and even if the run has finished. It keeps its outcome. */
@@ -191,7 +231,8 @@ public record RunState(
                 openChunks,
                 input,
                 wiringInput,
-                outOfOrder);
+                outOfOrder,
+                skipping);
     }
 
     /** Says whether a result or the outcome has no holder, which is how a recovery marks what it did not find. */
@@ -231,7 +272,8 @@ public record RunState(
                 open,
                 input.stream().map(change).toList(),
                 wiringInput.stream().map(change).toList(),
-                outOfOrder);
+                outOfOrder,
+                skipping.withBlobs(change));
     }
 
     /** Takes the run off all nodes. A coordinator places it again, from its checkpoints. */
@@ -259,7 +301,8 @@ public record RunState(
                 Map.of(),
                 List.of(),
                 List.of(),
-                Set.of());
+                Set.of(),
+                Skipping.NONE);
     }
 
     /**
@@ -307,6 +350,7 @@ public record RunState(
             blobs.addAll(openChunks.values());
         }
         blobs.addAll(input);
+        skipping.blobs().forEach(blobs::add);
         return blobs;
     }
 
@@ -321,7 +365,14 @@ public record RunState(
             case RunCommand.Save save -> save(save);
             case RunCommand.Note note -> withTrace(trace.withSetbacks(note.setbacks()));
             case RunCommand.Keep keep -> withOpenChunks(keep.chunks(), List.of());
-            case RunCommand.Finish finish -> stop(Phase.FINISHED, finish.outcome(), "");
+            case RunCommand.Finish finish ->
+                with(skipping.withProfiles(finish.profiles())).stop(Phase.FINISHED, finish.outcome(), "");
+            case RunCommand.RunWhole whole ->
+                skipping.isSmaller()
+                        ? withWholePlan(whole.why())
+                                .with(execution.restarted(execution.shards().size()), results)
+                                .withoutOpenChunks()
+                        : this;
             case RunCommand.FinishInTrouble finish -> stop(Phase.FINISHED, finish.outcome(), finish.trouble());
             case RunCommand.Fail fail -> stop(Phase.FAILED, null, fail.why());
             case RunCommand.Cancel _ -> stop(Phase.CANCELLED, null, "");
@@ -350,6 +401,10 @@ public record RunState(
         return with(execution, next).withTrace(trace.with(command.traces())).withOpenChunks(List.of(), nowSaved);
     }
 
+    private RunState withoutOpenChunks() {
+        return withOpenChunks(List.of(), List.copyOf(openChunks.values()));
+    }
+
     /** Versions of the state share the map, so this takes logarithmic time for each chunk. */
     private RunState withOpenChunks(List<BlobRef> added, List<BlobRef> removed) {
         PMap<String, BlobRef> open =
@@ -372,7 +427,8 @@ public record RunState(
                 open,
                 input,
                 wiringInput,
-                outOfOrder);
+                outOfOrder,
+                skipping);
     }
 
     private RunState with(ExecutionState nextExecution, List<SavedResult> nextResults) {
@@ -389,7 +445,8 @@ public record RunState(
                 openChunks,
                 input,
                 wiringInput,
-                outOfOrder);
+                outOfOrder,
+                skipping);
     }
 
     private RunState withOutOfOrder(Set<String> names) {
@@ -406,7 +463,8 @@ public record RunState(
                 openChunks,
                 input,
                 wiringInput,
-                names);
+                names,
+                skipping);
     }
 
     private RunState stop(Phase last, @Nullable BlobRef finalOutcome, String why) {
@@ -423,6 +481,7 @@ public record RunState(
                 Map.of(),
                 input,
                 List.of(),
-                Set.of());
+                Set.of(),
+                skipping.stopped());
     }
 }

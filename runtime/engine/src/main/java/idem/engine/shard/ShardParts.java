@@ -20,12 +20,14 @@ import idem.engine.protocol.Direction;
 import idem.engine.serving.Population;
 import idem.engine.serving.Services;
 import idem.engine.serving.StallFinder;
+import idem.engine.skipping.TapeDeck;
 import idem.engine.snapshot.Paging;
 import idem.engine.tasks.OwnTask;
 import idem.engine.tasks.Recall;
 import idem.engine.tasks.TaskQueue;
 import idem.engine.trace.Traced;
 import idem.engine.trace.Tracer;
+import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The pieces of one incarnation of a shard, wired to each other. */
@@ -85,18 +87,22 @@ final class ShardParts {
                 program.values(), world.sharedParts(), id -> program.shardOf(id) == index, subscriptions, this::await);
         assembler = new BatchAssembler(index, links, tracer);
         gauge = new LoadGauge(index, links::takeTraffic, world.nanoClock().getAsLong());
+        // What a skipped object would be sent is dropped where it is sent, and what it would send is fed where it is
+        // served.
+        LongToIntFunction shardOf = id -> program.isSkipped(id) ? index : program.shardOf(id);
         channelTable = new ChannelTable(
                 index,
-                program::shardOf,
+                shardOf,
                 futures,
                 blocks,
                 assembler,
                 world.tuning().queueBytes(),
                 world.tuning().paging().threads(),
                 world.nanoClock());
+        channelTable.discardFor(program::isSkipped);
         sends = new SendTable(
                 index,
-                program::shardOf,
+                shardOf,
                 program::nameOf,
                 futures,
                 blocks,
@@ -114,6 +120,7 @@ final class ShardParts {
                 collector,
                 futures,
                 tracer,
+                new TapeDeck(world.cache(), program.tapeSalt(), driver::post, this::fail),
                 world.tuning().queueBytes());
         channelTable.tell(population, sends);
         results = new Results(index, incarnation, world, driver, tracer);
@@ -124,7 +131,7 @@ final class ShardParts {
                 world.tuning().queueBytes(),
                 world.tuning().sliceNs());
         if (world.cache() != null) {
-            tasks.use(new Recall(tasks, world.cache(), program, driver::post, this::failForWrongReply));
+            tasks.use(new Recall(tasks, world.cache(), program, driver::post, this::fail));
         }
         futures.sightings().beforeHearing(tasks::nameAll);
         services = new Services(population, tasks, results);
@@ -160,7 +167,7 @@ final class ShardParts {
         services.await(future);
     }
 
-    private void failForWrongReply(String why) {
+    private void fail(String why) {
         driver.fail(why, new IllegalStateException(why));
         throw cancellation;
     }

@@ -20,6 +20,7 @@ import idem.engine.plan.SecondCheck;
 import idem.engine.plan.Submission;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.RunState;
+import idem.engine.run.Skipping;
 import idem.verifier.input.RunInput;
 import idem.verifier.input.UnreadableInputError;
 import idem.verifier.program.CheckedProgram;
@@ -119,7 +120,7 @@ final class Submitter {
         try (Uploads uploads = earlyUploads.take()) {
             uploads.input().onProgress(onProgress);
             uploads.input().add(program.input());
-            return submit(identity, booking.checks().audit(), program, cores, jar, inputHashes, uploads, originOf);
+            return submit(identity, booking, program, cores, jar, inputHashes, uploads, originOf);
         }
     }
 
@@ -148,7 +149,7 @@ final class Submitter {
 
     private long submit(
             UUID identity,
-            boolean isAudited,
+            RunOptions booking,
             CheckedProgram program,
             int[] cores,
             byte[] jar,
@@ -170,15 +171,20 @@ final class Submitter {
                     IntStream.of(cores).sum(),
                     uploads::start,
                     () -> wiring.handedOver(awaitInput(uploads)));
-            submission = isAudited ? submission.audited() : submission;
+            submission = booking.reuse().remembers() ? submission.recorded(program) : submission;
+            submission = booking.checks().audit() ? submission.audited() : submission;
+            Stream.ofNullable(submission.fingerprints()).forEach(uploads::start);
             uploads.start(submission.plan());
             uploads.start(submission.originals());
             byte[] hashes = InputHashes.CODEC.encode(inputHashes.get());
             uploads.start(hashes);
             byte[] files = wiring.list(uploads.input().chunksByFile());
             uploads.start(files);
-            contents = Stream.concat(
-                            Stream.of(jar, hashes, files, submission.plan()), submission.packsAndOriginals().stream())
+            contents = Stream.of(
+                            Stream.of(jar, hashes, files, submission.plan()),
+                            submission.packsAndOriginals().stream(),
+                            Stream.ofNullable(submission.fingerprints()))
+                    .flatMap(blobs -> blobs)
                     .toList();
             stored = await(uploads, contents);
             stamp = line.status().stamp();
@@ -187,8 +193,10 @@ final class Submitter {
         }
         for (int attempt = 1; ; ) {
             Origin origin = originOf.apply(stored.get(0), stored.get(1));
-            RunState planned = RunState.submitted(stored.get(3), stored.subList(4, stored.size()), submission.shards())
-                    .along(submission.line());
+            int packsEnd = 4 + submission.packsAndOriginals().size();
+            RunState planned = RunState.submitted(stored.get(3), stored.subList(4, packsEnd), submission.shards())
+                    .along(submission.line())
+                    .with(Skipping.of(submission.fingerprints() == null ? null : stored.getLast()));
             RunState state =
                     wiring.nameIn(planned, stored.get(2), uploads.input().chunksByFile());
             var cut = new Request.Cut(cores.length, IntStream.of(cores).sum());

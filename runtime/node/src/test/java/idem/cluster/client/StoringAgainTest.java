@@ -20,6 +20,7 @@ import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
+import idem.cluster.protocol.Scheduling;
 import idem.cluster.store.BlobFolder;
 import idem.cluster.store.BlobStore;
 import idem.cluster.store.Volume;
@@ -32,6 +33,7 @@ import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.Progress;
+import idem.engine.run.SkipReport;
 import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
@@ -213,7 +215,9 @@ class StoringAgainTest {
                             List.of(),
                             0,
                             0,
-                            ""));
+                            Scheduling.NONE,
+                            "",
+                            SkipReport.NONE));
                 }
                 assertThat(folder.resolve("uploads").toFile().delete()).isTrue();
                 yield new Reply.StoreAgain(List.of(submit.state().plan()));
