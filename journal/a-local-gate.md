@@ -1,8 +1,8 @@
 # A gate that waits only for witnesses
 
-This is a design, and is not built yet. [The plan](night-and-sharing.md) has its steps. The tables were measured on throwaway patches of `505b6631`, in the simulator of whole nodes. **The arguments for safety are reasoning.**
+**[One round](#one-round) is built. [Asking only witnesses](#who-is-asked) is still a design.** [The plan](night-and-sharing.md) has its steps. The tables were measured on throwaway patches of `505b6631`, in the simulator of whole nodes. **The arguments for safety are reasoning.**
 
-**Problem.** After any change of owners, `ReplayGate` saves nothing until two rounds of reports from every owner agree. On 499 machines that took up to 12 s.
+**Problem.** After any change of owners, `ReplayGate` saved nothing until two rounds of reports from every owner agreed. On 499 machines that took up to 12 s.
 
 ## Where the time goes
 A job with hubs and rounds ran on voters that were twenty times as slow as the other nodes, and one node without a hub was killed. These are the longest waits of a result between being published and being saved, in seconds, for seeds 1 to 3.
@@ -42,6 +42,14 @@ It is still compared before the new value can leave the home, since the home kee
 This took about twenty lines, in `BatchReceiver`, `CatchUp` and `Shard.leave`, and passed `DivergenceTest`, `BystanderTest` and `WithheldResultsTest`. **So did one round with the old signature, which is unsafe.** No test covers the second round today, so write the first plant below before changing anything.
 
 It deletes `Direction.Poll`, `Status.poll`, `ReplayAgreement.valuesAwaited`, `ObservedValues.everExpected` and half of `ReplayGate`. A host reports its agreement in a message of its own, `Agreed(epoch, savedResults)`, whenever either changes while the gate is closed. Its status repeats that.
+
+### As built
+- The gate never takes an answer back. `Agreed` may overtake a status that lingers, so it keeps each host's highest count for the present owners, and a running sum. An answer costs it constant time.
+- A host can't see the gate. It sends `Agreed` during an epoch that began with the gate closed, after a `Withheld`, and after a new coordinator's view. Otherwise a run with a thousand publishers would send one for each saved result.
+- `everExpected` had a second use, which the design missed. A home that is restored from a checkpoint may owe comparisons for which no witness waits any more, so its host must not answer for it in a long call. That is now a flag, which is cleared once all is compared. Before, one sighting ruled out the proxy for good.
+
+**The test** is `DivergenceTest.ofAValueSeenFarAway`. With the plant "a home signs at once", a result of the second history is saved. Four tries at it saved nothing even with the plant, and so would have proved nothing.
+We blamed the task, the delay and a planned move in turn. The cause was that the lost shard was recovered on its reader's node, whose one answer covers both. The test now chooses the node.
 
 ## Who is asked
 A lost shard can't say who its witnesses are, and neither can a home, since values travel on inside other shards' batches. But **each host knows what it has seen:** `ReplayCheck.sources` lists the senders of its inboxes and the homes of its sightings, however those came. So the witness keeps the record.

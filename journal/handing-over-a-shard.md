@@ -1,6 +1,6 @@
 # Handing a shard over whole
 
-This is a design, and is not built yet. [The plan](night-and-sharing.md) has its steps. **All of it is reasoning from the code;** only the figures of the problem were measured.
+**This is built, but for links that keep their numbers, and the rule for when a move repays.** [The last section](#as-built) says where the code departs from this design, and why. The argument for one history is reasoning, and its plants are tested.
 
 **Problem.** A planned move is a recovery with a head start. The old owner runs on after its last interim checkpoint, so the successor replays that stretch, its receivers compare, and [the gate](a-local-gate.md) withholds every result of the run.
 On 499 machines, four of the longest waits for a result followed a planned move. Moves also end the epoch, and a call for checkpoints waits for them: one run committed nothing for 27 s, and then replayed 155 periods.
@@ -88,3 +88,33 @@ That one rule should replace `BALANCING_GAP_NS`, `areMovesDear` and `STALL_PER_R
 - **Storing the sealed image on three disks first.** It adds a sync to the stall, and protects only against a replay.
 - **Unsealing on a timer.** The ledger may name the successor at any later time.
 - **Letting the two hosts agree without the ledger.** Every sender must learn of the owner, and a new leader must know whom to replace.
+
+## As built
+| the design | the code | why |
+| --- | --- | --- |
+| A sealed shard is a new state. | It is dismissed, as a fenced copy is, and its host remembers why. | Every path already stops at a dismissed shard: fused turns, shared tasks, relays and uploads. |
+| If no `Holds` comes, the owner takes the shard back from its own copy. | After 2 s the shard is recovered. | The owner keeps neither its committed layers nor earlier interims, so its copy is not whole. It takes a lost packet or a lost successor to get here. |
+| A `Move` names the incarnation that was sealed. | It does not. | A `Reassign` applies only in the epoch that it names, and the coordinator has checked the incarnation in that epoch. |
+| The image says how far the shard had compared. | A successor doubts every sender that was ever recovered, as any restore does. | That costs one mark for each such channel, and nothing in a run without losses. |
+| The owner refuses while it has sightings to compare. | It refuses only while it has `Arrears`, or owes a receipt. | Sightings are in the image. Those two are not. |
+| A move whose image is too large is dropped. | It goes ahead from the checkpoint, as before. So does one that can't be sealed for 8 s. | Moves for memory and for hubs must happen, and the placer already prices the replay of such a shard. |
+| A call never waits for copying. | A call that is due waits 0.25 s for copying, and as long again for images. | Where calls follow commits at once, no shard would ever be sealed. |
+| The successor restores an interim once beforehand. | A moving shard takes no interim but its last. | Each interim carries the logs again. |
+
+`Report.Handover` stands for `Holds`, `Refused` and the lost image. Hosts repeat it with each status, which is all that a new leader needs.
+
+**One way out of a shard was missing from the table above.** An image may hold a finished task as not begun, and the successor would compute it again. A moving shard's images kept all results that had a cost, so the last image now keeps them whatever they cost.
+
+**The plants** are in `HandoverTest`. Its machines compute otherwise from the moment of the move. Without a plant the run finishes, or fails with one history saved. With it, results of two histories are saved.
+
+| plant | covers, of the six above |
+| --- | --- |
+| A sealed shard is not dismissed, and its image is a second late. | running one more slice; resuming on a timer |
+| A successor starts without the image, on an entry that says `HANDOVER`. | the silent fallback; proposing before the seal |
+| A successor doubts nothing. | the same |
+| A host overlooks a recovery that a handover has followed. | the missed view |
+
+The same class orders up to 40 handovers at random moments of random schedules of faults, as a deposed leader might. `SchedulesTest` had 2,758 entries of handovers in 1,777 runs, and only about 60 other planned moves or placements after the first.
+The checker that no packet leaves after a seal was not built, since packets that were sent before it may still wait in a `WriteCoalescer`.
+
+**Links don't keep their numbers yet.** The successor sends its logs again from batch zero, and receivers drop the words by position. By the fleet's bytes for each result, a shard of `night` has about 1.5 MB of logs, so that should cost a move some 75 ms. That is a calculation.

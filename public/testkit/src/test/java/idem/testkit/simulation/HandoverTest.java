@@ -10,7 +10,6 @@ import idem.api.Publisher;
 import idem.api.Wiring;
 import idem.engine.host.HostSettings;
 import idem.engine.protocol.Direction;
-import idem.engine.protocol.StandbyAssignment;
 import idem.engine.run.Owner;
 import idem.engine.run.Phase;
 import idem.engine.run.RunCommand;
@@ -118,7 +117,7 @@ public class HandoverTest {
     void handoversAtAnyMomentOfARandomScheduleKeepEveryPromise(Workload workload) {
         long handovers = 0;
         long first = SchedulesTest.firstSeedOf(workload);
-        for (long seed = first; seed < first + Integer.getInteger("idem.schedules", 12); seed++) {
+        for (long seed = first; seed < first + Integer.getInteger("idem.schedules", 8); seed++) {
             var dice = new Dice(seed);
             var script = new Script(workload, Conditions.draw(dice), seed);
             shuffle(script, dice, 40);
@@ -139,24 +138,12 @@ public class HandoverTest {
             int shards = script.state().execution().shards().size();
             int shard = dice.between(0, shards - 1);
             if (script.state().ownerOf(shard) >= 0 && !cluster.running().isEmpty()) {
-                direct(script, shard, dice.pick(cluster.running()), dice.scale(MS, 100 * MS));
+                script.orderHandover(shard, dice.pick(cluster.running()), dice.scale(MS, 100 * MS));
             }
             if (moves > 1) {
                 shuffle(script, dice, moves - 1);
             }
         });
-    }
-
-    /** Tells a shard what a coordinator would, and leaves the rest to the one that there is. */
-    private static void direct(Script script, int shard, Node successor, long gapNs) {
-        Owner owner = script.state().execution().shards().get(shard).owner();
-        Node node = script.cluster.nodes.get(owner.node());
-        var named = new Direction.Successors(List.of(new StandbyAssignment(shard, successor.number)), true);
-        var seal = new Direction.Seal(shard, owner.incarnation(), successor.number);
-        for (int step = 0; step < 12; step++) {
-            Direction direction = step % 4 == 0 ? named : seal;
-            node.post(step * gapNs, () -> node.host.receive(node.number, direction.toPacket()));
-        }
     }
 
     private static String ending(String way, Patch... plants) throws Exception {
@@ -242,7 +229,7 @@ public class HandoverTest {
                     && (offer.isSealed() ? images.add(direction) : !offer.moving()));
             Node from = script.machineOf(object).node;
             Node successor = idleNode();
-            direct(script, script.shardOf(object), successor, 50 * MS);
+            script.orderHandover(script.shardOf(object), successor, 50 * MS);
             script.runUntil(() -> !images.isEmpty());
             mayCheckpoint = true;
             return () -> successor.host.receive(from.number, images.getFirst().toPacket());

@@ -9,10 +9,13 @@ import idem.api.Publisher;
 import idem.api.Wiring;
 import idem.bugs.OpenBug;
 import idem.engine.host.HostSettings;
+import idem.engine.protocol.Direction;
 import idem.engine.run.BlockedReason;
 import idem.engine.run.RunCommand;
+import idem.engine.wire.PacketKind;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** A worker that stands still inside an object, as in a long call of the JDK's, while another node is killed. */
@@ -59,6 +62,25 @@ class LongCallTest {
         script.runUntilSaved(5);
 
         killDuringTheCall("idler");
+
+        assertThat(saved).as(SAVED).isPositive();
+    }
+
+    @Test
+    void aCallerThatIsHandedOverDuringTheCallHoldsUpNoResultEvenAfterALoss() {
+        script.runUntilSaved(1);
+
+        duringTheCall(() -> {
+            int caller = script.shardOf("caller");
+            Predicate<byte[]> calls = script.cluster.lost;
+            script.cluster.lost = packet ->
+                    calls.test(packet) && Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.View;
+            script.orderHandover(caller, script.machineOf("ticker").node, 20 * MS);
+            script.runUntil(() ->
+                    script.state().execution().shards().get(caller).owner().wasHandedOver());
+            script.cluster.crash(script.machineOf("idler"));
+            script.runUntil(() -> script.state().recoveries() > 0);
+        });
 
         assertThat(saved).as(SAVED).isPositive();
     }

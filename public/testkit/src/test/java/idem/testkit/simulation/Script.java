@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.host.HostSettings;
 import idem.engine.protocol.Direction;
+import idem.engine.protocol.StandbyAssignment;
+import idem.engine.run.Owner;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.shard.Tuning;
@@ -115,6 +117,18 @@ final class Script {
         var move = new RunCommand.Move(shardOf(object), target.number, cause);
         var _ = leader().propose(new RunCommand.Reassign(epoch, List.of(move)));
         runUntil(() -> state().execution().isCurrent(move.shard(), epoch + 1));
+    }
+
+    /** Tells a shard what a coordinator would, in steps that are {@code gapNs} apart, and leaves the rest to the one that there is. */
+    void orderHandover(int shard, Node successor, long gapNs) {
+        Owner owner = state().execution().shards().get(shard).owner();
+        Node node = cluster.nodes.get(owner.node());
+        var named = new Direction.Successors(List.of(new StandbyAssignment(shard, successor.number)), true);
+        var seal = new Direction.Seal(shard, owner.incarnation(), successor.number);
+        for (int step = 0; step < 12; step++) {
+            Direction direction = step % 4 == 0 ? named : seal;
+            node.post(step * gapNs, () -> node.host.receive(node.number, direction.toPacket()));
+        }
     }
 
     Leader leader() {

@@ -1,7 +1,6 @@
 package idem.cluster.overlay;
 
 import idem.cluster.time.AdaptiveTimeout;
-
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Envelope;
 import idem.cluster.transport.Frame;
@@ -47,7 +46,7 @@ final class PeerSession {
     private Path usual;
     private Path path;
     private AdaptiveTimeout pathTimeout;
- private @Nullable PathSearch search;
+    private @Nullable PathSearch search;
     /** The path whose silence began the last search, until it is heard from. */
     private @Nullable Path doubted;
 
@@ -78,7 +77,7 @@ final class PeerSession {
         this.hops = hops;
         this.limits = limits;
         calls = new PendingCalls(links.loop());
- pathTimeout = limits.newTimeout();
+        pathTimeout = limits.newTimeout();
         lossReportedNs = links.loop().nanoTime() - LOSS_REPORT_GAP_NS;
         usual = grid.usual(self, peer);
         path = usual;
@@ -281,8 +280,8 @@ final class PeerSession {
     /** Skips a number, so that both ends report a loss: what took the old path may come late, or never. */
     private void change(Path next) {
         path = next;
- pathTimeout = limits.newTimeout();
- search = null;
+        pathTimeout = limits.newTimeout();
+        search = null;
         changedMs = limits.nowMs();
         shortcutTriedMs = changedMs;
         silentSinceMs = changedMs;

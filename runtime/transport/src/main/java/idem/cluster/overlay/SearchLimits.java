@@ -1,19 +1,14 @@
 package idem.cluster.overlay;
 
-import idem.cluster.transport.Address;
-
-import java.util.function.IntSupplier;
-
-import java.util.Map;
-
-import java.util.HashMap;
-
-import java.util.Comparator;
-
 import idem.cluster.time.AdaptiveTimeout;
 import idem.cluster.time.Loop;
+import idem.cluster.transport.Address;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 
 /**
  * How soon a node doubts its paths, and how hard it may look for others. All its pairs share one, so that an overloaded
