@@ -7,3 +7,20 @@
 3. How many packets and bytes does a node send, and what share of its core do they take?
 
 Sixty-four one-core machines with a ninth of `night` give each the work that one of 600 has, and are the smallest fleet in which frames pass through a grid. They can't show what a large cluster costs its leader.
+
+## The first fleet
+These were one-core VMs with AVX-512 and TLS, round trips of 2 ms plus up to 3 ms, and an eight-core client. The harness's scalar sample took 1.5 to 4.6 ns on them, and 2.6 on the median machine. Each run had new nodes and a new cluster's folder, and ran `night --seed 1 --every 9`.
+The build was `759f1aef`, which has the mended rating and nothing else of the plan. Each row is one run, in this order.
+
+| run | build | total | first result | longest wait | end known after | idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| no faults | `759f1aef` | 34.6 s | 5.2 s | 0.8 s | 1.7 s | 14% |
+| standard faults and sick machines | `759f1aef` | 79.5 | 12.9 | 4.6 | 4.4 | 45% |
+| the same | `505b6631` | 202 of 402 results at 116 s | | | | |
+| the same, with other victims | `759f1aef` | 80.0 | 7.1 | 8.1 | 4.3 | 49% |
+| standard faults alone | `759f1aef` | 47.9 | 4.8 | 3.8 | 1.1 | 32% |
+| no faults | `505b6631` | 30.2 | 4.3 | 1.1 | 2.5 | 8% |
+
+- **The rating works on rented cores,** in that the run now ends. But it takes 2.3 times as long as without trouble, against a target of 1.25. Each fault costs about 2 s and the cut 4, and each set of newly sick machines 3 to 4.
+- **The run without faults was slower than the release's.** It wrote 152 KB for each result on the mean machine, against 88.
+- **Packets are not the limit at this size.** A machine sent 33 for each result, with 430 KB. The kernel and the tunnels took 15% of a core, and the network thread 6%.
