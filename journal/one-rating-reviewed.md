@@ -61,3 +61,20 @@ Each has a test in `SlowNodesTest`, `SlowNodeTest`, `RebalancerTest` or `Failure
 | Sick nodes came back after elections. | We found three ways by reading. A new leader had no verdicts until the slow node's own report came, which is the last to come, and gave the old leader's shards to that empty node meanwhile. Its first request then told the node that it was well. And a cluster of six with one suspect had room for one slow node, not two. The leader now tells the other voters its verdicts, and suspects count towards the room. | A flag in the ledger, as before. |
 | A machine that is two or three times as slow got a full share. | Its handicap in the test divides its reported times, and multiplies its forecasts and the first deal. On 20 modelled nodes, a first round took 0.24 and 0.36 s with one such node, and now takes under 0.15, where 0.12 is the floor. | Leaving it out, as `Speeds` did. It is still worth a third of a node. |
 | A reset was excused only after 0.2 s of quiet. | It is 0.3 s. Twelve rounds of resets on 24 simulated nodes gave no verdict either way, so the test drives one judge. | |
+
+## On 64 rented machines
+Those mends then ran `night` with a ninth of its policies, twice with sick machines and the standard faults. From a machine's falling sick to its verdict took 0.8 to 3.8 s, and about 1.5 s on average. The run crawls meanwhile. We read these causes from the logs and the code:
+
+| cause | change |
+| --- | --- |
+| Trials took turns, so the second of two machines waited up to 2 s for the first one's. | Each node has its own trial, and a `Panel` serves all that it can. It is done when two of three have answered. |
+| A trial needed two round trips to a node whose network thread was starved. | The node repeats its test unasked, and both times count. Silence after such an alarm counts too. Three machines had been suspected, had returned without a verdict, and were given shards again while they were sick. |
+| Samples stayed 50 ms apart after a late one, and a test could take 200 ms. | They then come five times as soon, and a test stops at 120 ms. A model of a node that is stopped for 45 ms in 50 now raises both alarms within 0.5 s. |
+| The JDK reads the process's CPU time in steps of 10 ms, and a sick node gets 10 to 20 ms in a test. One had a net time of 45 ms, was taken for well, and then had one of 192. | `ProcessClock` asks the C library. |
+| Busy panels took up to 29 ms where idle ones took 10, so a fast machine with a tenth of its core was barely four times behind. | Two and a half times is enough for a node that is six times behind its own best. |
+
+`SpeedProbeTest` expected one report from a node that is throttled, and now expects the two alarms.
+
+**The calm run had become slower,** 34.6 s against 30.2, in one run each. No well node was ejected. The critical path spent 7 s on one machine, which began with the heaviest region and seven shards of policies, and gave its worker a fifth of the core.
+It was relieved in three steps, of which the last came after 17 s, since most other nodes were full too. At `505b6631` the same happened to another machine, and `Bottlenecks` ended it after 8 s.
+So that class is back, but as a weight: it doubles a node's slowness, and the one placer decides what moves. It counts only waits for a core, which a move can shorten, so a lone hub is never blamed.

@@ -1,6 +1,6 @@
 # What the leader's core goes on
 
-The remedies here are a design, and are not built yet. [The plan](night-and-sharing.md) has their steps. The tables were measured at `505b6631`, and **the rest is reasoning.**
+This was the design, of which [most is now built](#what-was-built). Its tables were measured at `505b6631`, and **the rest of it is reasoning.**
 
 **Problem.** On 499 one-core machines the leader was out of CPU in four of the long waits for a result. The simulator charged it only for packets, and showed it 5% busy.
 
@@ -59,3 +59,23 @@ The ledger would name that node with a number that each proposal carries, and th
 - **Corners that add reports up.** The placer needs each shard's load, and the commit each shard's layers, so little could be summed. A corner would also keep state, and its loss would lose reports. Sharing a write takes the larger cost away without that.
 - **Fewer reports still.** That is today's remedy, and it delays everything that a report carries.
 - **Charging the measured CPU time.** It was good enough for this entry, but two runs of one seed then differ.
+
+## What was built
+The probe was the same, with 4.5 results a second on either size, and one run for each row. It counted the leader's frames by kind, which showed three things that the design had missed.
+
+| found | change | alone |
+| --- | --- | --- |
+| On 125 nodes, hosts said in every round that they were idle, and then that they were not. | A host waits for longer than its recent lulls (`Lulls`). | 635 statuses a second became 278. |
+| Every reset of a connection to any host prompted a report, as did each node that came back. | Only a reset towards the leader does. | not measured alone |
+| After a cut, each copy of each stale challenge was answered by up to seven paths: 125 answers from each victim. | Copies within 100 ms get one answer. | In ten seconds with a cut of 100 nodes, 25,600 frames about health became 13,700. |
+| Each answer to a watching client listed the owner of every shard. | It lists none. | 210 KB a second became 94, on 1,000 nodes. |
+| Design, 1 and 4 | Routine reports come half as often, and linger. | On 1,000 nodes, 934 packets a second in became 495. |
+| Design, 2 | `ReportQueue` has two lanes, and yields after 32 reports. Keeping only each host's latest would save nothing at 250 a second. | not measured |
+| Design, 3 | A search comes as often as the reports. A shard with a successor is housed without a search. | not measured |
+
+Views along the grid were not built. They are 11 of the 401 samples that a profile took in the leader's loops, and a deputy that failed would leave its row without a view until its next report.
+
+**The end** took four epochs and 2.1 s on 500 nodes, and takes one and 0.8 s. One epoch was already enough after a loss, by an argument that does not need the loss. The findings of 48 hosts were asked for at each update, and now as soon as half have come.
+`TasksTest` asked for over twelve epochs in a run, to show that it had been checkpointed often. Two of those were the empty ones at its end, so it now asks for over ten.
+
+**A wrong step.** News was first allowed at once after any report that had none. A host then called itself idle just after its checkpoint, a busy run seemed at rest, and `PartialCommitTest` got three partial commits where it needs four. News now waits a tick after any report, as it always had on small clusters.

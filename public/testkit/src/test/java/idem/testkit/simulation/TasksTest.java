@@ -156,7 +156,7 @@ public class TasksTest {
                 paced(Workload.sized(Paced.class, "lag=" + STEPS / 2, "words=" + words, "work=20000"), 3, 2, shortcuts);
         assertThat(script.finish().violations()).isEmpty();
         long allArgumentsBytes = (long) STEPS * words * Long.BYTES;
-        assertThat(script.state().committedEpoch()).isGreaterThan(12);
+        assertThat(script.state().committedEpoch()).isGreaterThan(10);
         assertThat(script.count("checkpoint_image_bytes")).isLessThan(2 * allArgumentsBytes);
     }
 

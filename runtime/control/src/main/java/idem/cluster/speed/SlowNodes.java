@@ -4,7 +4,7 @@ import idem.cluster.speed.SpeedMessage.Report;
 import idem.cluster.speed.SpeedMessage.Retest;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,13 +20,13 @@ import org.slf4j.LoggerFactory;
  * Decides which nodes are slow, for one term of a leader. It counts time in ticks, so a leader that is paused holds that against nobody.
  *
  * <pre>
- * well --its time is far over the median, or it alone has none--&gt; doubted --fails two trials in a row--&gt; slow
+ * well --its time is far over the median, or it alone has none--&gt; doubted --fails two tests of a trial--&gt; slow
  * well &lt;-------------------passes a trial------------------------ doubted
  * well &lt;-------------------passes several tests in a row----------------------------------------------- slow
  * </pre>
  *
- * The times that the nodes have reported are of different ages, so they only raise doubts. In a <em>trial</em>, the doubted nodes and
- * a <em>panel</em> of others take the test at the same moment. So a cluster that slows down as a whole has no slow nodes.
+ * The times that the nodes have reported are of different ages, so they only raise doubts. In a <em>trial</em>, a doubted node's
+ * fresh times are compared with those of a {@link Panel} that was called after the doubt arose. So a cluster that slows down as a whole has no slow nodes.
  */
 final class SlowNodes {
     static final long TICK_MS = 100;
@@ -38,15 +37,23 @@ final class SlowNodes {
     /** One whose net time is this many times the panel's fails a trial. */
     private static final double FAR_BEHIND = 4;
 
+    /** So does one that is this far behind the panel, if it is also so far behind its own best. A fast machine that is starved is no further behind a busy panel. */
+    private static final double BEHIND = 2.5;
+
+    private static final double FAR_BEHIND_ITS_BEST = 6;
+
     /** Where nodes share cores with other processes, a busy one gets more of them than an idle one, and so has a shorter net time. */
     private static final double FAR_BEHIND_BY_THE_CLOCK = 2.5;
 
     /** A net time may come out low by chance. So one of twice the median is doubted too, if the time by the clock is this many times theirs. */
     private static final double DOUBTFUL_BY_THE_CLOCK = 5;
 
-    private static final int PANEL = 3;
     private static final int FAILURES_TO_EJECT = 2;
-    private static final long LONGEST_TRIAL_MS = 1_000;
+
+    /** A node that is on trial is asked again after so long. Its answer counts however late it is. */
+    private static final long ASK_AGAIN_MS = 1_000;
+
+    private static final Timing SILENCE = new Timing(Long.MAX_VALUE, Long.MAX_VALUE);
 
     /** A new leader, or a node that has just joined, gets so long before a missing time is held against the node. */
     private static final long TIME_TO_REPORT_MS = 1_000;
@@ -92,10 +99,8 @@ final class SlowNodes {
         /** The trials that it has failed in a row, or the tests that it has passed in a row if it is slow. */
         int streak;
 
-        /** What the panel took in a trial that this node has yet to answer. The slowest nodes answer too late for any. */
-        @Nullable
-        Timing awaitedAgainst;
-
+        long bestNetNs = Long.MAX_VALUE;
+        int alarms;
         long respiteMs = LEAST_RESPITE_MS;
         int answered;
         int passesNeeded = LEAST_PASSES;
@@ -114,12 +119,23 @@ final class SlowNodes {
         }
     }
 
-    private record Trial(int request, long endMs, List<Node> doubted, List<Node> panel, Map<Integer, Timing> answers) {}
+    private final class Trial {
+        final int lastRequestBefore = requests;
+
+        /** The node's times that are yet to be compared with a panel's. */
+        final List<Timing> unweighed = new ArrayList<>();
+
+        long askedMs = nowMs;
+
+        /** Silence counts only against a node that has raised an alarm, or has no time at all. That of any other is for the failure detector to judge. */
+        boolean silenceFails;
+    }
 
     private final BiConsumer<Integer, Retest> toNode;
     private final Map<Integer, Node> byNumber = new TreeMap<>();
     private List<Node> live = List.of();
-    private @Nullable Trial trial;
+    private final Map<Node, Trial> trials = new LinkedHashMap<>();
+    private @Nullable Panel panel;
     private int requests;
     private int nextOnPanel;
     private long nowMs;
@@ -146,43 +162,56 @@ final class SlowNodes {
         suspects = suspected.size();
         Set<Integer> numbers = Set.copyOf(liveNodes);
         byNumber.keySet().removeIf(number -> !numbers.contains(number) && !suspected.contains(number));
+        trials.entrySet()
+                .removeIf(trial -> !numbers.contains(trial.getKey().number)
+                        && !(trial.getKey().timing != null
+                                && trial.getValue().silenceFails
+                                && suspected.contains(trial.getKey().number)));
         hasNews = true;
     }
 
     void hear(int number, Report report) {
         Node node = node(number);
-        if (report.request() != SpeedMessage.UNASKED && report.request() <= node.answered) {
+        boolean isAnswer = report.request() != SpeedMessage.UNASKED;
+        if (isAnswer ? report.request() <= node.answered : report.alarm() != 0 && report.alarm() <= node.alarms) {
             return;
         }
         node.answered = Math.max(node.answered, report.request());
+        node.alarms = Math.max(node.alarms, report.alarm());
         node.timing = report.timing();
+        node.bestNetNs = Math.min(node.bestNetNs, node.netNs());
         hasNews = true;
-        Trial open = trial;
-        Timing usual = node.awaitedAgainst;
-        node.awaitedAgainst = null;
+        if (panel != null) {
+            panel.hear(number, report);
+        }
+        boolean isAlarm = report.alarm() != 0;
         if (node.slow) {
             review(node, report);
         } else if (report.slow()) {
             ask(node, ++requests);
-        } else if (open != null && report.request() == open.request) {
-            open.answers.put(number, report.timing());
-            if (open.answers.size() == open.doubted.size() + open.panel.size()) {
-                judge(open);
-                tryTheDoubted();
-            }
-        } else if (report.request() == SpeedMessage.UNASKED) {
+        } else if (trials.containsKey(node)
+                ? isAnswer || isAlarm
+                : isAlarm && isBehindTheMedian(node) && trials.size() < roomAmong(live.size())) {
+            Trial trial = trials.computeIfAbsent(node, _ -> new Trial());
+            trial.unweighed.add(report.timing());
+            trial.silenceFails = isAlarm;
+        } else if (!isAnswer) {
             node.dueMs = nowMs;
             node.respiteMs = LEAST_RESPITE_MS;
-        } else if (usual != null) {
-            weigh(node, report.timing(), usual);
         }
+        pursueTrials();
     }
 
     void tick() {
         nowMs += TICK_MS;
-        if (trial != null && nowMs >= trial.endMs) {
-            judge(trial);
-        }
+        trials.forEach((node, trial) -> {
+            if (nowMs - trial.askedMs >= ASK_AGAIN_MS) {
+                if (trial.silenceFails && trial.unweighed.isEmpty()) {
+                    trial.unweighed.add(SILENCE);
+                }
+                ask(node, trial);
+            }
+        });
         if (hasNews) {
             publish();
         }
@@ -192,9 +221,8 @@ final class SlowNodes {
                 ask(node, ++requests);
             }
         }
-        if (trial == null) {
-            tryTheDoubted();
-        }
+        tryTheDoubted();
+        pursueTrials();
     }
 
     private void tryTheDoubted() {
@@ -203,25 +231,48 @@ final class SlowNodes {
             // So many silences are more likely lost reports than slow nodes.
             unrated.stream().filter(node -> !node.slow && isDue(node)).forEach(this::askForFirstTime);
         }
-        Map<Boolean, List<Node>> byDoubt =
-                live.stream().filter(node -> !node.slow).collect(Collectors.partitioningBy(this::isBehindTheMedian));
-        List<Node> doubted = Objects.requireNonNull(byDoubt.get(true)).stream()
-                .filter(this::isDue)
+        live.stream()
+                .filter(node -> !node.slow && isBehindTheMedian(node) && isDue(node) && !trials.containsKey(node))
                 .filter(node -> node.timing != null || unrated.size() <= Math.max(1, live.size() / 8))
                 .sorted(Comparator.comparingLong(Node::netNs).reversed())
-                .limit(Math.max(0, roomAmong(live.size())))
+                .limit(Math.max(0, roomAmong(live.size()) - trials.size()))
+                .toList()
+                .forEach(node -> {
+                    var trial = new Trial();
+                    trial.silenceFails = node.timing == null;
+                    trials.put(node, trial);
+                    ask(node, trial);
+                });
+    }
+
+    /** Weighs what the present panel can, and calls another if any trial needs one. */
+    private void pursueTrials() {
+        Panel sitting = panel == null || panel.isOver(nowMs) ? null : panel;
+        Timing usual = sitting == null ? null : sitting.usual();
+        boolean needsPanel = false;
+        for (Map.Entry<Node, Trial> each : List.copyOf(trials.entrySet())) {
+            if (sitting != null && usual != null && sitting.wasCalledAfter(each.getValue().lastRequestBefore)) {
+                weigh(each.getKey(), each.getValue(), usual);
+            } else {
+                needsPanel |= sitting == null || usual != null;
+            }
+        }
+        if (needsPanel) {
+            callPanel();
+        }
+    }
+
+    private void callPanel() {
+        List<Node> others = live.stream()
+                .filter(node -> !node.slow && !isBehindTheMedian(node) && !trials.containsKey(node))
                 .toList();
-        List<Node> others = Objects.requireNonNull(byDoubt.get(false));
-        if (doubted.isEmpty() || others.isEmpty()) {
-            return;
-        }
-        List<Node> panel = new ArrayList<>();
-        while (panel.size() < Math.min(PANEL, others.size())) {
+        List<Node> called = new ArrayList<>();
+        while (called.size() < Math.min(Panel.SIZE, others.size())) {
             nextOnPanel = (nextOnPanel + 1) % others.size();
-            panel.add(others.get(nextOnPanel));
+            called.add(others.get(nextOnPanel));
         }
-        trial = new Trial(++requests, nowMs + LONGEST_TRIAL_MS, doubted, panel, new HashMap<>());
-        Stream.concat(doubted.stream(), panel.stream()).forEach(node -> ask(node, requests));
+        panel = new Panel(++requests, called.stream().map(node -> node.number).toList(), nowMs);
+        called.forEach(node -> ask(node, requests));
     }
 
     private boolean isDue(Node node) {
@@ -233,55 +284,48 @@ final class SlowNodes {
         ask(node, ++requests);
     }
 
-    /** Silence counts only against a node that has no time at all. That of any other is for the failure detector to judge. */
-    private void judge(Trial ended) {
-        trial = null;
-        List<Timing> panel = ended.panel.stream()
-                .map(node -> ended.answers.get(node.number))
-                .filter(Objects::nonNull)
-                .toList();
-        if (2 * panel.size() <= ended.panel.size()) {
-            return;
-        }
-        Timing usual = medianOf(panel, panel.size() / 2);
-        for (Node node : ended.doubted) {
-            Timing own = ended.answers.get(node.number);
-            if (own != null || node.timing == null) {
-                weigh(node, own, usual);
-            } else {
-                node.awaitedAgainst = usual;
+    private void weigh(Node node, Trial trial, Timing usual) {
+        for (Timing own : trial.unweighed) {
+            if (!isFarBehind(node, own, usual)) {
+                // A pass by the net time alone may be chance, so it does not undo a failure.
+                node.streak = isFarBehindByTheClock(own, usual) ? node.streak : 0;
+                endTrial(node);
+                return;
+            }
+            if (++node.streak >= FAILURES_TO_EJECT) {
+                convict(node, own, usual);
+                return;
             }
         }
-        publish();
+        if (!trial.unweighed.isEmpty()) {
+            trial.unweighed.clear();
+            ask(node, trial);
+        }
     }
 
-    private void weigh(Node node, @Nullable Timing own, Timing usual) {
-        if (node.slow) {
-            return;
-        }
-        if (own != null && !isFarBehind(own, usual)) {
-            // A pass by the net time alone may be chance, so it does not undo a failure.
-            node.streak = isFarBehindByTheClock(own, usual) ? node.streak : 0;
-            node.leaveAlone();
-        } else if (++node.streak >= FAILURES_TO_EJECT && roomAmong(live.size()) > 0) {
+    private void endTrial(Node node) {
+        trials.remove(node);
+        node.leaveAlone();
+    }
+
+    private void convict(Node node, Timing own, Timing usual) {
+        endTrial(node);
+        if (roomAmong(live.size()) > 0) {
             LOG.warn(
                     "node {} is slow, and is relieved of its work: a test that takes others {} ms {}",
                     node.number,
                     usual.netNs() / 1_000_000,
-                    own == null ? "got no answer" : "took it " + own.netNs() / 1_000_000 + " ms");
+                    own.equals(SILENCE) ? "got no answer" : "took it " + own.netNs() / 1_000_000 + " ms");
             set(node, true);
             ask(node, ++requests);
+            publish();
         }
     }
 
-    private static Timing medianOf(List<Timing> timings, int place) {
-        return new Timing(
-                timings.stream().mapToLong(Timing::elapsedNs).sorted().toArray()[place],
-                timings.stream().mapToLong(Timing::netNs).sorted().toArray()[place]);
-    }
-
-    private static boolean isFarBehind(Timing own, Timing usual) {
-        return (double) own.netNs() > FAR_BEHIND * (double) usual.netNs() && isFarBehindByTheClock(own, usual);
+    private static boolean isFarBehind(Node node, Timing own, Timing usual) {
+        boolean hasSlowedDown = (double) own.netNs() > FAR_BEHIND_ITS_BEST * (double) node.bestNetNs;
+        return (double) own.netNs() > (hasSlowedDown ? BEHIND : FAR_BEHIND) * (double) usual.netNs()
+                && isFarBehindByTheClock(own, usual);
     }
 
     private static boolean isFarBehindByTheClock(Timing own, Timing usual) {
@@ -346,7 +390,7 @@ final class SlowNodes {
                 .filter(node -> !node.slow)
                 .map(node -> Objects.requireNonNull(node.timing))
                 .toList();
-        median = well.isEmpty() ? null : medianOf(well, (well.size() - 1) / 2);
+        median = well.isEmpty() ? null : Timing.ranked(well, (well.size() - 1) / 2);
         ratings = new Ratings(
                 rated.stream().collect(Collectors.toMap(node -> node.number, SlowNodes::speedOf)),
                 byNumber.values().stream()
@@ -358,6 +402,11 @@ final class SlowNodes {
     /** Counts the tests that a node could take in a minute. */
     private static int speedOf(Node node) {
         return Math.clamp(60_000_000_000L / Math.max(1, node.netNs()), 1, Integer.MAX_VALUE);
+    }
+
+    private void ask(Node node, Trial trial) {
+        trial.askedMs = nowMs;
+        ask(node, ++requests);
     }
 
     private void ask(Node node, int request) {

@@ -18,6 +18,15 @@ sealed interface SpeedMessage {
 
     record From(int node, Report report) implements SpeedMessage {}
 
-    /** A node's latest test. It repeats whether it was last told that it is {@code slow}, so that a leader can correct that. */
-    record Report(int request, Timing timing, boolean slow) {}
+    /**
+     * A node's latest test.
+     *
+     * @param slow what it was last told, so that a leader can correct that
+     * @param alarm 0, unless the node took the test because it has just slowed down; it numbers those from 1
+     */
+    record Report(int request, Timing timing, boolean slow, int alarm) {
+        Report(int request, Timing timing, boolean slow) {
+            this(request, timing, slow, 0);
+        }
+    }
 }

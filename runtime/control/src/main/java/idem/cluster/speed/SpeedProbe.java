@@ -21,6 +21,12 @@ final class SpeedProbe {
 
     private static final Duration MOST_SAMPLE_GAP = Duration.ofMillis(75);
 
+    /** A late sample is followed by the next so many times as soon, since the run may be waiting for this node. */
+    private static final int HASTE = 5;
+
+    /** A time that is so many times the last is confirmed at once. The leader's request would be slow to get through. */
+    private static final double ALARMING = 3;
+
     /** One collection makes one sample late, and a throttle most of them. */
     private static final int LATE_SAMPLES = 3;
 
@@ -49,6 +55,8 @@ final class SpeedProbe {
     private long reportedNetNs;
     private int request = SpeedMessage.UNASKED;
     private int lastRequest = SpeedMessage.UNASKED;
+    private int alarms;
+    private boolean confirming;
     private boolean slow;
     private boolean testing;
     private boolean hasRuns;
@@ -121,22 +129,29 @@ final class SpeedProbe {
         latest = timing;
         boolean worse = (double) timing.netNs() > NEWS * (double) reportedNetNs;
         boolean better = NEWS * (double) timing.netNs() < (double) reportedNetNs;
-        if (Integer.bitCount(lateSamples) >= LATE_SAMPLES && !worse) {
+        boolean wasLate = Integer.bitCount(lateSamples) >= LATE_SAMPLES;
+        if (wasLate && !worse) {
             latePieces = Math.min(2 * latePieces, MOST_LATE_PIECES);
             restedNs = loop.nanoTime() + RESTS_PER_TEST * timing.elapsedNs();
         }
         lateSamples = 0;
-        if (worse || better || request != SpeedMessage.UNASKED) {
+        boolean isAlarm = confirming || (wasLate && worse);
+        confirming = wasLate && !confirming && (double) timing.netNs() > ALARMING * (double) reportedNetNs;
+        if (isAlarm || worse || better || request != SpeedMessage.UNASKED) {
             reportedNetNs = timing.netNs();
-            toLeader.accept(new Report(request, timing, slow));
+            toLeader.accept(new Report(request, timing, slow, isAlarm ? ++alarms : 0));
         }
         request = SpeedMessage.UNASKED;
+        if (confirming) {
+            loop.execute(this::test);
+        }
     }
 
     private void sampleLater() {
         sampling = hasRuns;
         if (sampling) {
-            long gapNs = loop.random().nextLong(LEAST_SAMPLE_GAP.toNanos(), MOST_SAMPLE_GAP.toNanos());
+            long gapNs = loop.random().nextLong(LEAST_SAMPLE_GAP.toNanos(), MOST_SAMPLE_GAP.toNanos())
+                    / ((lateSamples & 1) == 0 ? 1 : HASTE);
             long dueNs = loop.nanoTime() + gapNs;
             loop.after(Duration.ofNanos(gapNs), () -> sample(dueNs));
         }

@@ -1,5 +1,7 @@
 package idem.cluster.speed;
 
+import java.util.List;
+
 /**
  * How long the whole of the {@link FixedWork} took, or would have taken at the pace of the part that was done.
  *
@@ -7,4 +9,11 @@ package idem.cluster.speed;
  * @param netNs what it would have taken if the node's other threads had left it their share of the machine. So a node that is only
  *     busy has a long elapsed time and a short net one.
  */
-public record Timing(long elapsedNs, long netNs) {}
+public record Timing(long elapsedNs, long netNs) {
+    /** Returns the times that have some {@code place} among others', counted from the shortest. */
+    static Timing ranked(List<Timing> timings, int place) {
+        return new Timing(
+                timings.stream().mapToLong(Timing::elapsedNs).sorted().toArray()[place],
+                timings.stream().mapToLong(Timing::netNs).sorted().toArray()[place]);
+    }
+}

@@ -45,6 +45,64 @@ class SlowNodesTest {
     }
 
     @Test
+    void twoAlarmsNeedOnlyAPanelsAnswerAndACopyOfOneIsNoSecond() {
+        start(20);
+        silent.add(1);
+
+        alarm(1, 1);
+        alarm(1, 1);
+        assertThat(pass(0.5)).isEmpty();
+        alarm(1, 2);
+
+        assertThat(leader.ratings().slow()).containsExactly(1);
+    }
+
+    @Test
+    void aNodeThatFallsSilentAfterAnAlarmIsSlowAlsoWhenItReturnsFromASuspicion() {
+        start(20);
+        silent.add(19);
+
+        alarm(19, 1);
+        pass(0.5);
+        leader.follow(firstNodes(19), Set.of(19));
+
+        assertThat(pass(1)).containsExactly(19);
+    }
+
+    @Test
+    void oneTrialDoesNotWaitForAnother() {
+        start(20);
+        silent.add(1);
+        report(1, SLOW);
+        pass(0.2);
+
+        report(2, SLOW);
+
+        assertThat(pass(0.3)).containsExactly(2);
+    }
+
+    @Test
+    void aFastMachineThatIsStarvedIsFoundAmongBusyOnes() {
+        start(20);
+        report(1, timing(10, 10));
+        timings.replaceAll((_, _) -> timing(60, 30));
+
+        report(1, timing(300, 100));
+
+        assertThat(pass(1)).containsExactly(1);
+    }
+
+    @Test
+    void alarmsFromAllConvictNobody() {
+        start(20);
+        timings.replaceAll((_, _) -> SLOW);
+
+        IntStream.range(0, 20).forEach(node -> IntStream.of(1, 2).forEach(number -> alarm(node, number)));
+
+        assertThat(everSlowWithin(10)).isEmpty();
+    }
+
+    @Test
     void aWellClusterIsAskedNothing() {
         start(20);
         report(1, timing(55, 55));
@@ -267,6 +325,10 @@ class SlowNodesTest {
     private void report(int node, Timing timing) {
         timings.put(node, timing);
         leader.hear(node, new Report(SpeedMessage.UNASKED, timing, toldSlow.contains(node)));
+    }
+
+    private void alarm(int node, int number) {
+        leader.hear(node, new Report(SpeedMessage.UNASKED, SLOW, false, number));
     }
 
     private Set<Integer> everSlowWithin(int seconds) {

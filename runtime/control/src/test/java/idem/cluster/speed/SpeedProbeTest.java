@@ -42,6 +42,16 @@ class SpeedProbeTest {
     }
 
     @Test
+    void andRaisesTwoAlarmsWithinHalfASecondIfItIsStoppedOften() {
+        node.periodMs = 50;
+        node.runsForMs = 5;
+
+        node.pass(500);
+
+        assertThat(reports).extracting(Report::alarm).containsExactly(0, 1, 2);
+    }
+
+    @Test
     void oneWhoseOwnThreadsMakeItLateSoonStopsTestingButStillNoticesAThrottle() {
         node.wakingNs = 6 * MS;
         node.pass(120_000);
@@ -51,7 +61,7 @@ class SpeedProbeTest {
         node.runsForMs = 10;
         node.pass(1_000);
 
-        assertThat(reports).hasSize(2);
+        assertThat(reports).extracting(Report::alarm).containsExactly(0, 1, 2);
     }
 
     @Test
@@ -63,8 +73,9 @@ class SpeedProbeTest {
         assertThat(node.tests).isBetween(10, 20);
     }
 
-    /** A node in virtual time, which may run only at the start of each 100 ms. */
+    /** A node in virtual time, which may run only at the start of each period. */
     private static final class ModelNode extends VirtualLoop implements FixedWork {
+        long periodMs = 100;
         long runsForMs = 100;
         long wakingNs;
         int tests;
@@ -73,11 +84,12 @@ class SpeedProbeTest {
         public CompletableFuture<Timing> time(int pieces) {
             tests += pieces == PIECES ? 1 : 0;
             long startNs = nowNs;
-            for (int piece = 0; piece < pieces; piece++) {
+            int done = 0;
+            for (; done < pieces && nowNs - startNs < LONGEST.toNanos(); done++) {
                 awaitTurn();
                 nowNs += WHOLE_NS / PIECES;
             }
-            long elapsedNs = (nowNs - startNs) * PIECES / pieces;
+            long elapsedNs = (nowNs - startNs) * PIECES / done;
             return CompletableFuture.completedFuture(new Timing(elapsedNs, elapsedNs));
         }
 
@@ -88,8 +100,8 @@ class SpeedProbeTest {
 
         @Override
         protected void awaitTurn() {
-            long phaseNs = nowNs % (100 * MS);
-            nowNs += phaseNs < runsForMs * MS ? 0 : 100 * MS - phaseNs;
+            long phaseNs = nowNs % (periodMs * MS);
+            nowNs += phaseNs < runsForMs * MS ? 0 : periodMs * MS - phaseNs;
         }
     }
 }

@@ -230,7 +230,10 @@ public final class Coordinator {
         switch (heard) {
             case Report.Status status -> hear(known, node, status);
             case Report.ChunksStored stored -> results.hear(node, stored);
-            case Report.Published published -> results.hear(node, published, known.execution());
+            case Report.Published published -> {
+                published.traces().forEach(known.rebalancer()::hear);
+                results.hear(node, published, known.execution());
+            }
             case Report.Standbys report -> mover.hear(known, node, report);
             case Report.Prefetched prefetched -> mover.hear(node, prefetched);
             case Report.WorkersHeld held -> mover.hear(known, node, held);

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
  */
 final class Reporter {
     private static final long LEAST_ROUTINE_NS = 500_000_000;
+    private static final long LEAST_GAP_NS = 20_000_000;
     private static final int MOST_GAPS_BETWEEN_REPORTS = 5;
 
     /** The leader then gets 250 a second from any large cluster. The rating finds a node that slows down much. */
@@ -132,7 +133,8 @@ final class Reporter {
         // No result is saved until the last replay has caught up. Most hosts have none, and say so with their first
         // report.
         boolean caughtUp = agreed && reportedEpoch == standing.epoch();
-        if (caughtUp || lacksBorrowers || (crowded && !reportedCrowded) || (news && nowNs - newsReportedNs >= gapNs)) {
+        boolean mayTellNews = nowNs - newsReportedNs >= gapNs && nowNs - reportedNs >= LEAST_GAP_NS;
+        if (caughtUp || lacksBorrowers || (crowded && !reportedCrowded) || (news && mayTellNews)) {
             newsReportedNs = nowNs;
             return true;
         }

@@ -5,6 +5,7 @@ import static idem.engine.placement.PlacementProblem.NOWHERE;
 import idem.engine.partition.PlacementOrder;
 import idem.engine.ports.Effort;
 import idem.engine.ports.Member;
+import idem.engine.trace.ResultTrace;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -64,6 +65,7 @@ public final class Rebalancer {
     private final PlacementOrder line;
     private final Effort effort;
     private final LoadEstimator loads;
+    private final Bottlenecks bottlenecks = new Bottlenecks();
     private final Traffic[] traffic;
     private final long[] stateBytes;
     private final long[] waitingBytes;
@@ -111,6 +113,11 @@ public final class Rebalancer {
         if (nowNs - measuredNs >= ROUND_NS) {
             measure(nowNs);
         }
+    }
+
+    /** Hears what a result waited for. */
+    public void hear(ResultTrace trace) {
+        bottlenecks.hear(trace);
     }
 
     /** Hears that a node has run some of the shards, though it may have lost them to a pause or a cut before this leader's time. */
@@ -224,6 +231,9 @@ public final class Rebalancer {
         }
         List<Member> willing = willing(members);
         loads.hearSpeeds(willing);
+        if (new Dedication(line, willing.size()).isInForce() && !areMovesDear(willing)) {
+            bottlenecks.review();
+        }
         PlacementProblem problem = problem(owners, owners, willing);
         if (problem.shards().stream().anyMatch(shard -> shard.node() == NOWHERE)) {
             return moves(owners, Placer.house(problem), willing);
@@ -297,7 +307,8 @@ public final class Rebalancer {
 
     private double lossSeconds(int shard) {
         double work = new PlacementProblem.Shard(NOWHERE, loads.coresOf(shard), shard >= line.firstHub()).work();
-        return SECONDS_PER_EPOCH * work + FETCH_SECONDS_PER_BYTE * (double) stateBytes[shard];
+        double resentBytes = SECONDS_PER_EPOCH * (double) traffic[shard].receivedBytes() / Traffic.SECONDS;
+        return SECONDS_PER_EPOCH * work + FETCH_SECONDS_PER_BYTE * ((double) stateBytes[shard] + resentBytes);
     }
 
     /** Houses the shards that are not {@code staying}. Replays run side by side only if each has a node to itself. */
@@ -389,7 +400,8 @@ public final class Rebalancer {
         for (Member member : members) {
             boolean closed = dedicated.contains(member.node()) || (outgrewNode && heldBytes.containsKey(member.node()));
             long roomBytes = closed ? -1 : (long) (fullest * roomOf(member));
-            nodes.add(new PlacementProblem.Node(member.cores(), loads.slownessOf(member.node()), roomBytes));
+            double slowness = loads.slownessOf(member.node()) * bottlenecks.penaltyOf(member.node());
+            nodes.add(new PlacementProblem.Node(member.cores(), slowness, roomBytes));
         }
         return new PlacementProblem(nodes, shards, loads.lendableCores(), loads.receivingShare(), 0);
     }

@@ -1,6 +1,5 @@
 package idem.cluster.node.threads;
 
-import com.sun.management.OperatingSystemMXBean;
 import idem.cluster.speed.FixedWork;
 import idem.cluster.speed.Timing;
 import java.lang.management.ManagementFactory;
@@ -18,11 +17,10 @@ public final class TimedDeflation implements FixedWork, AutoCloseable {
     private static final int PIECE_BYTES = 16 << 10;
     private static final int LETTERS = 16;
 
-    /** The clocks of CPU time may move in steps of 10 ms, so the thread may seem to have had none. */
+    /** On some systems the clocks of CPU time move in long steps, so the thread may seem to have had none. */
     private static final double LEAST_SHARE = 1.0 / 16;
 
     private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-    private final OperatingSystemMXBean process = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final Deflater deflater = new Deflater(Deflater.BEST_SPEED);
     private final ByteBuffer text = ByteBuffer.allocateDirect(PIECE_BYTES);
     private final ByteBuffer packed = ByteBuffer.allocateDirect(2 * PIECE_BYTES);
@@ -33,7 +31,7 @@ public final class TimedDeflation implements FixedWork, AutoCloseable {
 
     @Override
     public CompletableFuture<Timing> time(int pieces) {
-        long processNs = process.getProcessCpuTime();
+        long processNs = ProcessClock.cpuNs();
         long threadNs = threads.getCurrentThreadCpuTime();
         long startNs = System.nanoTime();
         int done = 0;
@@ -44,8 +42,7 @@ public final class TimedDeflation implements FixedWork, AutoCloseable {
             deflater.deflate(packed.clear());
         } while (++done < pieces && System.nanoTime() - startNs < LONGEST.toNanos());
         long elapsedNs = (System.nanoTime() - startNs) * PIECES / done;
-        double share =
-                shareOfACore(threads.getCurrentThreadCpuTime() - threadNs, process.getProcessCpuTime() - processNs);
+        double share = shareOfACore(threads.getCurrentThreadCpuTime() - threadNs, ProcessClock.cpuNs() - processNs);
         return CompletableFuture.completedFuture(new Timing(elapsedNs, (long) (share * (double) elapsedNs)));
     }
 

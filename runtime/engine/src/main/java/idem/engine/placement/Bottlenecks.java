@@ -1,0 +1,79 @@
+package idem.engine.placement;
+
+import idem.engine.trace.ResultTrace;
+import idem.engine.trace.Span;
+import idem.engine.trace.WaitKind;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Finds the nodes on whose cores a run's results keep waiting, and has them count as slower. Loads don't show those: when most
+ * nodes are nearly full, the one that ends every round last looks much like the rest. It gives no verdict, and moves nothing itself.
+ */
+final class Bottlenecks {
+    private static final double WAITS_MEMORY_US = 3e6;
+
+    /** So that one early result proves nothing. */
+    private static final double LEAST_TOTAL_US = 2e6;
+
+    /** Of dozens of nodes, one that has this much of the waiting is there by no chance. */
+    private static final double TELLING_SHARE = 0.15;
+
+    /** The placer then takes about half of that node's load. */
+    private static final double PENALTY = 2;
+
+    /** A node that was given its load back at once would be the bottleneck again. */
+    private static final double PENALTY_MEMORY_US = 60e6;
+
+    private final Map<Integer, Double> waitedUsByNode = new TreeMap<>();
+    private final Map<Integer, Double> penaltiesByNode = new HashMap<>();
+    private double totalUs;
+    private long publishedUs;
+
+    void hear(ResultTrace trace) {
+        // A result is offered again until it is saved.
+        if (trace.publishedUs() <= publishedUs) {
+            return;
+        }
+        double passedUs = (double) (trace.publishedUs() - publishedUs);
+        publishedUs = trace.publishedUs();
+        penaltiesByNode.replaceAll((_, penalty) -> Math.pow(penalty, Math.exp(-passedUs / PENALTY_MEMORY_US)));
+        if (followsMove(trace)) {
+            return;
+        }
+        double kept = Math.exp(-passedUs / WAITS_MEMORY_US);
+        totalUs = kept * totalUs + (double) (trace.publishedUs() - trace.startUs());
+        waitedUsByNode.replaceAll((_, us) -> kept * us);
+        waitedUsByNode.values().removeIf(us -> us < 1_000);
+        for (Span span : trace.spans()) {
+            if (span.kind() == WaitKind.CORE || span.kind() == WaitKind.TASKS) {
+                waitedUsByNode.merge(span.node(), (double) span.lengthUs(), Double::sum);
+            }
+        }
+    }
+
+    /** Penalizes the nodes that results have lately waited for. Call it just before a search, which may relieve them, so their waits start afresh. */
+    void review() {
+        waitedUsByNode.entrySet().removeIf(waited -> {
+            boolean telling = waited.getValue() > TELLING_SHARE * Math.max(totalUs, LEAST_TOTAL_US);
+            if (telling) {
+                penaltiesByNode.put(waited.getKey(), Math.min(PENALTY * PENALTY, PENALTY * penaltyOf(waited.getKey())));
+            }
+            return telling;
+        });
+    }
+
+    double penaltyOf(int node) {
+        return penaltiesByNode.getOrDefault(node, 1.0);
+    }
+
+    /** A replay keeps its node busy, which says nothing of the next round. */
+    private static boolean followsMove(ResultTrace trace) {
+        return trace.after() != WaitKind.START
+                && trace.spans().stream()
+                        .map(Span::kind)
+                        .anyMatch(
+                                kind -> kind == WaitKind.FETCH || kind == WaitKind.RESTORE || kind == WaitKind.REPLAY);
+    }
+}

@@ -1,0 +1,62 @@
+package idem.engine.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.engine.partition.PlacementOrder;
+import idem.engine.trace.ResultTrace;
+import idem.engine.trace.Span;
+import idem.engine.trace.WaitKind;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** A run with a hub whose nodes all report the same load, and which publishes ten results a second. */
+class BottlenecksTest {
+    private static final int NODES = 40;
+    private static final int SHARDS = 6 * (NODES - 1) + 1;
+    private static final int LAST = 17;
+    private static final long ROUND_US = 100_000;
+
+    private final ModelRun run = new ModelRun(
+            NODES, SHARDS, 0.02, new PlacementOrder(new int[0], new int[0], SHARDS - 1).withDedicated(new int[] {
+                        SHARDS - 1
+                    }));
+    private int results;
+
+    @Test
+    void aNodeOnWhoseCoreResultsKeepWaitingLosesAboutHalfOfItsLoadAndDoesNotSoonGetItBack() {
+        pass(4, WaitKind.RUNNING, _ -> LAST);
+        long had = run.shardsOn(LAST);
+
+        pass(2, WaitKind.CORE, result -> result % 2 == 0 ? LAST : result % NODES);
+        pass(15, WaitKind.CORE, result -> result % NODES);
+
+        assertThat(run.shardsOn(LAST)).isBetween(1L, 2 * had / 3);
+    }
+
+    @Test
+    void waitsThatAreSpreadOrThatNoMoveWouldShortenMoveNothing() {
+        pass(10, WaitKind.RUNNING, _ -> LAST);
+        int before = run.moves;
+
+        pass(10, WaitKind.CORE, result -> result % NODES);
+        pass(10, WaitKind.NETWORK, _ -> LAST);
+
+        assertThat(run.moves).isEqualTo(before);
+    }
+
+    private void pass(int seconds, WaitKind kind, IntUnaryOperator nodeOfResult) {
+        for (int second = 0; second < seconds; second++) {
+            for (int i = 0; i < 10; i++) {
+                long startUs = ROUND_US * results++;
+                long endUs = startUs + ROUND_US;
+                var span = new Span(
+                        kind, nodeOfResult.applyAsInt(results), Span.NO_NODE, "", "", startUs, endUs, ROUND_US * 3 / 4);
+                run.rebalancer.hear(new ResultTrace(
+                        "r" + results, WaitKind.UNTRACED, 0, startUs, List.of(span), Map.of(), 0, endUs, endUs));
+            }
+            run.run(1);
+        }
+    }
+}
