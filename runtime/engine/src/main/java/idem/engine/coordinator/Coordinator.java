@@ -249,7 +249,10 @@ public final class Coordinator {
             case Report.Agreed agreed ->
                 results.hear(node, agreed.agreement(), known.epoch().owners());
             case Report.ChunksStored stored -> results.hear(node, stored);
-            case Report.Published published -> results.hear(node, published, known.execution());
+            case Report.Published published -> {
+                published.traces().forEach(known.rebalancer()::hear);
+                results.hear(node, published, known.execution());
+            }
             case Report.Standbys report -> mover.hear(known, node, report);
             case Report.Prefetched prefetched -> mover.hear(node, prefetched);
             case Report.Handover handover -> {

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
  */
 final class Reporter {
     private static final long LEAST_ROUTINE_NS = 500_000_000;
+    private static final long LEAST_GAP_NS = 20_000_000;
     private static final int MOST_GAPS_BETWEEN_REPORTS = 5;
 
     /** The leader then gets 250 a second from any large cluster. The rating finds a node that slows down much. */
@@ -130,7 +131,6 @@ final class Reporter {
     /** Says whether there is news for the coordinator, or it has heard nothing for too long. */
     boolean isDue(Collection<ShardRunner> runners, boolean crowded, List<Integer> unreachable) {
         long nowNs = nanoClock.getAsLong();
-
         boolean news = isIdle(runners) != reportedIdle
                 || doubted
                 || unguarded(runners) > reportedUnguarded
@@ -139,7 +139,9 @@ final class Reporter {
         long routineNs = Math.max(LEAST_ROUTINE_NS, gaps * gapNs);
         // A restored shard may bring seconds of tasks that the run is waiting for, to a node that has never lent any.
         boolean lacksBorrowers = !reportedCanLend && borrowers == Direction.Borrowers.NONE.digest() && canLend(runners);
-        if (lacksBorrowers || (crowded && !reportedCrowded) || (news && nowNs - newsReportedNs >= gapNs)) {
+        boolean mayTellNews = nowNs - newsReportedNs >= gapNs && nowNs - reportedNs >= LEAST_GAP_NS;
+        if (lacksBorrowers || (crowded && !reportedCrowded) || (news && mayTellNews)) {
+
             newsReportedNs = nowNs;
             return true;
         }
