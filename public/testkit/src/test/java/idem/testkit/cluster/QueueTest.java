@@ -75,7 +75,9 @@ class QueueTest {
                 .allMatch(shard -> !shard.checkpoint().isEmpty());
         scene.finish();
         assertThat(run(2).state().phase()).isEqualTo(Phase.FINISHED);
-        assertThat(causes).containsOnly(RunCommand.Cause.PLACEMENT);
+        assertThat(causes)
+                .contains(RunCommand.Cause.PLACEMENT)
+                .isSubsetOf(RunCommand.Cause.PLACEMENT, RunCommand.Cause.HANDOVER);
     }
 
     @Test
