@@ -48,6 +48,10 @@ It deletes `Direction.Poll`, `Status.poll`, `ReplayAgreement.valuesAwaited`, `Ob
 - A host can't see the gate. It sends `Agreed` during an epoch that began with the gate closed, after a `Withheld`, and after a new coordinator's view. Otherwise a run with a thousand publishers would send one for each saved result.
 - `everExpected` had a second use, which the design missed. A home that is restored from a checkpoint may owe comparisons for which no witness waits any more, so its host must not answer for it in a long call. That is now a flag, which is cleared once all is compared. Before, one sighting ruled out the proxy for good.
 
+The job of the first table now waits 0.11 s after the loss on 50 nodes, and 0.20 s on 400, with seed 1. That is as with no gate at all. The leader's reports had changed too, so not all of the gain is this step's.
+
+**Asking only witnesses is not next.** In the main job every owner is on the loop of feedback, so a host that is too slow to answer has stopped the results already. It would help runs with independent parts.
+
 **The test** is `DivergenceTest.ofAValueSeenFarAway`. With the plant "a home signs at once", a result of the second history is saved. Four tries at it saved nothing even with the plant, and so would have proved nothing.
 We blamed the task, the delay and a planned move in turn. The cause was that the lost shard was recovered on its reader's node, whose one answer covers both. The test now chooses the node.
 

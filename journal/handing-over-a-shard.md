@@ -104,6 +104,7 @@ That one rule should replace `BALANCING_GAP_NS`, `areMovesDear` and `STALL_PER_R
 `Report.Handover` stands for `Holds`, `Refused` and the lost image. Hosts repeat it with each status, which is all that a new leader needs.
 
 **One way out of a shard was missing from the table above.** An image may hold a finished task as not begun, and the successor would compute it again. A moving shard's images kept all results that had a cost, so the last image now keeps them whatever they cost.
+A replay that agrees is invisible, so `HandoverTest` also counts the tasks that are computed and the results that are published, with handovers and without. They are equal, and more tasks are computed if the last image is written as a checkpoint is.
 
 **The plants** are in `HandoverTest`. Its machines compute otherwise from the moment of the move. Without a plant the run finishes, or fails with one history saved. With it, results of two histories are saved.
 

@@ -17,6 +17,7 @@ import idem.engine.run.SavedResult;
 import idem.engine.wire.PacketKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
 
 /**
  * A shard that is handed over replays nothing. So the machines may compute otherwise from the moment of the move, and the saved
@@ -99,6 +101,36 @@ public class HandoverTest {
         trial.awaitHandover("source", delivery);
 
         assertThat(trial.script.finish().violations()).isEmpty();
+    }
+
+    /** A replay that agrees is invisible, so this counts. A checkpoint may leave out the results of tasks that ran ahead. */
+    @Test
+    void noTaskIsComputedTwiceAndNoResultPublishedTwice() throws Exception {
+        Patch tasks = Patch.prologue(
+                "idem/engine/tasks/TaskQueue", "conclude", new LdcInsnNode("tasks"), Patch.hook("reach"));
+        Patch results =
+                Patch.prologue("idem/engine/shard/Results", "add", new LdcInsnNode("results"), Patch.hook("reach"));
+        Patch asACheckpoint = Patch.emptied("idem/engine/tasks/TaskQueue", "setMoving");
+
+        Map<String, Long> still = PatchedIdem.run(List.of(tasks, results), HandoverTest.class, "workWith", 0);
+        Map<String, Long> moved = PatchedIdem.run(List.of(tasks, results), HandoverTest.class, "workWith", 40);
+        Map<String, Long> planted = PatchedIdem.run(List.of(tasks, asACheckpoint), HandoverTest.class, "workWith", 40);
+
+        assertThat(moved).containsKeys("tasks", "results").isEqualTo(still);
+        assertThat(planted.get("tasks")).isGreaterThan(still.get("tasks"));
+    }
+
+    public static Map<String, Long> workWith(int moves) {
+        var script =
+                new Script(Workload.sized(TasksTest.Paced.class, "lag=20", "words=1", "work=2000"), Trial.CONDITIONS);
+        shuffle(script, new Dice(1), moves);
+
+        Verdict verdict = script.finish();
+
+        assertThat(verdict.violations()).isEmpty();
+        assertThat(verdict.coverage().of("handovers")).isGreaterThanOrEqualTo(moves / 8);
+        assertThat(verdict.coverage().of("placements")).isOne();
+        return Hooks.REACHED.counts();
     }
 
     static Stream<Workload> workloads() {
@@ -202,9 +234,10 @@ public class HandoverTest {
 
     /** A run of {@link Tally} that has saved a few results, and takes no checkpoint until it is left to end. */
     private static final class Trial {
-        final Script script = new Script(
-                Workload.sized(Tally.class),
-                new Conditions(7, 2, new HostSettings(1, 1 << 30, Script.TUNING), MS, MS, MS, MS, SECOND, 0, 0));
+        static final Conditions CONDITIONS =
+                new Conditions(7, 2, new HostSettings(1, 1 << 30, Script.TUNING), MS, MS, MS, MS, SECOND, 0, 0);
+
+        final Script script = new Script(Workload.sized(Tally.class), CONDITIONS);
 
         boolean mayCheckpoint;
 
