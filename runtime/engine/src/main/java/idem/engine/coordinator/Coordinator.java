@@ -16,8 +16,9 @@ import idem.engine.run.Phase;
 import idem.engine.run.Progress;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
+import idem.engine.run.RunUsage;
 import idem.engine.run.ShardRecord;
-import idem.engine.wire.RecordCodec;
+import idem.engine.run.Skipping;
 import idem.verifier.outcome.Outcome;
 import java.lang.System.Logger.Level;
 import java.util.Collection;
@@ -54,6 +55,7 @@ public final class Coordinator {
     private final ResultCommitter results;
     private final MemoryPolicy memory;
     private final CheckpointScheduler scheduler;
+    private final UsageMeter meter;
     private final OutcomeCollector outcomes = new OutcomeCollector(Direction.SendFindings::new);
     private final Effort effort = new Effort();
     private final ChurnDetector churn = new ChurnDetector();
@@ -69,8 +71,10 @@ public final class Coordinator {
     private @Nullable ExecutionState latestExecution;
 
     private TerminationDetector termination = TerminationDetector.UNKNOWN;
+    private volatile Skipping skipping = Skipping.NONE;
     private boolean checkpointWanted;
     private boolean mayFinish = true;
+    private boolean isCommitAwaited;
 
     /** It is null until {@link #survey} is first called. */
     private @Nullable HistorySurvey survey;
@@ -91,7 +95,8 @@ public final class Coordinator {
         this.blobs = blobs;
         this.nanoClock = nanoClock;
         long nowNs = nanoClock.getAsLong();
-        proposer = new Proposer(this, propose);
+        proposer = new Proposer(
+                this, command -> propose.apply(skipping.isSmaller() ? Ending.forSmallerPlan(command) : command));
         pool = new NodePool(nanoClock);
         broadcaster = new ViewBroadcaster(network, pool, effort, nanoClock);
         trace = new TraceKeeper(proposer, nanoClock);
@@ -99,6 +104,7 @@ public final class Coordinator {
         results = new ResultCommitter(network, proposer, nowNs);
         memory = new MemoryPolicy(network, proposer, pool, mover);
         scheduler = new CheckpointScheduler(nowNs);
+        meter = new UsageMeter(pool);
         runningSinceNs = nowNs;
     }
 
@@ -120,6 +126,16 @@ public final class Coordinator {
     /** Names the live nodes that must compute nothing of this run, though their disks may keep its checkpoints. */
     public synchronized void setBystanders(List<Member> nodes) {
         pool.setBystanders(nodes);
+    }
+
+    /** Has it call for checkpoints as soon as it can, since the run is to leave its nodes. */
+    public synchronized void setCommitAwaited(boolean awaited) {
+        isCommitAwaited = awaited;
+    }
+
+    /** Call it at regular times. */
+    public synchronized RunUsage sampleUsage() {
+        return meter.sample();
     }
 
     /** While it may not, a run that has ended keeps its shards, and only gathers its {@link #outcome}. */
@@ -179,6 +195,7 @@ public final class Coordinator {
         see(members, absent);
         ExecutionState execution = state.execution();
         latestExecution = execution;
+        skipping = state.skipping();
         if (known == null || execution.epoch() > known.epoch().number()) {
             // A new leader guesses that the hosts are up to date, since the whole view is large.
             int previous = known == null
@@ -296,6 +313,7 @@ public final class Coordinator {
 
     private void hear(EpochContext now, int node, Report.Status status) {
         pool.hear(node, status);
+        meter.hear(node, status);
         if (spotChecks != null) {
             spotChecks.hear(status);
         }
@@ -363,12 +381,7 @@ public final class Coordinator {
         if (outcomes.parts() < execution.shards().size()) {
             outcomes.ask(execution.shards(), network, nanoClock.getAsLong());
         } else if (mayFinish) {
-            Outcome outcome = outcomes.outcome();
-            proposer.attempt(() -> blobs.putDurable(
-                            RecordCodec.of(Outcome.class).encode(outcome))
-                    .handle((blob, failure) -> blob != null
-                            ? RunCommand.finish(outcome, blob)
-                            : new RunCommand.Fail("the outcome could not be stored: " + failure.getMessage()))
+            proposer.attempt(() -> Ending.of(outcomes, skipping, blobs)
                     .thenCompose(command -> proposer.propose(command))
                     .whenComplete((_, failure) -> blobs.doubtHoldersOf(TooFewCopiesException.blobsOf(failure))));
         }
@@ -381,7 +394,7 @@ public final class Coordinator {
         // A shard is busy just after its restore, so a run that was at rest is given time to come to rest again.
         boolean awaitsRest = wasAtRest && movedSinceCommit(now.execution());
         boolean hurries = !awaitsRest && (seemsOver || (!yields && churn.wantsCheckpoint()));
-        boolean due = hurries || now.epoch().isUrgent() || (!yields && scheduler.isDue(nowNs));
+        boolean due = hurries || isCommitAwaited || now.epoch().isUrgent() || (!yields && scheduler.isDue(nowNs));
         // A move would begin the search for the end again.
         boolean isEnding = seemsOver && termination.census().held() == 0;
         boolean mayMove = !isEnding && !results.isWithholding() && !(due && movedSinceCommit(now.execution()));
@@ -405,7 +418,7 @@ public final class Coordinator {
 
     /** A partial commit shows nothing of the run as a whole, so it can neither end the run nor find a stall. */
     private void commitSurvivors(EpochContext now) {
-        if (now.epoch().hasFrailLayer(NodePool.disksOf(pool.live()))) {
+        if (now.epoch().hasFrailLayer(NodePool.disksOf(pool.hosts()))) {
             // Moving nothing abandons the epoch.
             proposer.decide(new RunCommand.Reassign(now.epoch().number(), List.of()));
             return;
@@ -422,6 +435,7 @@ public final class Coordinator {
             seemsOver = termination.streak() > (now.epoch().isIdle() ? 0 : 1);
             wasAtRest = seemsOver || now.epoch().isIdle();
             now.rebalancer().hearSizes(now.epoch().byShard(Report.Usage::heapBytes));
+            meter.hearSizes(now.epoch().byShard(Report.Usage::heapBytes));
             now.rebalancer().hearQueues(now.epoch().byShard(Report.Usage::waitingBytes));
             DoubleSummaryStatistics busy = now.epoch().busyShares(pool.coresByNode());
 

@@ -18,6 +18,8 @@ import idem.engine.channels.SendTable;
 import idem.engine.channels.Spool;
 import idem.engine.frames.ContinuationContext;
 import idem.engine.futures.Cell;
+import idem.engine.skipping.HubGuard;
+import idem.engine.skipping.Tape;
 import idem.engine.tasks.OwnTask;
 import idem.engine.tasks.TaskRunner;
 import idem.verifier.heap.RawFields;
@@ -41,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * also ends where the requests start to carry another future, and all objects finish one phase before they go on.
  */
 public final class Server {
-    private static final long REPLY = -2;
+
     private static final long BIRTH = -4;
 
     /** What is spent between two looks at the clock. The briefest request costs one, and a step that may be of any length far more. */
@@ -121,8 +123,12 @@ public final class Server {
                 }
                 services.enter(object);
                 sends.beginTurn(object, object.id);
+                long lookedNs = population.tracer().lookedNs();
                 turn(object);
                 passOn();
+                if (object.profiler != null) {
+                    object.profiler.spent(population.tracer().lookedNs() - lookedNs);
+                }
                 if (services.tapes != null) {
                     services.tapes.endTurn(object.id);
                 }
@@ -130,9 +136,14 @@ public final class Server {
                     population.observer.endTurn(object);
                 }
                 population.endTurn(object, wasHeld);
+                if (object.feeder != null && object.feeder.feed(object.served)) {
+                    population.wake(object);
+                    lookAtClock();
+                }
                 lookIfClassMayChange(object);
             }
             runAhead.worked(population.tracer().lookedNs() - startNs);
+            population.deck.worked(population.tracer().lookedNs() - startNs);
         } finally {
             sends.surge().end();
             context.endSlice();
@@ -175,6 +186,10 @@ public final class Server {
         if (population.observer != null) {
             population.observer.beginTurn(object);
         }
+        if (object.player != null) {
+            play(object, object.player);
+            return;
+        }
         if (object.protocol == null && object.failure == null) {
             bear(object);
             var _ = object.sealSpool();
@@ -192,8 +207,11 @@ public final class Server {
                 turns.addInterrupted(object, firstStep > firstStepOfSlice);
                 return;
             }
+            HubGuard guard = object.guard();
             if (object.spool != null) {
                 unspool(object, object.spool);
+            } else if (guard != null && !guard.isReady()) {
+                return;
             } else {
                 boolean moved = object.suspended == null ? serveNext(object) : carryOn(object, object.suspended);
                 if (!object.sealSpool() && !moved) {
@@ -201,6 +219,19 @@ public final class Server {
                 }
             }
             countStep();
+        }
+    }
+
+    private void play(ActiveObject object, TapePlayer player) {
+        while (!outOfTime && player.step(services)) {
+            countStep();
+            if (object.interrupted) {
+                object.interrupted = false;
+                lookAtClock();
+            }
+        }
+        if (outOfTime) {
+            population.wake(object);
         }
     }
 
@@ -291,6 +322,9 @@ public final class Server {
     private static boolean isReady(@Nullable Inbox inbox, ActiveObject waiter) {
         if (inbox != null && inbox.isEmpty()) {
             inbox.whenWritten(waiter.slot);
+            if (waiter.feeder != null) {
+                waiter.feeder.awaits(inbox.sender());
+            }
             return false;
         }
         return inbox != null;
@@ -302,7 +336,11 @@ public final class Server {
             serveEntry(object, inbox);
             return;
         }
-        int most = onlyOne ? 1 : object.cohort.requestsPerLook(OpenRun.methodOf(inbox));
+        HubGuard guard = object.guard();
+        if (guard != null) {
+            guard.request(inbox.sender(), OpenRun.methodOf(inbox));
+        }
+        int most = onlyOne || guard != null ? 1 : object.cohort.requestsPerLook(OpenRun.methodOf(inbox));
         Throwable failure = runs.serve(object, inbox, most, context);
         if (failure != null || context.suspending()) {
             conclude(object, object.served, runs.method(), runs.lastSender, -1, null, failure);
@@ -322,6 +360,10 @@ public final class Server {
             argumentsEnd -= 2;
             future = Words.getLong(entry.array(), argumentsEnd);
         }
+        HubGuard guard = object.guard();
+        if (guard != null) {
+            guard.request(inbox.sender(), method);
+        }
         object.beginRequest(inbox.sender(), method, entry.array(), entry.cursor(), argumentsEnd);
         if (services.tapes != null) {
             services.tapes.request(inbox.sender(), method, future >= 0, entry.array(), entry.cursor(), argumentsEnd);
@@ -329,12 +371,19 @@ public final class Server {
         if (object.recording != null) {
             object.recording.request(inbox, entry, future);
         }
+        if (object.profiler != null) {
+            object.profiler.served(inbox.sender(), method, 1);
+            object.profiler.request(inbox.sender(), method, entry.array(), entry.cursor(), argumentsEnd);
+        }
         Object result = null;
         Throwable failure = null;
         try {
             result = protocol.dispatch(requireNonNull(object.state), method, entry);
         } catch (Throwable thrown) {
             failure = thrown;
+        }
+        if (object.profiler != null && entry.hasReadFuture()) {
+            object.profiler.metFuture();
         }
         entry.finish();
         if (future >= 0 || failure != null || context.suspending()) {
@@ -368,7 +417,7 @@ public final class Server {
         Object result = null;
         Throwable failure = null;
         // Only a resumed request has no entry open. A round trip would replace the object under its running frames.
-        services.shortcut = roundTrip == null ? shortcut : null;
+        services.shortcut = roundTrip == null && object.guard() == null ? shortcut : null;
         try {
             result = context.resume(request.frames(), population.program().resumePoints());
         } catch (Throwable thrown) {
@@ -481,9 +530,16 @@ public final class Server {
     }
 
     private void send(ActiveObject object, long sender, long future, WordList reply, int wordsInHistory) {
-        object.history = Fold.words(Fold.of(object.history, REPLY), reply.array(), 0, wordsInHistory);
+        object.history = Fold.words(Fold.of(object.history, Tape.REPLY), reply.array(), 0, wordsInHistory);
         if (services.tapes != null) {
             services.tapes.reply(reply.array(), wordsInHistory);
+        }
+        if (object.profiler != null) {
+            object.profiler.reply(sender, reply, wordsInHistory);
+        }
+        HubGuard guard = object.guard();
+        if (guard != null) {
+            guard.reply(reply);
         }
         sends.outbox(new Channel(object.id, sender, true)).reply(future, reply);
     }

@@ -120,6 +120,7 @@ public final class Recall {
     /** Takes a reply that was computed in this run, before its task lets go of its argument. */
     void computed(OwnTask task, int[] reply, long costNs, boolean hasLogged) {
         computed++;
+        cache.tapeBudget().worked(costNs);
         Held large = TaskKeys.isLarge(task.argumentWords) ? takeLargeKey(task, costNs) : null;
         int[] remembered = expected.isEmpty() ? null : expected.remove(task);
         if (remembered != null) {

@@ -4,22 +4,26 @@ import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.Reuse;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.reuse.Tally;
+import idem.engine.run.SkipReport;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * What a run took from its base, and what it computed again.
  *
  * @param counters those of each node that answered, which knows only of the work of its present process
  */
-public record ReuseReport(Reuse reuse, Collection<Map<String, Long>> counters) {
+public record ReuseReport(Reuse reuse, SkipReport skipping, Collection<Map<String, Long>> counters) {
     /** Asks the nodes. */
     public static ReuseReport of(ClusterClient client, RunStatus run) {
         Reuse reuse = run.origin().booking().reuse();
         return new ReuseReport(
-                reuse, reuse.isGranted() ? client.counters(run.id()).values() : List.of());
+                reuse,
+                run.skipping(),
+                reuse.isGranted() ? client.counters(run.id()).values() : List.of());
     }
 
     public static boolean isWanted(Reuse reuse) {
@@ -27,9 +31,35 @@ public record ReuseReport(Reuse reuse, Collection<Map<String, Long>> counters) {
     }
 
     public String text() {
-        if (!reuse.isGranted()) {
-            return "nothing is reused, since " + Table.printable(reuse.whyNot());
-        } else if (!isCounted()) {
+        return reuse.isGranted()
+                ? tasks() + "; " + objects()
+                : "nothing is reused, since " + Table.printable(reuse.whyNot());
+    }
+
+    /** Lists the first few objects that differ from the base's, a line each. */
+    public List<String> changedObjects() {
+        int unnamed = skipping.changed() - skipping.changes().size();
+        return Stream.concat(
+                        skipping.changes().stream()
+                                .map(change -> Table.printable(change.object() + " has changed: " + change.cause())),
+                        Stream.of(String.format(Locale.ROOT, "and %,d more objects have changed", unnamed))
+                                .filter(_ -> unnamed > 0))
+                .toList();
+    }
+
+    private String objects() {
+        return skipping.whyNot().isEmpty()
+                ? String.format(
+                        Locale.ROOT,
+                        "objects skipped: %,d of %,d, whose logs are those of run %d",
+                        skipping.skipped(),
+                        skipping.objects(),
+                        skipping.comparedWith())
+                : "no object is skipped, since " + Table.printable(skipping.whyNot());
+    }
+
+    private String tasks() {
+        if (!isCounted()) {
             return "it reused run " + reuse.baseNumber() + ", but no node still has the counts";
         }
         return String.format(
@@ -46,12 +76,31 @@ public record ReuseReport(Reuse reuse, Collection<Map<String, Long>> counters) {
 
     public Json json() {
         Json json = new Json().put("base", reuse.base()).put("why_not", reuse.whyNot());
+        if (reuse.isGranted()) {
+            json.put("skipping", skippingJson());
+        }
         return reuse.isGranted() && isCounted()
                 ? json.put(Tally.REUSED, sum(Tally.REUSED))
                         .put(Tally.COMPUTED, sum(Tally.COMPUTED))
                         .put(Tally.RECHECKED, sum(Tally.RECHECKED))
                         .put("spared_seconds", sum(Tally.SPARED_MS) / 1e3)
                 : json;
+    }
+
+    private Json skippingJson() {
+        return new Json()
+                .put("compared_with", skipping.comparedWith())
+                .put("objects", skipping.objects())
+                .put("skipped", skipping.skipped())
+                .put("why_not", skipping.whyNot())
+                .put("changed", skipping.changed())
+                .put(
+                        "changes",
+                        skipping.changes().stream()
+                                .map(change -> new Json()
+                                        .put("object", change.object())
+                                        .put("cause", change.cause()))
+                                .toList());
     }
 
     private boolean isCounted() {
