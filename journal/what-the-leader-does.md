@@ -76,6 +76,6 @@ The probe was the same, with 4.5 results a second on either size, and one run fo
 Views along the grid were not built. They are 11 of the 401 samples that a profile took in the leader's loops, and a deputy that failed would leave its row without a view until its next report.
 
 **The end** took four epochs and 2.1 s on 500 nodes, and takes one and 0.8 s. One epoch was already enough after a loss, by an argument that does not need the loss. The findings of 48 hosts were asked for at each update, and now as soon as half have come.
-`TasksTest` asked for over twelve epochs in a run, to show that it had been checkpointed often. Two of those were the empty ones at its end, so it now asks for over ten.
+One case each of `TasksTest` and `LargeValuesTest` asks for some number of epochs, to show that its run was checkpointed often. Two of those were the empty ones at its end, so their runs are now longer, with the same limits.
 
 **A wrong step.** News was first allowed at once after any report that had none. A host then called itself idle just after its checkpoint, a busy run seemed at rest, and `PartialCommitTest` got three partial commits where it needs four. News now waits a tick after any report, as it always had on small clusters.

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.NodeRecord;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
 import idem.cluster.transport.ClusterConfig;
 import idem.engine.run.ExecutionState;
 import idem.engine.run.Phase;
@@ -90,6 +92,28 @@ class SlowNodeTest {
 
         assertThat(holdsLayerOfLastCommit(slow, world)).isFalse();
         assertThat(passesFramesOn(slow, world)).isFalse();
+    }
+
+    @Test
+    void oneThatHasNoShardsIsSparedFramesAtOnceToo() {
+        var scene = new Scene(JOB, 16, 0, 1);
+        World world = scene.world;
+        Server slow = scene.spares().stream()
+                .filter(server -> passesFramesOn(server, world))
+                .findFirst()
+                .orElseThrow();
+        var _ = scene.simulation.client.ask(new Request.Drain(slow.address, true), Reply.Done.class);
+        scene.await("its last move", 30, () -> shardsOn(slow, world) == 0);
+        scene.pass(4);
+        int committed = execution(world).committed();
+        scene.await("the next commit", 30, () -> execution(world).committed() > committed);
+        assertThat(isSpared(slow, world)).isFalse();
+        int epoch = execution(world).epoch();
+
+        slow.slowness = SLOWNESS;
+
+        scene.await("its being spared", 1, () -> isSpared(slow, world));
+        assertThat(execution(world).epoch()).isEqualTo(epoch);
     }
 
     @Test

@@ -149,7 +149,7 @@ class LargeValuesTest {
 
     /** One object holds a filled future unread, while its caller waits for one small future after another. */
     public static final class Keepsake implements Program {
-        private static final int ERRANDS = 2000;
+        private static final int ERRANDS = 4000;
 
         public interface Maker {
             Future<long[]> make(int longs);

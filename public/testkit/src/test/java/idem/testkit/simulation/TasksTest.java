@@ -153,10 +153,10 @@ public class TasksTest {
     void waitingArgumentsAndResultsAreStoredOnlyOnce(boolean shortcuts) {
         int words = 10_000;
         var script =
-                paced(Workload.sized(Paced.class, "lag=" + STEPS / 2, "words=" + words, "work=20000"), 3, 2, shortcuts);
+                paced(Workload.sized(Paced.class, "lag=" + STEPS / 2, "words=" + words, "work=25000"), 3, 2, shortcuts);
         assertThat(script.finish().violations()).isEmpty();
         long allArgumentsBytes = (long) STEPS * words * Long.BYTES;
-        assertThat(script.state().committedEpoch()).isGreaterThan(10);
+        assertThat(script.state().committedEpoch()).isGreaterThan(12);
         assertThat(script.count("checkpoint_image_bytes")).isLessThan(2 * allArgumentsBytes);
     }
 

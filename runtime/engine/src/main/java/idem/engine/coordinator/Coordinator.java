@@ -232,6 +232,9 @@ public final class Coordinator {
             spotChecks.advance(known::duties, nanoClock.getAsLong());
         }
         decide(known);
+        if (!proposer.isDeciding()) {
+            broadcaster.spareSlowNodes(known.views());
+        }
         mover.chooseBorrowers(known);
         trace.review(known, pool.slow(), results.isWithholding());
     }
@@ -358,7 +361,7 @@ public final class Coordinator {
         } else if (!now.isPlaced()) {
             mover.start(now);
         } else if (now.hasOwnersOutside(pool.admitted())) {
-            if (lost) {
+            if (lost || pool.slow().stream().anyMatch(now.epoch().owners()::contains)) {
                 scheduler.lost(nanoClock.getAsLong());
             }
             // Survivors that were at rest have nothing to keep, and a partial commit could not find the end.

@@ -2,6 +2,7 @@ package idem.engine.coordinator;
 
 import idem.engine.ports.Effort;
 import idem.engine.ports.Network;
+import idem.engine.protocol.Direction;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -32,6 +33,16 @@ final class ViewBroadcaster {
     void announce(Views views, int lastAnnounced, boolean checkpointWanted) {
         views.reviewSpared();
         pool.hosts().forEach(member -> tell(views, member.node(), lastAnnounced, checkpointWanted));
+    }
+
+    /** A slow node that has no shards causes no view, and would go on holding up the frames that it passes on. */
+    void spareSlowNodes(Views views) {
+        if (!views.spared().containsAll(pool.slow())) {
+            views.reviewSpared();
+            byte[] packet = new Direction.Spare(views.spared()).toPacket();
+            effort.count(Effort.Step.VIEW, pool.live().size());
+            pool.live().forEach(member -> network.toHost(member.node(), packet));
+        }
     }
 
     /** A report that crossed an announcement looks stale too, and answering each would swamp a leader that is behind. */

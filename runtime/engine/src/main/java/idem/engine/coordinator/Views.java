@@ -65,6 +65,10 @@ final class Views {
         spared = latestSpared();
     }
 
+    List<Integer> spared() {
+        return spared;
+    }
+
     private List<Integer> latestSpared() {
         return Stream.concat(dedicated.stream(), slow.get().stream()).distinct().toList();
     }

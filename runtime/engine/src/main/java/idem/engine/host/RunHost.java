@@ -387,6 +387,7 @@ public final class RunHost implements AutoCloseable {
         }
         switch (direction) {
             case Direction.View view -> see(view);
+            case Direction.Spare(List<Integer> nodes) -> network.dedicate(nodes);
             case Direction.PinsArrived arrived ->
                 arrived.shards().forEach(index -> runners.tell(index, shard -> shard.pinsArrived(arrived.epoch())));
             case Direction.DealtAgain(int epoch) -> lifecycle.answered(epoch);

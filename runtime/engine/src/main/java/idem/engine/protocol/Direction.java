@@ -37,6 +37,9 @@ public sealed interface Direction {
             List<Integer> spared)
             implements Direction {}
 
+    /** Renews {@link View#spared} between two views. */
+    record Spare(List<Integer> nodes) implements Direction {}
+
     /** The run has ended, and the coordinator lacks these shards' parts of the outcome. */
     record SendFindings(List<Integer> shards) implements Direction {}
 
