@@ -43,6 +43,9 @@ A run whose end only the lost disks knew runs again, even if it was cancelled, u
 A node whose replica trailed passes the test of speed, so it ranks as one that has failed an offer, or it would be the next spare. One silent voter of five gets 15 s, and two get none.
 The leader looked at its voters every 20 ms, which took 11% of its CPU among 1,000 simulated nodes. It now looks when the roster or a replica has changed, or after 250 ms. We did not profile it again.
 
+On six real nodes, a leader that was stopped for 45 ms in every 50 handed over 0.44 s after the rating's verdict, and had lost its replica after 21 s. No result waited for over 0.5 s.
+In an earlier trial, on cores that two test suites also used, the rating gave no verdict in 100 s, so nothing was replaced.
+
 ## The wait for a checkpoint
 Waiting for as long as the work took costs at most twice the best choice. The floor of 15 s is for a cut or a pause of seconds, and because only committed work is counted.
 The simulator excused a fresh start only after 85 s. It now follows the same rule, less 5 s.
@@ -50,6 +53,9 @@ The simulator excused a fresh start only after 85 s. It now follows the same rul
 ## Settled
 A file counted as short only below a majority. Counting every file below the target would keep a busy cluster unsettled for ever, since a result is saved before its last copy is on record. So the target counts only for a file that has lost a copy.
 Files that were saved while a node was away are therefore not counted when it returns, and neither is a restored disk's loss until repair has listed that disk.
+
+A search of 1,500 further schedules of `GroupSchedulesTest` found no second history, and one wait: seed 157 of `inTheEndABareMajorityMayRestart`. The cluster was settled though a reopened replica had yet to get the new leader's log, and so had no cached hard state.
+`settled` now waits until the leader has written to every replica. `WeakVotersTest` has the case.
 
 ## What is left
 1. **Serving by itself after a reboot, with an archive.** Nodes have no access to the witness. A client that finds no leader could compare the survivors' logs with the witness's position, and send `GoOnWithout` if they reach it. That needs a role below `node` for the request.

@@ -119,6 +119,19 @@ class WeakVotersTest {
         scene.await("a replacement", 5, () -> !scene.voters().containsAll(silent));
     }
 
+    @Test
+    void aClusterIsNotSettledUntilItsNewLeaderHasWrittenToEveryReplica() {
+        Scene scene = idle(5);
+        Server trailing = scene.followers().getFirst();
+        Server old = scene.world.leader();
+        trailing.logDelayNs = seconds(100);
+        scene.world.pause(old, seconds(4));
+        scene.pass(12);
+
+        assertThat(scene.world.leader()).isNotSameAs(old);
+        assertThat(scene.simulation.isSettled()).isFalse();
+    }
+
     private static void trail(Server voter, Scene scene) {
         voter.logDelayNs = seconds(100);
         var committed = scene.simulation.client.ask(new Request.SkipRuns(0), Reply.Done.class);

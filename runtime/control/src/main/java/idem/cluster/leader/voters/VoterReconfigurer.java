@@ -238,6 +238,7 @@ public final class VoterReconfigurer {
     public boolean isSettled(Roster roster) {
         return !changing
                 && term.voter().committedConfiguration().isPresent()
+                && weak.haveAllFollowed(replicas)
                 && replicas.stream().allMatch(replica -> serves.containsKey(replica) && !isLost(replica, roster))
                 && replicas.stream()
                         .noneMatch(replica -> isSurplus(replica, replicas, roster)

@@ -29,12 +29,14 @@ final class WeakVoters {
     private final AwakeClock clock;
     private final Map<VoterId, Long> slowSinceMs = new HashMap<>();
     private final Map<VoterId, Goal> goals = new HashMap<>();
+    private final long firstIndex;
     private long nextLookMs;
 
     WeakVoters(Replica leader, Supplier<Ratings> ratings, AwakeClock clock) {
         this.leader = leader;
         this.ratings = ratings;
         this.clock = clock;
+        firstIndex = leader.committed().index();
     }
 
     /** A node that is silent does not trail. But a slow node is often suspected, and is no faster afterwards. */
@@ -58,6 +60,12 @@ final class WeakVoters {
                 goals.put(replica, new Goal(committed, clock.millis()));
             }
         }));
+    }
+
+    /** Says whether this leader has written to each. A replica that has reopened is not current before that, though it serves. */
+    boolean haveAllFollowed(List<VoterId> replicas) {
+        Map<String, Long> reached = leader.followersProgress();
+        return replicas.stream().allMatch(replica -> reached.getOrDefault(replica.id(), -1L) >= firstIndex);
     }
 
     boolean isSlow(NodeRecord node) {
