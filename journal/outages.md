@@ -33,6 +33,15 @@ the fence applies, the next leader holds clients back as after a restore, the di
 
 A second command, or an option of `remove`, would have needed each of those steps again. The recovery skips its wait for an election when a voter says that only the named nodes are awaited.
 
+The review's script for this case now gives the command. It waited 75 s for an answer before.
+
+    -    if not c.until(bool, 75):
+    +    if not c.until(bool, 10):
+    +        if f"`idem cluster recover --destroyed {c.address(2)}`" not in c.error: return 1, ...
+    +        code, answer, error = c.ask("cluster", "recover", "--destroyed", c.address(2), limit=30)
+    +        if code != 0 or answer["new_group"]: return 1, ...
+    +    if not c.until(bool, 10):
+
 ## Runs after a new group
 A queued run already survived, from the file `starts`. A running one is now handed to the ledger as if it were queued, so no entry changed its meaning, and old logs replay as they did.
 Its checkpoints are not used, since the surviving log may name older ones than the senders had trimmed to. A run is left failed if two disks disagree on a result, or if any log shows it as stopped.
