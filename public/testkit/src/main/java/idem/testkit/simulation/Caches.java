@@ -11,10 +11,15 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The remembered tasks on each simulated machine, as one run sees them. It reuses all that the runs before it have left. */
 final class Caches {
     final Tally tally = new Tally();
+
+    /** Null unless the runs skip unchanged objects too. */
+    @Nullable
+    Records records;
 
     private final CacheSettings settings;
     private final Dice dice;
@@ -35,6 +40,12 @@ final class Caches {
         this.disks = disks;
     }
 
+    /** Has this run and the later ones skip unchanged objects too. With no {@code pooledBytes}, few objects have tapes. */
+    Caches skipping(long pooledBytes) {
+        records = new Records(pooledBytes, 0, null);
+        return this;
+    }
+
     /** Returns a copy of the disks for the next run. */
     Caches next() {
         return next(settings.build(), 0);
@@ -43,11 +54,13 @@ final class Caches {
     Caches next(String build, int recheckGap) {
         Map<Integer, Map<String, byte[]>> copy = new TreeMap<>();
         disks.forEach((machine, files) -> copy.put(machine, new TreeMap<>(files)));
-        return new Caches(
+        var next = new Caches(
                 new CacheSettings(build, true, true, recheckGap, 0, settings.indexBytes()),
                 new Dice(dice.anyLong()),
                 run + 1,
                 copy);
+        next.records = records == null ? null : records.next(build.equals(settings.build()), recheckGap);
+        return next;
     }
 
     /** Changes each file. */

@@ -46,6 +46,11 @@ public final class Merge {
         return tree.lowest().sender();
     }
 
+    /** Returns the lowest key that the sender in some place among its inboxes can still be served at, unless that has closed. */
+    public long nextKeyOf(int rank) {
+        return tree.nextKey(rank);
+    }
+
     QuietSenders newQuietSenders(int receiver) {
         var quiet = new QuietSenders(receiver, tree.inboxes.length);
         quiet.attachTo(tree);

@@ -169,7 +169,7 @@ final class MergeTree {
         return inboxes[rank].closed ? ABSENT : entrant(key, rank);
     }
 
-    private long nextKey(int rank) {
+    long nextKey(int rank) {
         Inbox inbox = inboxes[rank];
         var _ = inbox.nextKey(protocol);
         if (quiet != null) {

@@ -9,6 +9,7 @@ import idem.engine.calls.Words;
 import idem.engine.channels.Inbox;
 import idem.engine.channels.OpenRun;
 import idem.engine.frames.ContinuationContext;
+import idem.engine.skipping.Profiler;
 import org.jspecify.annotations.Nullable;
 
 /** Serves flat requests in the loop that was generated for their method, until one needs more than a plain call. */
@@ -29,6 +30,12 @@ final class RunServer extends OpenRun {
 
     long lastSender;
 
+    /** The object's count of requests when the run began, and how many since are on its profiler's tape. */
+    private long before;
+
+    private int taped;
+    private final Runnable tapeBegun = this::tapeBegun;
+
     /** Takes any object, to stand in until the first is served. */
     RunServer(ActiveObject nobody, @Nullable TapeWriter tapes) {
         this.tapes = tapes;
@@ -45,7 +52,15 @@ final class RunServer extends OpenRun {
         if (inbox.isSorted() && array().length > MOST_CACHED_WORDS) {
             prefetchRows();
         }
-        long before = receiver.served;
+        before = receiver.served;
+        Profiler profiler = receiver.profiler;
+        if (profiler != null) {
+            taped = 0;
+            profiler.beforeResult(tapeBegun);
+            if (future() != null) {
+                profiler.metFuture();
+            }
+        }
         Throwable failure = null;
         try {
             requireNonNull(receiver.protocol).dispatchRun(requireNonNull(receiver.state), method(), this);
@@ -55,6 +70,11 @@ final class RunServer extends OpenRun {
         served = (int) (receiver.served - before);
         receiver.cohort.served[method()] += served;
         lastSender = senderAt(first() + Math.max(served - 1, 0) * step());
+        if (profiler != null) {
+            profiler.served(lastSender, method(), served);
+            tapeBegun();
+            profiler.beforeResult(null);
+        }
         if (receiver.recording != null || tapes != null) {
             recordServed(receiver.recording);
         }
@@ -75,6 +95,18 @@ final class RunServer extends OpenRun {
     @Override
     public boolean goesOnTo(int at) {
         return hasRequestAt(at) && !object.interrupted && !context.suspending();
+    }
+
+    /** Taping each request as it begins would slow the loop for all objects. Those on a tape carry no future. */
+    private void tapeBegun() {
+        Profiler profiler = requireNonNull(object.profiler);
+        if (profiler.isTaping()) {
+            int words = FlatLayout.of(requireNonNull(object.protocol), method()).words();
+            for (; taped < object.served - before; taped++) {
+                int at = first() + taped * step();
+                profiler.request(senderAt(at), method(), array(), rowAt(at), rowAt(at) + words);
+            }
+        }
     }
 
     private void recordServed(@Nullable ObjectRecording recording) {

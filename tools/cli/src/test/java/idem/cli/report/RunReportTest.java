@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.cluster.client.RunInspection;
 import idem.cluster.ledger.Origin;
 import idem.cluster.protocol.RunStatus;
+import idem.cluster.protocol.Scheduling;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.Progress;
+import idem.engine.run.SkipReport;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,7 +34,9 @@ class RunReportTest {
             List.of(3),
             0,
             0,
-            "");
+            Scheduling.NONE,
+            "",
+            SkipReport.NONE);
 
     @Test
     void aCheckpointsAgeIsUnknownWhileNoNodeWithShardsAnswers() {
