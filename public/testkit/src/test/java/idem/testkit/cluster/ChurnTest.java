@@ -7,6 +7,7 @@ import idem.cluster.ledger.NodeState;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.protocol.VoterId;
 import idem.cluster.transport.Address;
 import idem.engine.ports.BlobRef;
 import java.util.ArrayList;
@@ -128,9 +129,9 @@ class ChurnTest {
         }
     }
 
-    /** As docs/internals/failure-detection.md says, only such a group must be told that a machine is gone. */
+    /** As docs/internals/control-group.md says, only such a group must be told that a machine is gone. */
     private boolean keepsDeadReplicas() {
-        return scene.voters().size() % 2 == 0 && scene.voters().containsAll(world.servers);
+        return scene.voters().size() < VoterId.MOST && scene.voters().containsAll(world.servers);
     }
 
     private boolean isSettled(ClusterStatus status) {

@@ -124,7 +124,7 @@ class WeakVotersTest {
         Scene scene = idle(5);
         Server trailing = scene.followers().getFirst();
         Server old = scene.world.leader();
-        trailing.logDelayNs = seconds(100);
+        trail(trailing, scene);
         scene.world.pause(old, seconds(4));
         scene.pass(12);
 

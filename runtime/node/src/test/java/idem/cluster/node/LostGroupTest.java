@@ -175,6 +175,8 @@ class LostGroupTest {
             cluster.kill(List.of(restored));
             Path backup = cluster.backUp(restored);
             cluster.start(List.of(restored));
+            // Until its first replica has gone, the leader may not even know of the restart.
+            InProcessCluster.await(() -> Files.notExists(cluster.data(restored).resolve("control/0-1")));
             cluster.awaitSettled(3);
             cluster.kill(List.of(survivors.getLast()));
             RunStatus later = finish(cluster);
