@@ -24,3 +24,6 @@ The build was `759f1aef`, which has the mended rating and nothing else of the pl
 - **The rating works on rented cores,** in that the run now ends. But it takes 2.3 times as long as without trouble, against a target of 1.25. Each fault costs about 2 s and the cut 4, and each set of newly sick machines 3 to 4.
 - **The run without faults was slower than the release's.** It wrote 152 KB for each result on the mean machine, against 88.
 - **Packets are not the limit at this size.** A machine sent 33 for each result, with 430 KB. The kernel and the tunnels took 15% of a core, and the network thread 6%.
+
+## The second fleet
+**Questions.** What do the handover, the gate of one round, the quicker verdicts and the replacement of slow voters gain on such machines? Is the run without faults as fast as the release's again? And are four runs at once, on nodes of their own, faster than in turn?
