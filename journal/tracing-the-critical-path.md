@@ -47,3 +47,11 @@ One run of a hundredth of `night`, on six one-core node processes of a busy mach
 | Packets added | none |
 
 Batches are smaller on more nodes, so the share will be larger there. That has not been measured.
+
+## Slow nodes and withheld results
+On 499 machines the trace blamed 30 s on a failover. The group had been publishing all that time, but its results were withheld, and their traces were lost with it. A failover counted from the last saved result.
+
+A loss now records when the coordinator last heard from the node, and the time before that is `lost_trace`. The coordinator also notes each slow node and each stretch of withheld results in the ledger (`TraceKeeper`), since the hosts that trace the path know of neither.
+A stretch is noted when it ends, and each time that it has doubled, so a long one shows while it lasts and costs few entries. One under 0.2 s is not noted.
+
+We rejected a kind of wait for withheld results. Objects run on meanwhile, so that time is not on the path, and the kinds would no longer add up.

@@ -39,7 +39,7 @@ final class Assignment {
     private static final double USUAL_STALL_SECONDS = 0.5;
 
     /** A new owner has yet to compile what it replays, and sends its output again. */
-    private static final double STALL_PER_REPLAY = 2;
+    static final double STALL_PER_REPLAY = 2;
 
     /** A shard may need this much more than was forecast for it on another node. Without it, noise would move shards. */
     private static final double MARGIN = 0.25;

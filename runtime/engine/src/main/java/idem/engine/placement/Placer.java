@@ -1,5 +1,6 @@
 package idem.engine.placement;
 
+import java.util.Arrays;
 import static idem.engine.placement.PlacementProblem.NOWHERE;
 
 import idem.engine.partition.PlacementOrder;
@@ -197,7 +198,7 @@ final class Placer {
         return leaving;
     }
 
-    /** Lowers the {@link Assignment#cost} by local search, or leaves every shard where it is if that would gain little. */
+    /** Lowers the {@link Assignment#cost} by local search, or leaves every shard where it is if that would gain little, or would not repay its stall. */
     static int[] improve(PlacementProblem problem) {
         var placer = new Placer(problem);
         Assignment assignment = placer.assignment;
@@ -215,7 +216,22 @@ final class Placer {
         double gain = Math.max(
                 (costBefore - assignment.cost()) / Math.max(1, costBefore),
                 (timeBefore - assignment.peak() - assignment.waiting()) / Math.max(1, timeBefore));
-        return gain > WORTHWHILE ? assignment.nodes() : before;
+        int[] after = assignment.nodes();
+        double repaying = Assignment.STALL_PER_REPLAY * stallSeconds(problem, after) / Assignment.HORIZON_SECONDS;
+        return gain > Math.max(WORTHWHILE, repaying) ? after : before;
+    }
+
+    /** The run waits for the node that has most to replay. Many small shards cost it as much as one large one. */
+    private static double stallSeconds(PlacementProblem problem, int[] after) {
+        double[] byNode = new double[problem.nodes().size()];
+        for (int shard = 0; shard < after.length; shard++) {
+            PlacementProblem.Shard needs = problem.shards().get(shard);
+            if (after[shard] != needs.node()) {
+                byNode[after[shard]] +=
+                        needs.stallSeconds() / problem.nodes().get(after[shard]).cores();
+            }
+        }
+        return Arrays.stream(byNode).max().orElse(0);
     }
 
     /** Always makes the best move away from the busiest node that may still have one. */

@@ -70,6 +70,19 @@ class RebalancerTest {
         assertThat(uneven.shardsOn(7)).isBetween(1L, 7L / slowness);
     }
 
+    /** Each shard's replay is short, but a node would have a dozen of them. Just after a commit they are shorter still. */
+    @ParameterizedTest
+    @CsvSource({"300, false", "20, true"})
+    void manySmallShardsMoveOnlyIfTheGainRepaysAllTheirReplays(long stallMs, boolean move) {
+        var few = new ModelRun(2, 128, 0.002);
+        Arrays.fill(few.stallNs, stallMs * 1_000_000);
+        Arrays.setAll(few.work, shard -> few.owners[shard] == 0 ? 0.003 : 0.002);
+
+        few.run(20);
+
+        assertThat(few.moves > 0).isEqualTo(move);
+    }
+
     @Test
     void anEvenRunIsLeftAlone() {
         run.run(60);
