@@ -119,3 +119,6 @@ The same class orders up to 40 handovers at random moments of random schedules o
 The checker that no packet leaves after a seal was not built, since packets that were sent before it may still wait in a `WriteCoalescer`.
 
 **Links don't keep their numbers yet.** The successor sends its logs again from batch zero, and receivers drop the words by position. By the fleet's bytes for each result, a shard of `night` has about 1.5 MB of logs, so that should cost a move some 75 ms. That is a calculation.
+
+**A move's price** is now twice the cost of its last image, if that would fit, and otherwise a replay and the resending of the shard's inflow.
+That inflow also counts towards an interim against a loss. On 64 rented machines the main job's group never began from one, since it computes for a tenth of the time, though it takes 40 MB a second. What this gains there has not been measured.

@@ -18,9 +18,6 @@ import java.util.stream.IntStream;
 final class Checkpointer {
     private static final int LEAST_TAKEN_PER_SENT = 3;
 
-    /** A new owner that has no interim is sent all the inflow again, over one link. */
-    private static final long RESENDING_NS_PER_BYTE = 5;
-
     final Checkpoints checkpoints;
     final PreCopier interims;
     final Inflow inflow = new Inflow();
@@ -44,7 +41,7 @@ final class Checkpointer {
         this.replays = replays;
         shardImage = new ShardImage(parts);
         checkpoints = new Checkpoints(parts.index, parts.world, parts.driver, parts.links);
-        interims = new PreCopier(parts.index, parts.incarnation, parts.world, parts.driver, checkpoints);
+        interims = new PreCopier(parts.index, parts.incarnation, parts.world, parts.driver, checkpoints, inflow);
     }
 
     void start(byte[] initialImage) {
@@ -119,7 +116,7 @@ final class Checkpointer {
     }
 
     void reviewMoveStall() {
-        moveStallNs = interims.moveStallNs(replayNs(), parts.links.logBytes()) + RESENDING_NS_PER_BYTE * inflow.bytes();
+        moveStallNs = interims.moveStallNs(replayNs(), stateBytes, parts.links.logBytes() + queueGrowthBytes());
     }
 
     /** Estimates for how long a move would stop the shard. Any thread may call it. */

@@ -38,6 +38,9 @@ final class PreCopier {
 
     private static final long SENDING_NS_PER_BYTE = 20;
 
+    /** A new owner is sent again all that has come since its image, over one link. */
+    private static final long RESENDING_NS_PER_BYTE = 5;
+
     /** An offer is one packet, which holds up those behind it. */
     private static final int MOST_BYTES = 16 << 20;
 
@@ -52,6 +55,7 @@ final class PreCopier {
     private final ShardEnvironment world;
     private final Driver driver;
     private final Checkpoints checkpoints;
+    private final Inflow inflow;
 
     private int successor = NOBODY;
     private boolean moving;
@@ -66,7 +70,7 @@ final class PreCopier {
     private long imageBytes = UNKNOWN_BYTES;
 
     private long snapshotNs;
-    private long imagedReplayNs;
+    private long imagedRecoveryNs;
     private long imagedSteps;
     private long calledNs;
     private boolean commitsAreQuick;
@@ -78,7 +82,9 @@ final class PreCopier {
             List<Layer> layers,
             @Nullable ImageChain chain) {}
 
-    PreCopier(int shard, int incarnation, ShardEnvironment world, Driver driver, Checkpoints checkpoints) {
+    PreCopier(
+            int shard, int incarnation, ShardEnvironment world, Driver driver, Checkpoints checkpoints, Inflow inflow) {
+        this.inflow = inflow;
         this.driver = driver;
         this.shard = shard;
         this.incarnation = incarnation;
@@ -101,7 +107,7 @@ final class PreCopier {
     void committed(long nowNs) {
         commitsAreQuick = nowNs - calledNs < SLOW_COMMIT_NS;
         boolean needed = !moving
-                && (imagedReplayNs > 0 || isDearToFetch() || world.tuning().eagerInterims());
+                && (imagedRecoveryNs > 0 || isDearToFetch() || world.tuning().eagerInterims());
         follow(needed ? successor : NOBODY);
         moving = false;
     }
@@ -130,9 +136,9 @@ final class PreCopier {
         return moving && node == successor && held != null && awaited == null;
     }
 
-    /** Guesses whether an offer could hold an image and so much more. Before the first image, all the state would be in it. */
+    /** Guesses whether an offer could hold an image and so much more.  */
     boolean mayFit(long stateBytes, long moreBytes) {
-        return (imageBytes == UNKNOWN_BYTES ? stateBytes : imageBytes) + moreBytes <= mostBytes();
+        return nextImageBytes(stateBytes) + moreBytes <= mostBytes();
     }
 
     boolean wantsSuccessor() {
@@ -156,15 +162,16 @@ final class PreCopier {
         }
         boolean pays = world.tuning().eagerInterims()
                 ? steps != imagedSteps
-                : pays(replayNs - imagedReplayNs, imageBytes + logBytes, busy);
+                : pays(recoveryNs(replayNs) - imagedRecoveryNs, imageBytes + logBytes, busy);
         wantsSuccessor = successor == NOBODY && (wantsSuccessor || pays || isDearToFetch());
         return pays && !moving && successor != NOBODY && awaited == null;
     }
 
-    /** Estimates how long the shard would stand still if it moved now. */
-    long moveStallNs(long replayNs, long logBytes) {
-        long bytes = imageBytes + logBytes;
-        return bytes > mostBytes() ? replayNs : Math.min(replayNs, STALL_PER_COST * costNs(bytes));
+    /** Estimates how long the shard would stand still if it moved now. It takes the same sizes as {@link #mayFit}. */
+    long moveStallNs(long replayNs, long stateBytes, long moreBytes) {
+        return mayFit(stateBytes, moreBytes)
+                ? STALL_PER_COST * costNs(nextImageBytes(stateBytes) + moreBytes)
+                : recoveryNs(replayNs);
     }
 
     /** Returns what the next one may build on. */
@@ -174,7 +181,7 @@ final class PreCopier {
 
     /** Sends an image that was built on the {@link #foundation}, and returns how many bytes that took, or 0 if it is too large. It is the shard's last if that is moving. */
     long send(Image image, List<Links.InFlight> logs, int epoch, long nowNs, long replayNs, long steps) {
-        imagedReplayNs = replayNs;
+        imagedRecoveryNs = recoveryNs(replayNs);
         imagedSteps = steps;
         List<byte[]> contents = new ArrayList<>(List.of(image.blob(), LayerBlob.ofBatches(logs)));
         contents.addAll(0, image.apart());
@@ -239,6 +246,16 @@ final class PreCopier {
                 REPLAYS_PER_COST_FOR_A_LOSS / world.tuning().cores());
     }
 
+    /** Before the first image, all the state would be in it. */
+    private long nextImageBytes(long stateBytes) {
+        return imageBytes == UNKNOWN_BYTES ? stateBytes : imageBytes;
+    }
+
+    /** A hub may compute little, and yet take long to be sent its requests again. */
+    private long recoveryNs(long replayNs) {
+        return replayNs + RESENDING_NS_PER_BYTE * inflow.bytes();
+    }
+
     private long costNs(long bytes) {
         return SENDING_NS + snapshotNs + SENDING_NS_PER_BYTE * bytes;
     }
@@ -259,7 +276,7 @@ final class PreCopier {
         wantsSuccessor = false;
         awaited = null;
         held = null;
-        imagedReplayNs = 0;
+        imagedRecoveryNs = 0;
         imagedSteps = -1;
     }
 }
