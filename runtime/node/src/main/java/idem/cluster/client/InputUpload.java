@@ -142,7 +142,7 @@ final class InputUpload {
         return files.values().stream().flatMap(List::stream);
     }
 
-    private synchronized UploadProgress progress() {
+    synchronized UploadProgress progress() {
         return progress;
     }
 
