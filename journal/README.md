@@ -44,6 +44,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 
 ## The engine
 - [remembered-tasks](remembered-tasks.md): what a task's key must cover, where replies are kept, and what reuse saves.
+- [skipping-objects](skipping-objects.md): what a smaller plan may leave out, how tapes stand in for it, and what an edit then costs.
 - [untangling-shard](untangling-shard.md): the six classes behind `Shard`, and one list of what a checkpoint holds.
 - [untangling-hosts](untangling-hosts.md): the parts of `Coordinator`, `RunHost` and `ShardRunner`, and the orderings between threads that they keep.
 - [requests-as-words](requests-as-words.md): generated stubs that encode a call without allocating.
@@ -72,9 +73,10 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [one-rating](one-rating.md): how a fixed piece of work finds slow nodes, for all runs.
 - [one-rating-reviewed](one-rating-reviewed.md): what an independent review of the rating tried, what held, and why slow nodes were missed.
 - [what-the-leader-does](what-the-leader-does.md): what the leader's core goes on, and why the coordinators stay there.
-- [handing-over-a-shard](handing-over-a-shard.md): a design for moves that replay nothing.
-- [a-local-gate](a-local-gate.md): why a loss withholds results for so long, and a design that asks only witnesses.
-- [one-scheduler](one-scheduler.md): a design that gives each run its own nodes and weight, and keeps programs out of the voter's heap.
+- [handing-over-a-shard](handing-over-a-shard.md): moves that replay nothing, and where the code departs from their design.
+- [a-local-gate](a-local-gate.md): why a loss withheld results for so long, one round of answers, and a design that asks only witnesses.
+- [one-slow-path](one-slow-path.md): why one sick node delayed every detour, and what a fetch after a cut waits for.
+- [one-scheduler](one-scheduler.md): order, trials, suspension, weights and allotments as built, and a design that keeps programs out of the voter's heap.
 - [stragglers](stragglers.md): how a node that was always slow is told from heavy shards, and why it gets none.
 - [workers-and-zones](workers-and-zones.md): checkpoints that outlive every worker, seats spread over zones, and when a node is forgotten.
 - [partial-commits](partial-commits.md): committing the survivors' checkpoints while machines keep going, and why that is safe.
@@ -162,6 +164,9 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [wide-merges](wide-merges.md): why a merge of 12,000 senders was five times as dear, and the sort that uses all of a node's cores.
 - [running-ahead](running-ahead.md): assessments that waited a period in memory and in checkpoints, and what the model and the runtime each did about it.
 - [lone-marks](lone-marks.md): marks without blocks, and why an idle object still costs several times its target.
+- [quiet-senders](quiet-senders.md): one channel for all of a sender's marks to a shard, and merges that keep quiet senders in an array.
+- [shallow-troughs](shallow-troughs.md): why the books' checkpoints stored a whole period of claims, and what else a checkpoint holds.
+- [a-million-at-the-start](a-million-at-the-start.md): the client's link and cores, an idle object's bytes, and warming up local clusters.
 - [network-jit-and-heap](network-jit-and-heap.md): what TLS, fewer writes, the JIT's thresholds and the young generation's size gain or cost.
 - [the-whole-process](the-whole-process.md): every thread of `flood` and `million-short`, what their clocks wait for, and the remedies for pauses and cold code.
 - [packing-columns-in-pairs](packing-columns-in-pairs.md): half the time to pack a request, and why batches within a machine are packed too.

@@ -3,6 +3,7 @@ package idem.engine.calls;
 import idem.api.Future;
 import idem.api.RequestFailedException;
 import idem.api.Sender;
+import idem.api.spi.Activity;
 import idem.api.spi.Misuse;
 import idem.api.spi.NamedFuture;
 import idem.api.spi.Ready;
@@ -243,10 +244,12 @@ public final class Values {
                 out.putInt(tag);
                 Primitives.write(tag, value, out);
             }
+            case Sender sender -> {
+                Activity.noteId();
+                writeClass(RECORD, Sender.class, out).writeComponents(sender, this, out, depth);
+            }
             case Record record
-            when record instanceof Sender
-                    || names.isProgramClass(record.getClass())
-                    || TableValues.contains(record.getClass()) ->
+            when names.isProgramClass(record.getClass()) || TableValues.contains(record.getClass()) ->
                 writeClass(RECORD, record.getClass(), out).writeComponents(record, this, out, depth);
             case Enum<?> constant
             when names.isKnownEnum(constant.getDeclaringClass()) -> {

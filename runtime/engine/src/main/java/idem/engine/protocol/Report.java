@@ -23,7 +23,9 @@ public sealed interface Report {
 
     /** Says, without decoding it, whether a packet is one that results are waiting for. */
     static boolean isOfResults(byte[] packet) {
-        return CODEC.isOfKind(packet, Published.class) || CODEC.isOfKind(packet, ChunksStored.class);
+        return CODEC.isOfKind(packet, Published.class)
+                || CODEC.isOfKind(packet, ChunksStored.class)
+                || CODEC.isOfKind(packet, Agreed.class);
     }
 
     /**
@@ -40,7 +42,6 @@ public sealed interface Report {
      * @param loads of the shards that have run for long enough since the last report
      * @param canLend whether it has tasks waiting that other nodes could run
      * @param borrowers the {@link Direction.Borrowers#digest} of those that it knows
-     * @param poll the latest that it has heard
      * @param checkpoints of all its shards once all are stored, and otherwise empty
      */
     record Status(
@@ -58,9 +59,12 @@ public sealed interface Report {
             boolean canLend,
             int borrowers,
             ReplayAgreement agreement,
-            long poll,
+
             List<Checkpoint> checkpoints)
             implements Report {}
+
+    /** Tells at once, while results may be waiting for it, what the host's next status will repeat. */
+    record Agreed(ReplayAgreement agreement) implements Report {}
 
     /**
      * Results whose blobs are stored, in the order published.
@@ -90,8 +94,12 @@ public sealed interface Report {
     /** Chunks of a shard's results that are stored, and that it holds in memory until the control group has them on record. */
     record ChunksStored(int shard, int incarnation, List<BlobRef> chunks) implements Report {}
 
-    /** A shard's part of the outcome, when it is asked for; {@code ids} are those of its histories. */
-    record Ended(int shard, int[] ids, Outcome part) implements Report {}
+    /** A shard's part of the outcome, when it is asked for; {@code ids} are those of its histories. Its {@code profiles} are encoded, or empty. */
+    record Ended(int shard, int[] ids, Outcome part, byte[] profiles) implements Report {
+        public Ended(int shard, int[] ids, Outcome part) {
+            this(shard, ids, part, new byte[0]);
+        }
+    }
 
     /** The same with only the histories, of a shard that may go on. That of an object in the middle of a request has the hash 0. */
     record Histories(Ended soFar, List<TurnEnd> turns) implements Report {}
@@ -109,6 +117,20 @@ public sealed interface Report {
 
     /** The host has what it needs to start a shard that is to move there. */
     record Prefetched(int shard) implements Report {}
+
+    /** How the handing over of one incarnation of a shard stands. */
+    record Handover(int shard, int incarnation, Step step) implements Report {
+        public enum Step {
+            /** From its owner: its last image would be too large for one offer, so it runs on. */
+            TOO_LARGE,
+            /** From its owner: it has stopped for good. */
+            SEALED,
+            /** From its successor, which has all of its last image. */
+            HELD,
+            /** From its owner, which was handed the shard, but no longer has the image to start it from. */
+            IMAGE_LOST
+        }
+    }
 
     /** A shard will store no checkpoint of {@code epoch}, since too much of its logs is in flight, or the disks are full. It can store a later one. */
     record CheckpointDeclined(int epoch) implements Report {}

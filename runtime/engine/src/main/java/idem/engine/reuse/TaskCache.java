@@ -3,6 +3,7 @@ package idem.engine.reuse;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.ports.CacheDisk;
 import idem.engine.ports.Network;
+import idem.engine.skipping.TapeBudget;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,7 @@ public final class TaskCache {
     private final CacheDisk disk;
     private final CacheSettings settings;
     private final Tally tally;
+    private final TapeBudget tapeBudget;
     private final Recorder recorder;
     private final Seeker seeker;
     private final AtomicLong hits;
@@ -46,6 +48,7 @@ public final class TaskCache {
         this.settings = settings;
         this.tally = tally;
         recorder = new Recorder(disk);
+        tapeBudget = new TapeBudget(() -> liveNodes.get().size());
         seeker = new Seeker(liveNodes, this::send, chance);
         hits = new AtomicLong(chance);
         largeArguments = new LargeArguments(settings.indexBytes() / 2);
@@ -81,6 +84,19 @@ public final class TaskCache {
         }
     }
 
+    /** Stores a piece of a tape. */
+    public void keep(Query piece, SealedReply words) {
+        recorder.add(piece, words);
+    }
+
+    public TapeBudget tapeBudget() {
+        return tapeBudget;
+    }
+
+    public String build() {
+        return settings.build();
+    }
+
     public boolean reuses() {
         return settings.reuses();
     }
@@ -114,6 +130,7 @@ public final class TaskCache {
         }
         tally.reused.increment();
         tally.sparedNs.add(hit.costNs());
+        tapeBudget.worked(hit.costNs());
         return true;
     }
 
@@ -145,7 +162,7 @@ public final class TaskCache {
         seeker.tick();
     }
 
-    public void close() {
+    public void flush() {
         recorder.flush();
     }
 

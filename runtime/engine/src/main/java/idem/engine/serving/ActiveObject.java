@@ -14,6 +14,9 @@ import idem.engine.frames.ContinuationContext;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
+import idem.engine.skipping.Feeder;
+import idem.engine.skipping.HubGuard;
+import idem.engine.skipping.Profiler;
 import idem.engine.snapshot.Tracker;
 import idem.engine.tasks.OwnTask;
 import idem.engine.trace.Traced;
@@ -93,6 +96,16 @@ final class ActiveObject extends Traced implements Caller, Runnable {
 
     @Nullable
     Set<String> published;
+
+    /** At most one of these three is set, and only for a wired object: see {@link TapeRoles}. */
+    @Nullable
+    Profiler profiler;
+
+    @Nullable
+    Feeder feeder;
+
+    @Nullable
+    TapePlayer player;
 
     // The rest is not checkpointed. A restored object is woken, and finds it out again.
 
@@ -203,6 +216,12 @@ final class ActiveObject extends Traced implements Caller, Runnable {
     long nextAge() {
         boolean needsRequest = protocol != null && suspended == null && !(state instanceof Selective);
         return spool != null ? 0 : age() + (needsRequest ? 1 : 0);
+    }
+
+    /** Returns null unless it is the hub of a smaller plan. */
+    @Nullable
+    HubGuard guard() {
+        return feeder == null ? null : feeder.guard();
     }
 
     /** Notes that the next checkpoint must read it. */

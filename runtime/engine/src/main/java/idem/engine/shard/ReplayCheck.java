@@ -1,5 +1,6 @@
 package idem.engine.shard;
 
+import idem.engine.channels.CatchUp;
 import idem.engine.protocol.ReplayAgreement;
 import idem.engine.run.ExecutionState;
 import idem.engine.run.Owner;
@@ -34,19 +35,34 @@ final class ReplayCheck {
         return ownersEpoch != ExecutionState.FIRST_INCARNATION;
     }
 
-    /** Doubts what came from the shards whose owners have changed. */
+    /** Doubts what came from the shards that have new owners, unless they were only handed over. */
     void follow(List<Owner> next) {
         if (!next.equals(owners)) {
             List<Owner> before = owners;
             owners = next;
             ownersEpoch = Owner.latestIncarnation(owners);
-            doubt(shard -> !owners.get(shard).equals(before.get(shard)));
+            if (Owner.latestReplay(owners) > Owner.latestReplay(before)) {
+                doubt(shard -> owners.get(shard).since() != before.get(shard).since());
+            }
         }
     }
 
-    /** Hears that the shard has gone back to a checkpoint. Any other may have gone back with it. */
+    /** Hears that the shard has started from an image, which does not say how far it had compared what others replay. */
     void restored() {
         doubt(this::hasEverRestarted);
+    }
+
+    /** Signs for the sightings that witnesses have sent, once the replay has agreed with them. */
+    void signIfCompared() {
+        CatchUp catchUp = parts.channelTable.catchUp();
+        if (catchUp.owesReceipts() && hasComparedSightings()) {
+            catchUp.sign();
+        }
+    }
+
+    /** Says whether other shards wait for its replay to send words, or to sign for their sightings. */
+    boolean owesWitnesses() {
+        return !parts.sends.arrears().isEmpty() || parts.channelTable.catchUp().owesReceipts();
     }
 
     /** Brings {@link #agreement} up to date. */
@@ -54,10 +70,7 @@ final class ReplayCheck {
         if (!hasAnyRestarted()) {
             return;
         }
-        var next = new ReplayAgreement(
-                hasAgreed() ? ownersEpoch : 0,
-                parts.results.savedCount(),
-                parts.futures.sightings().everExpected());
+        var next = new ReplayAgreement(hasAgreed() ? ownersEpoch : 0, parts.results.savedCount());
         if (!next.equals(agreement)) {
             agreement = next;
         }
@@ -67,8 +80,7 @@ final class ReplayCheck {
     }
 
     ReplayAgreement agreement() {
-        ReplayAgreement latest = agreement;
-        return latest.valuesAwaited() == parts.futures.sightings().everExpected() ? latest : ReplayAgreement.NONE;
+        return agreement;
     }
 
     int settledEpoch() {
@@ -76,9 +88,9 @@ final class ReplayCheck {
     }
 
     ReplayAgreement agreementAsBystander(int epoch) {
-        return parts.futures.sightings().everExpected() == 0
-                ? new ReplayAgreement(epoch, parts.results.savedCount(), 0)
-                : ReplayAgreement.NONE;
+        return parts.futures.sightings().areAnyExpected()
+                ? ReplayAgreement.NONE
+                : new ReplayAgreement(epoch, parts.results.savedCount());
     }
 
     BitSet sources() {
@@ -88,8 +100,11 @@ final class ReplayCheck {
     }
 
     boolean hasAgreed() {
-        return parts.futures.hasComparedSightings(parts.population::isYetToMake)
-                && parts.channelTable.catchUp().isDone();
+        return hasComparedSightings() && parts.channelTable.catchUp().isDone();
+    }
+
+    private boolean hasComparedSightings() {
+        return parts.futures.hasComparedSightings(parts.population::isYetToMake);
     }
 
     private void doubt(IntPredicate senders) {
@@ -109,6 +124,6 @@ final class ReplayCheck {
     }
 
     private boolean hasEverRestarted(int shard) {
-        return owners.get(shard).incarnation() != ExecutionState.FIRST_INCARNATION;
+        return owners.get(shard).since() != ExecutionState.FIRST_INCARNATION;
     }
 }

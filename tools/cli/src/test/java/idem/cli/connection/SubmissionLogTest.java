@@ -10,11 +10,13 @@ import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.CopyStatus;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.RunStatus;
+import idem.cluster.protocol.Scheduling;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.Progress;
+import idem.engine.run.SkipReport;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -101,7 +103,9 @@ class SubmissionLogTest {
                 List.of(),
                 0,
                 0,
-                "");
+                Scheduling.NONE,
+                "",
+                SkipReport.NONE);
         return new ClusterStatus(
                 ClusterGeneration.FIRST,
                 new Leader(1, Address.loopback(1)),
