@@ -7,7 +7,7 @@ A client sent five copies of 503 MB of input, and of 78 MB of packs. At the 300 
 The floor, with one copy, is 1.9 s, which is less than the wiring takes.
 
 [Having the disks pass the copies on](before-and-after-a-run.md#on-separate-machines) had lost, when the wiring still took 6 to 9 s and hid the upload. It is back, for inputs of 64 MiB or more and disks that are not on loopback.
-Packs still go directly, since they are small and nothing hides a second hop.
+Packs still go directly. Passing those on too (`087ff257`) took the client from 781 MB to 634, but the machine was too busy to show a gain in time, and nothing hides their second hop.
 
 We put the client in a network namespace behind a link of 75 MB/s, with TLS. It and five nodes shared four cores, so the link is scaled down with them. Each is one `submit --detach`, cut for 512 cores.
 
@@ -34,7 +34,8 @@ These are core-seconds in one profile of `million`'s client, on a busy Intel Xeo
 | the images, on all cores; deflating them | 2.9; 2.6 | |
 | the plan, nearly all deflating the names | 0.35 | It is deflated on all cores, as one stream: 0.3. |
 
-The gains in the last column are the profile's figures for what left the serial path. They were not timed alone.
+The gains in the last column are the profile's figures for what left the serial path. They were not timed alone, and **together they did not show:** on 32 quiet cores,
+`million-short` was accepted after 6.9, 6.8 and 6.6 s, against 12.7, 7.2 and 6.9. Its first result came after 18 to 20 s on those cold nodes.
 
 ## An idle object
 This is a histogram of three nodes with a million objects, each of which one driver had called once. So each has two channels, for its requests and its replies.
@@ -57,6 +58,16 @@ The target of 600 is **missed.** Each end of a channel has about ten numbers tha
 ## Warming up
 `idem cluster up` and `add` now warm up nodes that have 1 GiB of heap and cores of their own. Smaller ones are mostly tests, and would only take each other's cores. `idem run` submits at once, so it does not.
 `bench/run --warm-up 40` waits for that, so cold and warm can be reported apart.
+
+`flood` on four nodes and 32 quiet cores without AVX-512, in turn, with the right bytes:
+
+| | seconds | core-seconds | first result, from the client's launch |
+| --- | --- | --- | --- |
+| `ea37ee08` | 30.0, 20.7, 21.1 | 580, 489, 493 | 4.6, 4.0, 4.5 |
+| `a31ef993`, cold | 21.9, 21.2, 22.3 | 500, 490, 511 | 4.7, 4.3, 4.7 |
+| the same with `--warm-up 12`, which took 16 to 17 s | 21.7, 20.2, 21.1 | 485, 461, 483 | 3.5, 3.3, 3.4 |
+
+So that warm-up gains 1.2 s of the first result and 24 core-seconds, where a profile had put cold code at 60. We did not time the default of 40 s. Cold, the new build is no quicker than the old, and perhaps 2% dearer.
 
 A node keeps the classes of four programs, where it kept one, so users who take turns don't discard each other's compiled code. A program with over 1 MiB of constants still gives way to the next, since no run is charged for those.
 An edit makes a new program, whose classes are all loaded and compiled anew.

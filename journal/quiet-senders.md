@@ -30,6 +30,18 @@ Figures are the workers' ns a mark, and include the start and the checkpoints.
 
 The last row ran beside tests on the same cores, and reading a stub alone took 81 ns in it. So **it does not show what its change gains.** In the second row's profile, the outbox was 44 of the sender's 74 ns.
 
+## Together, on a quiet machine
+`ea37ee08` and `a31ef993` took turns on 32 virtual cores of an AMD EPYC without AVX-512, by `idem run` on four nodes. Each figure is the machine's core-seconds for 500 rounds, less those for 100, over 400.
+Both builds gave the same receipts, and that of 100 rounds is the reference's.
+
+| | core-seconds a round | seconds for the whole of 500 rounds |
+| --- | --- | --- |
+| before | 0.40, 0.67, 0.64 | 38, 26, 25 |
+| after | 0.105, 0.12, 0.155 | 19, 21, 22 |
+
+That is a fifth of the CPU in the medians. **The target of 0.02 is missed** five times over and more. The wall time fell far less, and we did not find what a round's 20 ms wait for.
+In the busy profile, half of the workers' time was the sender's loop, a fifth the receivers' arrays, and a fifth checkpoints.
+
 ## Tests
 `QuietSendersTest` runs random senders under random faults. We planted three bugs: a round that ignores quiet senders, a mark that holds before its position, and a position that forgets spooled words.
 At first only the first was caught. The test's burst was in `IntStream.forEach`, which the check rewrites into a loop that can be suspended, so nothing was spooled. With `reduce` all three are.

@@ -19,7 +19,7 @@ The books stored a whole period's claims, though `QueueCycle` is meant to wait u
 A trough had to be a fifth of the peak, so none was found. The shard waited for 3 to 4 s, until the logs were full and the node had stopped its objects. It then took its checkpoint, mostly near a peak.
 
 ## The change
-A fall of a third that is followed by a rise is now a trough too. Until the next one, queues count as short in the lowest quarter of their usual range.
+A *dip* is a fall of a third that is followed by a rise. We made each dip a trough too. Until the next one, queues count as short in the lowest quarter of their usual range.
 
 | one cold run each | bytes written for each request | bytes between nodes |
 | --- | --- | --- |
@@ -27,6 +27,20 @@ A fall of a third that is followed by a rise is now a trough too. Until the next
 | shallow troughs | 10.0 | 16.4 |
 
 Shards moved in all three runs, and a replay fills queues far beyond their usual peak. In the last, one small ripple also passed for a cycle, after which the real trough seemed too high. The range has since been that of the last few peaks.
+
+## At full size it showed no gain
+`ea37ee08` and `087ff257` took turns at `bench/run million-short --nodes 4 --seed 1`, on 32 virtual cores of an AMD EPYC without AVX-512. The second has all our changes, and others' to placement and reports. Every byte was right.
+
+| | seconds | core-seconds | GB over loopback | usual wait for a result |
+| --- | --- | --- | --- | --- |
+| before | 154, 104, 90 | 2,964, 2,480, 2,389 | 138, 129, 118 | 6.0, 4.2, 3.7 s |
+| shallow troughs | 103, 97, **180** | 2,548, 2,498, 2,976 | 124, 120, **196** | 4.0, 3.7, 9.1 s |
+
+**The cut misled us again.** Here the usual wait is about two periods, so periods seem to end in pairs. A book's queues would then fall by half, rise, and fall to nothing, and the old rule already found that trough.
+The new one could stop at the first fall, and store a whole period. That may be why the last run was so slow, with its heaps full. We have no trace of it, and the first run of the old build was slow too.
+
+So a first dip after a deep trough no longer counts, and only a second in a row does. Pairs then behave as they did at first. **That rule has unit tests and the simulator's, but has not been timed at either size.**
+The next step is to print the images' sizes in a whole run, and to find what makes one run in three so slow.
 
 ## Not done
 | idea | why not |
