@@ -142,7 +142,7 @@ final class InputUpload {
         return files.values().stream().flatMap(List::stream);
     }
 
-    synchronized UploadProgress progress() {
+    private synchronized UploadProgress progress() {
         return progress;
     }
 

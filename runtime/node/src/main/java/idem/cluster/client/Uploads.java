@@ -1,7 +1,6 @@
 package idem.cluster.client;
 
 import idem.cluster.store.BlobClient;
-import idem.cluster.store.BlobClient.Route;
 import idem.cluster.transport.Sha256;
 import idem.engine.ports.BlobRef;
 import java.util.IdentityHashMap;
@@ -18,12 +17,9 @@ final class Uploads implements AutoCloseable {
     /** Far less than the age at which a blob that nothing names is collected. */
     private static final long HOLD_EVERY_NS = TimeUnit.SECONDS.toNanos(5);
 
-    private static final int LEAST_RELAYED_BYTES = 64 << 10;
-
     private final BlobClient blobs;
     private final IdentityHashMap<byte[], CompletableFuture<BlobRef>> byContent = new IdentityHashMap<>();
     private final InputUpload input;
-    private long startedBytes;
     private long heldNs = System.nanoTime();
 
     Uploads(BlobClient blobs) {
@@ -36,11 +32,7 @@ final class Uploads implements AutoCloseable {
     }
 
     synchronized void start(byte[] content) {
-        startedBytes += content.length;
-        // The last few are small, and the submission waits for them.
-        boolean isSmall = content.length < LEAST_RELAYED_BYTES;
-        Route route = isSmall ? Route.DIRECT : blobs.routeFor(input.progress().totalBytes() + startedBytes);
-        byContent.put(content, blobs.putDurable(content, route));
+        byContent.put(content, blobs.putDurable(content));
         holdIfDue();
     }
 

@@ -59,16 +59,12 @@ public final class BlobClient implements AutoCloseable {
 
     /** Fails if too few disks have room, which is how new work is refused. */
     public CompletableFuture<BlobRef> putDurable(byte[] bytes) {
-        return putDurable(bytes, Route.DIRECT);
-    }
-
-    public CompletableFuture<BlobRef> putDurable(byte[] bytes, Route route) {
         return operations.start(put -> put.when(
                 disks.loop().offload(() -> Content.of(new RetentionClass.Durable(), bytes)),
                 content -> puts.admit(
                         put,
                         Math.clamp(bytes.length, LEAST_BYTES_PER_PUT, BlobRequest.PIECE_BYTES),
-                        () -> put(put, content, route))));
+                        () -> put(put, content, Route.DIRECT))));
     }
 
     /**
