@@ -19,8 +19,7 @@ final class Contract implements Deal {
     private final List<Cover> covers = new ArrayList<>();
     private int subjects;
 
-    private Losses gathered = Losses.NONE;
-    private int heard;
+    private final List<Losses.Part> gathered = new ArrayList<>();
     private double total;
     private double worstYear;
     private int yearsWithLoss;
@@ -62,11 +61,10 @@ final class Contract implements Deal {
 
     @Override
     public void payments(int period, Losses paid, double part) {
-        gathered = gathered.plus(paid, part);
-        if (++heard == subjects) {
-            settle(period, terms.apply(gathered));
-            gathered = Losses.NONE;
-            heard = 0;
+        gathered.add(new Losses.Part(paid, part));
+        if (gathered.size() == subjects) {
+            settle(period, terms.apply(Losses.sum(gathered)));
+            gathered.clear();
         }
     }
 

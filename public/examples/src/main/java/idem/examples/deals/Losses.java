@@ -1,29 +1,39 @@
 package idem.examples.deals;
 
 import java.util.Arrays;
+import java.util.List;
 
 /** An amount for each of some events, which are in ascending order. */
 public record Losses(int[] events, int[] years, double[] amounts) {
-    static final Losses NONE = new Losses(new int[0], new int[0], new double[0]);
+    /** A multiple of some losses. */
+    record Part(Losses losses, double factor) {}
 
     int size() {
         return events.length;
     }
 
-    /** Adds a multiple of {@code other}, event by event. */
-    Losses plus(Losses other, double factor) {
-        var sum = new Builder(size() + other.size());
-        int mine = 0;
-        for (int its = 0; its < other.size(); its++) {
-            int event = other.events[its];
-            for (; mine < size() && events[mine] < event; mine++) {
-                sum.add(events[mine], years[mine], amounts[mine]);
-            }
-            double before = mine < size() && events[mine] == event ? amounts[mine++] : 0;
-            sum.add(event, other.years[its], before + other.amounts[its] * factor);
+    /** Adds up each event's amounts, in the order of the parts. */
+    static Losses sum(List<Part> parts) {
+        int count = 0;
+        for (Part part : parts) {
+            count += part.losses.size();
         }
-        for (; mine < size(); mine++) {
-            sum.add(events[mine], years[mine], amounts[mine]);
+        // Each has an event above the number of its part.
+        long[] order = new long[count];
+        int end = 0;
+        for (int number = 0; number < parts.size(); number++) {
+            for (int event : parts.get(number).losses.events) {
+                order[end++] = (long) event << Integer.SIZE | number;
+            }
+        }
+        Arrays.sort(order);
+
+        var sum = new Builder(count);
+        int[] taken = new int[parts.size()];
+        for (long entry : order) {
+            Part part = parts.get((int) entry);
+            int at = taken[(int) entry]++;
+            sum.addToLast(part.losses.events[at], part.losses.years[at], part.losses.amounts[at] * part.factor);
         }
         return sum.build();
     }
@@ -47,6 +57,15 @@ public record Losses(int[] events, int[] years, double[] amounts) {
             events[size] = event;
             years[size] = year;
             amounts[size++] = amount;
+        }
+
+        /** Adds to the last event's amount if this is the same event. */
+        void addToLast(int event, int year, double amount) {
+            if (size > 0 && events[size - 1] == event) {
+                amounts[size - 1] += amount;
+            } else {
+                add(event, year, amount);
+            }
         }
 
         Losses build() {
