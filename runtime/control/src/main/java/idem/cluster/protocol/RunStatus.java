@@ -4,6 +4,7 @@ import idem.cluster.ledger.Origin;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.Progress;
+import idem.engine.run.SkipReport;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,8 @@ public record RunStatus(
         int placeInQueue,
         int requeues,
         Scheduling scheduling,
-        String hold) {
+        String hold,
+        SkipReport skipping) {
     public boolean isQueued() {
         return placeInQueue > 0;
     }

@@ -1,5 +1,6 @@
 package idem.engine.calls;
 
+import idem.api.spi.Activity;
 import idem.api.spi.NamedFuture;
 import idem.verifier.runtime.ObjectReference;
 import org.jspecify.annotations.Nullable;
@@ -113,6 +114,7 @@ public abstract class Stub implements ObjectReference {
 
     @Override
     public final int hashCode() {
+        Activity.noteId();
         return Long.hashCode(outlet.receiver());
     }
 

@@ -101,6 +101,7 @@ public final class Inbox extends BlockQueue {
         sender = channel.sender();
         receiver = channel.receiver();
         replies = channel.replies();
+        discarding = table.isSkipped.test(receiver);
     }
 
     public long sender() {
@@ -110,6 +111,11 @@ public final class Inbox extends BlockQueue {
     /** Says whether this is where a {@link Merge} puts what it has sorted. */
     public boolean isSorted() {
         return sender == Channel.SORTED;
+    }
+
+    /** Says whether its sender has closed, as far as {@link Merge#nextKeyOf} has seen. */
+    public boolean isClosed() {
+        return closed;
     }
 
     /** Has the object in {@code slot} woken once, when more comes. */

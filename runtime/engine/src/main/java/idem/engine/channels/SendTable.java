@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -187,9 +188,11 @@ public final class SendTable extends CursorPages implements Senders {
         return outbox;
     }
 
-    /** Hears that the wiring's objects have all their references, and that none has run. */
-    public void wired() {
-        MarkChannels.assign(outboxes.inOrder());
+    /** Hears that the wiring's objects have all their references, and that none has run. A skipped object has no merge to take marks. */
+    public void wired(LongPredicate isSkipped) {
+        MarkChannels.assign(outboxes.inOrder().stream()
+                .filter(outbox -> !isSkipped.test(outbox.receiver()))
+                .toList());
     }
 
     /** Lets the senders that are held back overrun their credit further, and by at least {@code words}, unless that is 0. */

@@ -7,6 +7,8 @@ import idem.engine.frames.ContinuationContext;
 import idem.engine.frames.ResumePoints;
 import idem.engine.ports.BlobRef;
 import idem.engine.reuse.ProgramCode;
+import idem.engine.skipping.Skips;
+import idem.engine.skipping.Taping;
 import idem.engine.trace.Naming;
 import idem.verifier.heap.StaticObjects;
 import idem.verifier.logs.LogMessage;
@@ -34,6 +36,8 @@ public final class LoadedProgram implements Naming {
     private final InputReader input;
     private final Map<String, List<BlobRef>> inputChunks;
     private final boolean isAudited;
+    private final @Nullable Taping taping;
+    private final @Nullable Skips skips;
 
     /** The hash of each wired object's name above its id, sorted. Few runs ever need it. */
     private volatile long @Nullable [] idsByName;
@@ -74,6 +78,8 @@ public final class LoadedProgram implements Naming {
         lastPack = plan.lastPack();
         rules = new GraphRules(plan);
         isAudited = plan.isAudited();
+        taping = plan.taping();
+        skips = plan.skips();
         inputChunks = plan.input();
         input = openInput.apply(plan.input());
     }
@@ -168,6 +174,23 @@ public final class LoadedProgram implements Naming {
 
     public boolean isAudited() {
         return isAudited;
+    }
+
+    public @Nullable Taping taping() {
+        return taping;
+    }
+
+    public @Nullable Skips skips() {
+        return skips;
+    }
+
+    /** Returns what the keys of the tapes that it writes or reads begin with. */
+    public byte[] tapeSalt() {
+        return skips != null ? skips.salt() : taping != null ? taping.salt() : new byte[0];
+    }
+
+    public boolean isSkipped(long id) {
+        return skips != null && skips.isSkipped(id);
     }
 
     public InputReader input() {

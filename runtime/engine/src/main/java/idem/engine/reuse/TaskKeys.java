@@ -2,7 +2,6 @@ package idem.engine.reuse;
 
 import idem.engine.calls.ValueContents;
 import idem.engine.plan.LoadedProgram;
-import idem.engine.ports.BlobRef;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,10 +96,6 @@ public final class TaskKeys {
     }
 
     private byte[] hashOfFile(String name) {
-        var chunks = new Hashing();
-        for (BlobRef chunk : program.inputChunks().getOrDefault(name, List.of())) {
-            chunks.add(chunk.sha256() + " " + chunk.size());
-        }
-        return chunks.finish();
+        return Hashing.ofChunks(program.inputChunks().getOrDefault(name, List.of()));
     }
 }

@@ -9,6 +9,7 @@ import idem.cluster.protocol.Scheduling;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.Progress;
+import idem.engine.run.SkipReport;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,7 +35,8 @@ class RunReportTest {
             0,
             0,
             Scheduling.NONE,
-            "");
+            "",
+            SkipReport.NONE);
 
     @Test
     void aCheckpointsAgeIsUnknownWhileNoNodeWithShardsAnswers() {

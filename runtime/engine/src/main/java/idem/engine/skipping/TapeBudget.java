@@ -1,0 +1,56 @@
+package idem.engine.skipping;
+
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntSupplier;
+
+/**
+ * Says how long a run's tapes may grow, from the work that it has done so far. Each host takes the others to be like itself. It is
+ * thread-safe.
+ */
+public final class TapeBudget {
+    /** A byte takes about a nanosecond to seal and store. */
+    private static final long LEAST_NS_PER_BYTE = 16;
+
+    /** Beyond so much, the disks are dearer than the time. */
+    private static final long PLENTY_BYTES = 6L << 30;
+
+    private static final long NS_PER_BYTE_BEYOND = 2_000;
+
+    /** What others leave unused lets an object exceed its share, by two to this power while nothing is used. */
+    private static final int SLACK_DOUBLINGS = 12;
+
+    private final IntSupplier nodes;
+
+    private final LongAdder workNs = new LongAdder();
+    private final LongAdder tapedBytes = new LongAdder();
+
+    public TapeBudget(IntSupplier nodes) {
+
+        this.nodes = nodes;
+    }
+
+    /** Counts time that objects or tasks have taken, or that a remembered task once took. */
+    public void worked(long ns) {
+        workNs.add(ns);
+    }
+
+    /** Estimates what the whole run has cost so far. */
+    long runsWorkNs() {
+        return workNs.sum() * nodes.getAsInt();
+    }
+
+    /** Says whether an object with that {@linkplain Taping#shares share} may store some more, and counts that if so. */
+    boolean grants(long moreBytes, long ownBytes, int share, long pooledBytes) {
+        int hosts = nodes.getAsInt();
+        long ns = workNs.sum() * hosts;
+        long budget = Math.min(ns / LEAST_NS_PER_BYTE, PLENTY_BYTES + ns / NS_PER_BYTE_BEYOND);
+        long allBytes = tapedBytes.sum() * hosts;
+        double unused = Math.max(0, 1 - (double) allBytes / (budget + pooledBytes + 1));
+        boolean isGranted = allBytes < pooledBytes
+                || ownBytes <= Math.pow(2, SLACK_DOUBLINGS * unused) * (budget + pooledBytes) * share / Taping.WHOLE;
+        if (isGranted) {
+            tapedBytes.add(moreBytes);
+        }
+        return isGranted;
+    }
+}
