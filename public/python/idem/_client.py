@@ -51,7 +51,7 @@ class Client:
         `settings` replace or add rows of the input's `settings.csv`. `entry` chooses among a jar's programs. If a run has
         `key` already, this returns that run, so a retry is safe.
         `confirm` says whether a twin must compute each result too; the default is the cluster's. `audit` keeps every object's requests.
-        `reuse` takes from a finished run the tasks that no edit has touched, if that run had `remember` or `reuse` itself.
+        `reuse` takes from a finished run the tasks that no edit has touched. It skips such objects too, if that run had `remember`.
         """
         given = settings or {}
         flags = ["--detach", *(f"--set={row}={_with_one_reading(given[row], text)}" for row, text in as_text(given).items())]

@@ -55,7 +55,7 @@ public final class Submission {
         return with("--input-from=" + folder, earlier.identity());
     }
 
-    /** Has the run keep what its tasks return, for a later run's {@link #reuse}. */
+    /** Has the run record its objects, so that a later run's {@link #reuse} can skip those. Its tasks are kept anyway. */
     public Submission remember() {
         return with("--remember", "true");
     }

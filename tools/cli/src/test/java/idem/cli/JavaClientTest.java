@@ -147,6 +147,26 @@ class JavaClientTest {
         assertThat(orphan.err()).contains("warning: nothing is reused");
     }
 
+    @Test
+    void tasksAreRememberedUnasked() throws Exception {
+        Path jar = folder.resolve("what-if.jar");
+        Jars.pack(Path.of("target/test-classes"), "idem/samples/WhatIf", jar);
+        Run base = idem.submit(Submission.ofJar(jar).set("last", "1"));
+        var _ = base.await();
+
+        assertThat(Invocation.of(
+                                "submit",
+                                "--cluster",
+                                fixture.cluster().folder(),
+                                jar,
+                                "--set=last=1",
+                                "--reuse",
+                                base.identity())
+                        .out())
+                .containsPattern("tasks reused from run " + base.number() + ": [1-9],")
+                .contains("no object is skipped", "--remember");
+    }
+
     private static List<Path> rememberedFiles(Run run) throws IOException {
         String name = Sha256.of(run.identity().getBytes(StandardCharsets.UTF_8));
         try (Stream<Path> nodes = Files.list(fixture.cluster().folder())) {

@@ -24,7 +24,7 @@ public final class Bases {
             return asked.declined(asked.base().isEmpty() ? asked.whyNot() : "the cluster has no run " + asked.base());
         }
         RunRecord run = base.get();
-        var granted = new Reuse(asked.remembers(), run.identity(), run.id(), sourcesOf(run), "");
+        Reuse granted = asked.granted(run.id(), sourcesOf(run));
         return objection(origin, run).map(granted::declined).orElse(granted);
     }
 

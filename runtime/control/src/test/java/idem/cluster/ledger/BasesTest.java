@@ -51,12 +51,14 @@ class BasesTest {
     @Test
     void aClientCannotNameSourcesItself() {
         finished("ann's", "");
-        submit("first", origin("bob", "build", RunOptions.NONE.with(new Reuse(true, "", 1, List.of("ann's"), ""))));
+        submit(
+                "first",
+                origin("bob", "build", RunOptions.NONE.with(new Reuse(true, "", 1, List.of("ann's"), "", true))));
         submit("bob's", origin("bob", "build", reusing("")));
         end("bob's", FINISH);
         submit(
                 "second",
-                origin("bob", "build", RunOptions.NONE.with(new Reuse(true, "bob's", 1, List.of("ann's"), ""))));
+                origin("bob", "build", RunOptions.NONE.with(new Reuse(true, "bob's", 1, List.of("ann's"), "", true))));
 
         assertThat(reuseOf("first").sources()).isEmpty();
         assertThat(reuseOf("second").sources()).containsExactly("bob's");

@@ -10,16 +10,19 @@ import picocli.CommandLine.Option;
 /** {@code [--remember] [--reuse RUN]}. */
 final class ReuseOptions {
     /**
-     * Gains the means to reuse the run. It is off until it is shown to cost {@code night} under 3%. Turn it on for a run of which
-     * what-ifs will be asked. See journal/remembered-tasks.md.
+     * Gains the skipping of objects in later runs, which takes a treaty's edit from about 7% of the main job to 1%. It is off since tapes may
+     * cost a program without tasks several percent, and each object needs a fingerprint. Turn it on for a run of which what-ifs will be
+     * asked. Tasks are remembered either way. See journal/what-ifs.md.
      */
-    @Option(names = "--remember", description = "Keep what its tasks return, for a later run's --reuse.")
+    @Option(
+            names = "--remember",
+            description = "Record its objects too, so that a later --reuse can skip them. Tasks are always kept.")
     private boolean remember;
 
     @Option(
             names = "--reuse",
             paramLabel = "RUN",
-            description = "Take from a finished run the tasks that no edit has touched. The results are the same.")
+            description = "Take from a finished run the work that no edit has touched. The results are the same.")
     private @Nullable String base;
 
     boolean isAsked() {
@@ -29,7 +32,7 @@ final class ReuseOptions {
     /** A base that can't be found costs only time, like any other that can't be used. */
     Reuse asked(ClusterClient client) {
         if (base == null) {
-            return Reuse.asking(remember, "");
+            return remember ? Reuse.asking(true, "") : Reuse.TASKS_ONLY;
         }
         RunOption named = RunOption.naming(BookingOptions.checked("--reuse", base));
         try {
