@@ -72,6 +72,8 @@ With `-Didem.reuses=1000`, `ReuseTest` ran 3,900 schedules under faults, of whic
 
 ## What is left
 
+[What-ifs](what-ifs.md) has since dealt with the first point and part of the second, and made remembering the default.
+
 - `status` does not say why a task missed. Each node keeps a `.code` file for each function, with the build and the hash of each method and class, and the ledger has each run's files and settings. Nothing compares them yet.
 - Only the engine's simulator runs the cache. That of whole nodes gives its hosts none, and the random programs of `scripts/fuzz-programs` are not edited and reused.
 - A file counts as a whole, so an edit of one row spoils all its splits. The collections' tasks take splits.

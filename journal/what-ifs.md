@@ -25,7 +25,8 @@ The first two were only reasoned about, and the notes were removed. A run's `set
 The mazes of `scripts/fuzz-programs` are one program that interprets a seed, so they have no code to edit. `scripts/fuzz-reuse` writes Java source, in which each constant and each optional piece of text is a numbered choice.
 An edit changes one choice. A core makes about 5 to 7 reuses a second.
 
-FUZZED
+It has compared 13,460 reuses of 673 programs with the reference, and none differed. Those were the seeds from 12000, 13000 and 14000 on an early form of the skipping of objects, and from 21000, 22000 and 23000 afterwards.
+Three quarters of the lines had both levels on. They skipped 17,380 objects, and gave up 1,593 smaller plans.
 
 `scripts/plant-stale-keys` gave these. The first fuzzer missed the two plants about the order of initializers in 800 reuses each, since it picked all choices evenly. Half of its edits now add or remove a piece of text, and
 more functions read that order.
@@ -61,7 +62,33 @@ The next step is to pass a broadcast to a task by reference, with one hash for t
 
 ## The rows of the main job
 
-ROWS
+These ran once each, on eight nodes and 32 cores of an AMD EPYC without AVX-512, with both levels of reuse. The run from scratch took 1,697 core-seconds, and remembered.
+
+| edit of `evening` | core-seconds | share | target |
+| --- | --- | --- | --- |
+| One policy; 1% of the policies | 123; 130 | 7.2%; 7.7% | 20% |
+| The report's code | 13 | 0.8% | 20% |
+| A typical treaty; the busiest | 20; 23 | 1.2%; 1.4% | 2%; 6%, of `night` |
+| The seed | 1,758 | 104% | 110% |
+
+The sweep ran only as two variants of a quarter of `evening`, on one crowded node with AVX-512. They took 20 and 17 core-seconds against 360 and 375, which makes twenty about two runs, and 1% of the policies took 7.5% there.
+Sampling was 92% of that run. A machine that samples twice as fast would double these shares. These timings did not compare receipts, which `--check` does.
+
+## What remembering costs
+
+**Alternating runs could not show it.** On the 32 cores, a run without took 1,800 core-seconds, and two with it 1,513 and 1,614. So the cost was taken from profiles of the quarter of `evening`, whose tasks are `night`'s.
+
+| measure | without | with both levels |
+| --- | --- | --- |
+| Samples in the recording of tasks, of 30,930 | | 0.87%, of which 0.4% in SHA-256 |
+| Samples in taping | | 0.18% |
+| The thread that writes the files | | 0.2% |
+| All samples, for each one in the model's sampling, which the machine's noise leaves alone | 1.092 | 1.091 |
+
+That is about 1.3%, so **every `submit` now remembers its tasks.** `night` itself was not run, and neither was a large cluster, where each node also follows the program's code once. A task that is too brief for its size is not remembered, which bounds the cost for other programs.
+
+`--remember` stays, for the record of objects. That costs `night` little, but tapes may take a byte for each 16 ns of work, and storing a byte takes about 2 ns. So a program such as `deals` could pay several percent in every run. That is only
+reasoned. Measure `bench/reuse/run deals 8 warm plain base`, and if it is small, remove `Reuse.recordsObjects`.
 
 ## What is left
 
