@@ -9,11 +9,13 @@ import idem.api.Publisher;
 import idem.api.Wiring;
 import idem.bugs.OpenBug;
 import idem.engine.host.HostSettings;
+import idem.engine.protocol.Direction;
 import idem.engine.run.BlockedReason;
 import idem.engine.run.RunCommand;
-import java.util.List;
+import idem.engine.wire.PacketKind;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** A worker that stands still inside an object, as in a long call of the JDK's, while another node is killed. */
@@ -65,6 +67,25 @@ class LongCallTest {
     }
 
     @Test
+    void aCallerThatIsHandedOverDuringTheCallHoldsUpNoResultEvenAfterALoss() {
+        script.runUntilSaved(1);
+
+        duringTheCall(() -> {
+            int caller = script.shardOf("caller");
+            Predicate<byte[]> calls = script.cluster.lost;
+            script.cluster.lost = packet ->
+                    calls.test(packet) && Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.View;
+            script.orderHandover(caller, script.machineOf("ticker").node, 20 * MS);
+            script.runUntil(() ->
+                    script.state().execution().shards().get(caller).owner().wasHandedOver());
+            script.cluster.crash(script.machineOf("idler"));
+            script.runUntil(() -> script.state().recoveries() > 0);
+        });
+
+        assertThat(saved).as(SAVED).isPositive();
+    }
+
+    @Test
     void itDoesOnceItIsReplacedAgain() {
         script.runUntilSaved(1);
         move("caller", script.machineOf("idler").node);
@@ -102,11 +123,7 @@ class LongCallTest {
     }
 
     private void move(String object, Node target) {
-        int epoch = script.state().execution().epoch();
-        var move = new RunCommand.Move(script.shardOf(object), target.number, RunCommand.Cause.PLACEMENT);
-        var _ = Objects.requireNonNull(script.cluster.log.leader())
-                .propose(new RunCommand.Reassign(epoch, List.of(move)));
-        script.runUntil(() -> script.state().execution().isCurrent(move.shard(), epoch + 1));
+        script.move(object, target, RunCommand.Cause.PLACEMENT);
     }
 
     private void killDuringTheCall(String victim) {

@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -278,6 +279,8 @@ public final class RunHost implements AutoCloseable {
         inspector.tick(runners.all(), ownership.standing().committed());
         if (reporter.isDue(runners.all(), isCrowded(), unreachablePeers.unreachable())) {
             report();
+        } else {
+            reporter.reportAgreement(runners.all());
         }
     }
 
@@ -387,6 +390,7 @@ public final class RunHost implements AutoCloseable {
         }
         switch (direction) {
             case Direction.View view -> see(view);
+            case Direction.Spare(List<Integer> nodes) -> network.dedicate(nodes);
             case Direction.PinsArrived arrived ->
                 arrived.shards().forEach(index -> runners.tell(index, shard -> shard.pinsArrived(arrived.epoch())));
             case Direction.DealtAgain(int epoch) -> lifecycle.answered(epoch);
@@ -410,6 +414,8 @@ public final class RunHost implements AutoCloseable {
                 named.successions()
                         .forEach(each ->
                                 runners.tell(each.shard(), shard -> shard.nameSuccessor(each.node(), named.moving())));
+            case Direction.Seal seal ->
+                runners.tell(seal.shard(), seal.incarnation(), shard -> shard.handOver(seal.successor()));
             case Direction.Prefetch(StandbyState offer) -> prefetch(offer);
             case Direction.Prefetched(StandbyState.Id id) ->
                 runners.tell(id.shard(), id.incarnation(), shard -> shard.prefetched(id.number()));
@@ -421,17 +427,10 @@ public final class RunHost implements AutoCloseable {
                 runners.tell(saved.shard(), saved.incarnation(), shard -> shard.saved(saved.last()));
             case Direction.Withheld withheld -> {
                 runners.tell(withheld.shard(), withheld.incarnation(), shard -> shard.withhold(withheld));
-                if (!withheld.alreadySaved().isEmpty()) {
-                    reporter.doubt();
-                }
+                reporter.hearWithheld();
             }
             case Direction.OfferAgain again -> runners.tell(again.shard(), again.incarnation(), Shard::offerAgain);
             case Direction.Inquire(int index, DeadlockProbe probe) -> runners.tell(index, shard -> shard.pursue(probe));
-            case Direction.Poll(long number) -> {
-                if (reporter.hearPoll(number)) {
-                    report();
-                }
-            }
         }
     }
 
@@ -483,6 +482,7 @@ public final class RunHost implements AutoCloseable {
         } else {
             // A new coordinator begins by telling every host what it probably knows.
             reporter.doubt();
+            reporter.hearWithheld();
         }
     }
 
@@ -525,7 +525,9 @@ public final class RunHost implements AutoCloseable {
         if (restarts > 0) {
             network.toCoordinator(new Report.NodeRestarted(restarts, MachineErrors.fullHeap(heapBytes)).toPacket());
         }
-        stateFetcher.losses().forEach(loss -> network.toCoordinator(loss.toPacket()));
+        Stream.of(runners.sealed(), starter.handovers(), stateFetcher.losses())
+                .flatMap(List::stream)
+                .forEach(each -> network.toCoordinator(each.toPacket()));
         lifecycle
                 .trouble(ownership.epoch(), adopter::shardsToBlame)
                 .ifPresent(trouble -> network.toCoordinator(trouble.toPacket()));
