@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any, Self, TypeAlias
 
 from ._errors import BadInputError
-from ._process import Pool
+from ._pool import Pool
 from ._records import LogLine, Outcome, Phase, RunStatus
 
 StrPath = str | os.PathLike[str]

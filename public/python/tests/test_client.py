@@ -107,6 +107,21 @@ class ClientTest(unittest.TestCase):
         with self.assertRaisesRegex(idem.ProcessError, "can't start"):
             idem.Client(command=self.folder / "nothing").runs()
 
+    def test_waits_share_one_process_and_an_interrupt_ends_only_its_own(self) -> None:
+        run = self.submit(endless=True)
+        with ThreadPoolExecutor(9) as threads:
+            self.addCleanup(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, signal.default_int_handler))
+            try:
+                waits = [threads.submit(run.wait, out=self.folder / f"out-{number}") for number in range(8)]
+                eventually(lambda: all((self.folder / f"out-{number}").exists() for number in range(8)))
+                threads.submit(eventually, (self.folder / "own").exists).add_done_callback(lambda _: os.kill(os.getpid(), signal.SIGUSR1))
+                with self.assertRaises(KeyboardInterrupt):
+                    run.wait(out=self.folder / "own")
+            finally:
+                run.cancel()
+        self.assertEqual([type(wait.exception()) for wait in waits], [idem.RunCancelledError] * 8)
+        self.assertEqual(len(started()), 1)
+
     def test_the_launchers_own_complaint_is_the_report(self) -> None:
         launcher = self.folder / "idem"
         launcher.write_text("#!/bin/sh\necho 'idem: no JDK 25 found' >&2\nexit 2\n")

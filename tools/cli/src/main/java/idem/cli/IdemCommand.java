@@ -131,6 +131,11 @@ public final class IdemCommand {
 
     /** Runs one command line, and returns its exit code. */
     public static int execute(PrintWriter out, PrintWriter err, String... arguments) {
+        return execute(out, err, () -> {}, arguments);
+    }
+
+    /** Does the same, and runs {@code onExhausted} if the JVM reaches one of its limits. */
+    static int execute(PrintWriter out, PrintWriter err, Runnable onExhausted, String... arguments) {
         CommandLine command = commandLineFor(arguments)
                 .setOut(out)
                 .setErr(err)
@@ -145,6 +150,7 @@ public final class IdemCommand {
             }
             return exitCode;
         } catch (VirtualMachineError e) {
+            onExhausted.run();
             return Errors.exhausted(e, command, List.of(arguments));
         } finally {
             out.flush();

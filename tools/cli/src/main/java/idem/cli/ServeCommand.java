@@ -1,7 +1,10 @@
 package idem.cli;
 
 import com.google.gson.Gson;
+import com.google.gson.JsonElement;
 import com.google.gson.JsonParseException;
+import com.google.gson.JsonParser;
+import com.google.gson.reflect.TypeToken;
 import idem.cli.command.Errors;
 import idem.cli.command.ExitCode;
 import idem.cli.command.FileTrouble;
@@ -13,25 +16,32 @@ import java.io.InputStreamReader;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
- * {@code idem serve}, the process behind the clients for Python and Java. It runs the same commands as a fresh process,
- * one at a time, and spares each the start of a JVM.
+ * {@code idem serve}, the process behind the clients for Python and Java. It runs the same commands as a fresh process, and
+ * spares each the start of a JVM. A command without an id has the process to itself. Those with ids run side by side.
  *
  * <pre>
  * output  {"protocol":1}
  * input   ["submit","hello","--detach","--json"]
  * output  {"err":"a line of standard error","warning":false}    any number of these two, as they are written
  *         {"out":"a line of standard output"}
- *         {"exit_code":0,"last":false}                          if it is the last, this process ends
+ *         {"exit_code":0,"last":false}                          if it is the last, this process takes no more
+ * input   {"id":7,"arguments":["wait","3","--json"]}            each line of its output has that id too
+ *         {"id":7,"interrupt":true}
  * </pre>
  */
 @Command(
@@ -44,9 +54,16 @@ final class ServeCommand extends Subcommand {
     private static final int PROTOCOL = 1;
     private static final int IDLE_S = 10;
 
+    /** These load no program, so nothing of one can outlast them or fill the heap. */
+    private static final List<String> SHARING =
+            List.of("wait", "runs", "status", "logs", "results", "cancel", "delete", "hold");
+
     /** The others start processes, or need a JVM with options of its own. */
     private static final List<String> COMMANDS =
-            List.of("check", "submit", "wait", "runs", "status", "logs", "results", "cancel", "delete", "hold");
+            Stream.concat(Stream.of("check", "submit"), SHARING.stream()).toList();
+
+    /** A line of input. One that makes no sense has no arguments. */
+    private record Request(@Nullable Long id, @Nullable List<String> arguments, boolean interrupt) {}
 
     @Option(
             names = "--commands",
@@ -54,16 +71,20 @@ final class ServeCommand extends Subcommand {
             description = "End after this many commands, so that nothing can pile up (default: ${DEFAULT-VALUE}).")
     private int mostCommands = 1000;
 
-    private final BlockingQueue<String> requests = new ArrayBlockingQueue<>(1);
+    private final BlockingQueue<Request> requests = new ArrayBlockingQueue<>(1);
+    private final Map<Long, Thread> sharing = new ConcurrentHashMap<>();
+    private final AtomicInteger served = new AtomicInteger();
+    private volatile boolean isExhausted;
 
     @Override
     public Integer call() throws InterruptedException {
         Thread.ofPlatform().name("requests").daemon().start(this::readUntilTheEnd);
         send(new Json().put("protocol", PROTOCOL));
-        for (int served = 1; ; served++) {
+        while (true) {
             int exitCode = serve(nextRequest());
             // A failure may leave a wiring that still runs, or a class that a full heap kept from being initialized.
-            boolean isLast = served >= mostCommands || (exitCode != ExitCode.DONE && exitCode != ExitCode.NOT_OVER);
+            boolean isLast = served.incrementAndGet() >= mostCommands
+                    || (exitCode != ExitCode.DONE && exitCode != ExitCode.NOT_OVER);
             send(new Json().put("exit_code", exitCode).put("last", isLast));
             if (isLast) {
                 return ExitCode.DONE;
@@ -76,8 +97,10 @@ final class ServeCommand extends Subcommand {
         int exitCode = ExitCode.RUN_FAILED;
         try (var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))) {
             for (String line = input.readLine(); line != null; line = input.readLine()) {
-                if (!requests.offer(line)) {
-                    Errors.say(stderr(), "a command came too early; send each after the last one's exit_code");
+                if (!take(parse(line))) {
+                    Errors.say(
+                            stderr(),
+                            "a command came too early; send each after the last one's exit_code, or give them different ids");
                     exitCode = ExitCode.BAD_USAGE_OR_INPUT;
                     return;
                 }
@@ -90,47 +113,99 @@ final class ServeCommand extends Subcommand {
         }
     }
 
-    private String nextRequest() throws InterruptedException {
-        String request = requests.poll(IDLE_S, TimeUnit.SECONDS);
-        if (request != null) {
-            return request;
+    private boolean take(Request request) {
+        Long id = request.id();
+        if (id == null) {
+            return sharing.isEmpty() && requests.offer(request);
         }
-        // An idle JVM would keep the heap that a large input took.
-        System.gc();
-        return requests.take();
+        if (request.interrupt()) {
+            Optional.ofNullable(sharing.get(id)).ifPresent(Thread::interrupt);
+            return true;
+        }
+        Thread thread = Thread.ofPlatform().name("command-" + id).daemon().unstarted(() -> serveBesideOthers(request));
+        if (sharing.putIfAbsent(id, thread) != null) {
+            return false;
+        }
+        sendLooseOutputTo(errorsOf(null));
+        thread.start();
+        return true;
     }
 
-    private int serve(String request) {
+    /** While others are under way, a count is no reason to have the client start a second process. */
+    private void serveBesideOthers(Request request) {
+        int exitCode = ExitCode.RUN_FAILED;
+        try {
+            exitCode = serve(request);
+        } finally {
+            sharing.remove(request.id());
+            boolean isLast = (served.incrementAndGet() >= mostCommands && sharing.isEmpty()) || isExhausted;
+            send(about(request.id()).put("exit_code", exitCode).put("last", isLast));
+        }
+    }
+
+    private Request nextRequest() throws InterruptedException {
+        int servedThen = served.get();
+        int servedWhenCollected = -1;
+        while (true) {
+            Request request = requests.poll(IDLE_S, TimeUnit.SECONDS);
+            if (request != null) {
+                return request;
+            }
+            if (served.get() == servedThen && servedThen != servedWhenCollected) {
+                // An idle JVM would keep the heap that a large input took.
+                System.gc();
+                servedWhenCollected = servedThen;
+            }
+            servedThen = served.get();
+        }
+    }
+
+    private int serve(Request request) {
+        Long id = request.id();
         try (var out = new PrintWriter(
-                        new LineStream(line -> send(new Json().put("out", line))), true, StandardCharsets.UTF_8);
-                var errors = new PrintStream(new LineStream(this::sendError), true, StandardCharsets.UTF_8);
+                        new LineStream(line -> send(about(id).put("out", line))), true, StandardCharsets.UTF_8);
+                var errors = errorsOf(id);
                 var err = new PrintWriter(errors, true, StandardCharsets.UTF_8)) {
-            // The wiring's output and the libraries' warnings go to these.
-            System.setOut(errors);
-            System.setErr(errors);
-            List<String> arguments = parse(request);
-            if (arguments.isEmpty() || !COMMANDS.contains(arguments.getFirst())) {
-                Errors.say(err, "serve takes a JSON array of strings, which begins with one of " + COMMANDS);
+            if (id == null) {
+                sendLooseOutputTo(errors);
+            }
+            List<String> arguments = Objects.requireNonNullElse(request.arguments(), List.of());
+            List<String> allowed = id == null ? COMMANDS : SHARING;
+            if (arguments.isEmpty()
+                    || arguments.stream().anyMatch(Objects::isNull)
+                    || !allowed.contains(arguments.getFirst())) {
+                Errors.say(err, "serve takes a JSON array of strings, which begins with one of " + allowed);
                 return ExitCode.BAD_USAGE_OR_INPUT;
             }
-            return IdemCommand.execute(out, err, arguments.toArray(String[]::new));
+            return IdemCommand.execute(out, err, () -> isExhausted = true, arguments.toArray(String[]::new));
         }
     }
 
-    /** Returns no arguments for anything but an array of them. */
-    private static List<String> parse(String request) {
+    /** That is the wiring's output and the libraries' warnings. They belong to no command with an id. */
+    private static void sendLooseOutputTo(PrintStream errors) {
+        System.setOut(errors);
+        System.setErr(errors);
+    }
+
+    private PrintStream errorsOf(@Nullable Long id) {
+        var lines = new LineStream(
+                line -> send(about(id).put("err", line).put("warning", line.matches("(?s)(idem: )?warning: .*"))));
+        return new PrintStream(lines, true, StandardCharsets.UTF_8);
+    }
+
+    private static Request parse(String line) {
         try {
-            String[] arguments = new Gson().fromJson(request, String[].class);
-            return arguments == null || Arrays.stream(arguments).anyMatch(Objects::isNull)
-                    ? List.of()
-                    : List.of(arguments);
+            JsonElement json = JsonParser.parseString(line);
+            return json.isJsonObject()
+                    ? new Gson().fromJson(json, Request.class)
+                    : new Request(null, new Gson().fromJson(json, new TypeToken<List<String>>() {}), false);
         } catch (JsonParseException _) {
-            return List.of();
+            return new Request(null, null, false);
         }
     }
 
-    private void sendError(String line) {
-        send(new Json().put("err", line).put("warning", line.matches("(?s)(idem: )?warning: .*")));
+    private static Json about(@Nullable Long id) {
+        return id == null ? new Json() : new Json().put("id", id);
     }
 
     /** The JVM writes its own warnings to the same stream, and may be in the middle of a line. */

@@ -239,6 +239,25 @@ class JavaClientTest {
         assertThat(((IdemException) cancelled.get()).kind()).isEqualTo(Kind.RUN_CANCELLED);
     }
 
+    @Test
+    void waitsShareOneProcessAndAnInterruptEndsOnlyItsOwn() throws Exception {
+        Run run = idem.submit(pricing.set("endless", "true"));
+        List<CompletableFuture<Throwable>> endings =
+                Stream.generate(CompletableFuture<Throwable>::new).limit(8).toList();
+        for (int wait = 1; wait < endings.size(); wait++) {
+            beginWaiting(run, "out-" + wait, endings.get(wait));
+        }
+
+        beginWaiting(run, "out-0", endings.getFirst()).interrupt();
+
+        assertThat(endings.getFirst().get()).isInstanceOf(InterruptedException.class);
+        run.cancel();
+        for (CompletableFuture<Throwable> ending : endings.subList(1, endings.size())) {
+            assertThat(((IdemException) ending.get()).kind()).isEqualTo(Kind.RUN_CANCELLED);
+        }
+        assertThat(Files.readAllLines(fixture.pids())).hasSize(1);
+    }
+
     /** Returns once the wait has made its folder. */
     private Thread beginWaiting(Run run, String out, CompletableFuture<Throwable> ending) throws InterruptedException {
         Thread waiter = Thread.ofPlatform()

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -55,11 +56,20 @@ public final class DraftFile implements AutoCloseable {
     public static DraftFile resumable(Path folder, String key) throws IOException {
         Path path = folder.resolve(PREFIX + key + SUFFIX);
         FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE, NOFOLLOW_LINKS);
-        if (channel.tryLock() == null) {
+        if (!tryLock(channel)) {
             channel.close();
             throw new FileSystemException(path.toString(), null, "another process is fetching it");
         }
         return new DraftFile(path, channel, true);
+    }
+
+    /** The holder may be another command in this process. */
+    private static boolean tryLock(FileChannel channel) throws IOException {
+        try {
+            return channel.tryLock() != null;
+        } catch (OverlappingFileLockException _) {
+            return false;
+        }
     }
 
     /** Gives a file new content, whole or not at all. */

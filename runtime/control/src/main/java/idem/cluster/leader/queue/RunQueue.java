@@ -11,6 +11,7 @@ import idem.cluster.ledger.QueueTicket.Terms;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.ledger.Twins;
 import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Load;
 import idem.cluster.protocol.QueueReason;
 import idem.cluster.protocol.RunShare;
 import idem.cluster.protocol.Scheduling;
@@ -295,12 +296,16 @@ public final class RunQueue {
 
     private void learn(long nowMs) {
         Set<Long> tags = new HashSet<>();
+        Load load = survey.load();
         for (WatchedRun seen : byRun.values()) {
             RunRecord run = seen.run();
             RunUsage usage = run.isAdmitted() ? usageByTag.get(run.tag()) : null;
             if (usage != null) {
                 tags.add(run.tag());
                 turns.charge(run.origin().submitter(), seen.see(usage));
+            }
+            if (load != null) {
+                seen.see(load);
             }
             if (seen.hasShownNeed(nowMs)) {
                 history.record(run.id(), seen.likeness, seen.measured(live.size(), false));

@@ -54,8 +54,13 @@ final class Shares {
         Map<Long, Integer> weights = Weights.of(running);
         Map<Integer, Integer> disksByNode = live.stream().collect(Collectors.toMap(NodeRecord::node, NodeRecord::disk));
         Set<String> builds = live.stream().map(node -> node.who().build()).collect(Collectors.toSet());
+        // A run whose state would not fit its part of the heaps keeps them all.
+        long inTurn = running.stream()
+                .filter(claim -> claim.isOn(QueueTicket.Terms.REGULAR))
+                .count();
         List<Claim> confinable = running.stream()
                 .filter(claim -> mayBeConfined(watched.apply(claim.id()).run(), builds))
+                .filter(claim -> claim.heapPercent() * inTurn <= Scheduler.ROOMY_HEAP_PERCENT)
                 .toList();
         List<Claim> regular = confinable.stream()
                 .filter(claim ->

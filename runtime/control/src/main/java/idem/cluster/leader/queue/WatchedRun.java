@@ -7,9 +7,11 @@ import idem.cluster.ledger.Need;
 import idem.cluster.ledger.QueueTicket;
 import idem.cluster.ledger.QueueTicket.Terms;
 import idem.cluster.ledger.RunRecord;
+import idem.cluster.protocol.Load;
 import idem.engine.run.ExecutionState;
 import idem.engine.run.RunUsage;
 import java.util.EnumSet;
+import java.util.OptionalInt;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,10 @@ final class WatchedRun {
     private RunUsage usage = RunUsage.NONE;
     private @Nullable Forecast forecast;
     private double peakCores;
+
+    /** The most that the nodes have said since it first had state. A checkpoint's size is a generous guess, which counts a shared value in every shard. */
+    private OptionalInt fullestHeapPercent = OptionalInt.empty();
+
     private boolean wasStarving;
 
     /** Why a node stopped this attempt, or empty. */
@@ -100,6 +106,12 @@ final class WatchedRun {
         usage = latest;
         peakCores = Math.max(peakCores, latest.cores());
         return workMs;
+    }
+
+    void see(Load load) {
+        if (usage.heaps() > 0) {
+            fullestHeapPercent = OptionalInt.of(Math.max(fullestHeapPercent.orElse(0), load.heapPercent()));
+        }
     }
 
     /** The history forgets, so a forecast gives way only to one from a run that is as near. */
@@ -202,7 +214,7 @@ final class WatchedRun {
     }
 
     private int heapPercent(int nodes) {
-        return (int) Math.min(100, 100 * usage.heaps() / Math.max(1, nodes));
+        return (int) Math.min(fullestHeapPercent.orElse(100), 100 * usage.heaps() / Math.max(1, nodes));
     }
 
     private boolean isRecovering() {

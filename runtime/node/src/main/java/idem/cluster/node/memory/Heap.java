@@ -28,6 +28,11 @@ public final class Heap {
 
     private static final double OLD_NEARLY_FULL = 0.9;
 
+    /** Shards of absent nodes may fill it this far. The rest is for their checkpoints, and keeps the node's replica from thrashing. */
+    private static final double SHELTER_FULL = 0.62;
+
+    private static final double OLD_SHELTER_FULL = 0.6;
+
     /** A node's judges wait over twice as long as this in any case. */
     private static final long NOTEWORTHY_PAUSE_MS = 400;
     /** The time that it takes to tell them of a longer one. */
@@ -184,6 +189,15 @@ public final class Heap {
     /** Young garbage can fill the heap of a healthy run between two collections, but not its old generation. */
     boolean seemsFull() {
         return usedBytes() > NEARLY_FULL * maxBytes && oldExceeds(OLD_NEARLY_FULL);
+    }
+
+    /** Says whether it is worth collecting, to see if it {@link #isFullForShelter}. */
+    boolean seemsFullForShelter() {
+        return isFullForShelter(usedBytes()) && oldExceeds(OLD_SHELTER_FULL);
+    }
+
+    boolean isFullForShelter(long liveBytes) {
+        return liveBytes > SHELTER_FULL * maxBytes;
     }
 
     public static boolean isFull(long liveBytes) {

@@ -96,7 +96,7 @@ public final class MemoryGuard implements AutoCloseable {
             @Override
             public boolean isFull() {
                 Heap heap = watched;
-                return heap != null && heap.seemsFull() && Heap.isFull(lastingBytes(heap));
+                return heap != null && heap.seemsFullForShelter() && heap.isFullForShelter(lastingBytes(heap));
             }
 
             @Override
