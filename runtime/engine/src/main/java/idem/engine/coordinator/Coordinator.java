@@ -18,7 +18,7 @@ import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.RunUsage;
 import idem.engine.run.ShardRecord;
-import idem.engine.wire.RecordCodec;
+import idem.engine.run.Skipping;
 import idem.verifier.outcome.Outcome;
 import java.lang.System.Logger.Level;
 import java.util.Collection;
@@ -71,6 +71,7 @@ public final class Coordinator {
     private @Nullable ExecutionState latestExecution;
 
     private TerminationDetector termination = TerminationDetector.UNKNOWN;
+    private volatile Skipping skipping = Skipping.NONE;
     private boolean checkpointWanted;
     private boolean mayFinish = true;
     private boolean isCommitAwaited;
@@ -94,7 +95,8 @@ public final class Coordinator {
         this.blobs = blobs;
         this.nanoClock = nanoClock;
         long nowNs = nanoClock.getAsLong();
-        proposer = new Proposer(this, propose);
+        proposer = new Proposer(
+                this, command -> propose.apply(skipping.isSmaller() ? Ending.forSmallerPlan(command) : command));
         pool = new NodePool(nanoClock);
         broadcaster = new ViewBroadcaster(network, pool, effort, nanoClock);
         trace = new TraceKeeper(proposer, nanoClock);
@@ -193,6 +195,7 @@ public final class Coordinator {
         see(members, absent);
         ExecutionState execution = state.execution();
         latestExecution = execution;
+        skipping = state.skipping();
         if (known == null || execution.epoch() > known.epoch().number()) {
             // A new leader guesses that the hosts are up to date, since the whole view is large.
             int previous = known == null
@@ -244,7 +247,10 @@ public final class Coordinator {
         switch (heard) {
             case Report.Status status -> hear(known, node, status);
             case Report.ChunksStored stored -> results.hear(node, stored);
-            case Report.Published published -> results.hear(node, published, known.execution());
+            case Report.Published published -> {
+                published.traces().forEach(known.rebalancer()::hear);
+                results.hear(node, published, known.execution());
+            }
             case Report.Standbys report -> mover.hear(known, node, report);
             case Report.Prefetched prefetched -> mover.hear(node, prefetched);
             case Report.WorkersHeld held -> mover.hear(known, node, held);
@@ -375,12 +381,7 @@ public final class Coordinator {
         if (outcomes.parts() < execution.shards().size()) {
             outcomes.ask(execution.shards(), network, nanoClock.getAsLong());
         } else if (mayFinish) {
-            Outcome outcome = outcomes.outcome();
-            proposer.attempt(() -> blobs.putDurable(
-                            RecordCodec.of(Outcome.class).encode(outcome))
-                    .handle((blob, failure) -> blob != null
-                            ? RunCommand.finish(outcome, blob)
-                            : new RunCommand.Fail("the outcome could not be stored: " + failure.getMessage()))
+            proposer.attempt(() -> Ending.of(outcomes, skipping, blobs)
                     .thenCompose(command -> proposer.propose(command))
                     .whenComplete((_, failure) -> blobs.doubtHoldersOf(TooFewCopiesException.blobsOf(failure))));
         }
