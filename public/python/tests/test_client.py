@@ -119,7 +119,8 @@ class ClientTest(unittest.TestCase):
                     run.wait(out=self.folder / "own")
             finally:
                 run.cancel()
-        self.assertEqual([type(wait.exception()) for wait in waits], [idem.RunCancelledError] * 8)
+        for wait in waits:
+            self.assertRaises(idem.RunCancelledError, wait.result)
         self.assertEqual(len(started()), 1)
 
     def test_the_launchers_own_complaint_is_the_report(self) -> None:

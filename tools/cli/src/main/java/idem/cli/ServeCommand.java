@@ -78,10 +78,13 @@ final class ServeCommand extends Subcommand {
 
     @Override
     public Integer call() throws InterruptedException {
+        PrintStream loose = errorsOf(null);
+        sendLooseOutputTo(loose);
         Thread.ofPlatform().name("requests").daemon().start(this::readUntilTheEnd);
         send(new Json().put("protocol", PROTOCOL));
         while (true) {
             int exitCode = serve(nextRequest());
+            sendLooseOutputTo(loose);
             // A failure may leave a wiring that still runs, or a class that a full heap kept from being initialized.
             boolean isLast = served.incrementAndGet() >= mostCommands
                     || (exitCode != ExitCode.DONE && exitCode != ExitCode.NOT_OVER);
@@ -126,7 +129,6 @@ final class ServeCommand extends Subcommand {
         if (sharing.putIfAbsent(id, thread) != null) {
             return false;
         }
-        sendLooseOutputTo(errorsOf(null));
         thread.start();
         return true;
     }
@@ -181,7 +183,7 @@ final class ServeCommand extends Subcommand {
         }
     }
 
-    /** That is the wiring's output and the libraries' warnings. They belong to no command with an id. */
+    /** That is the wiring's output and the libraries' warnings. Never change it while a command starts, or picocli gives that the former stream. */
     private static void sendLooseOutputTo(PrintStream errors) {
         System.setOut(errors);
         System.setErr(errors);

@@ -52,6 +52,9 @@ final class RunWatcher {
         ResultStream follower = new ResultStream(identity, onResult);
         int known = 0;
         while (true) {
+            if (Thread.currentThread().isInterrupted()) {
+                throw new ClusterException("interrupted while waiting for run " + run);
+            }
             Reply.Watched news = page(run, known, WATCH_WAIT);
             if (news.status().phase() != Phase.RUNNING || news.status().results() < known) {
                 // A count is a place in one history. One that was restored from a backup saves in another order.

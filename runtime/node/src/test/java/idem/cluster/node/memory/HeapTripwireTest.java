@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 
 /** Each case has a JVM of its own, in which the guard gets no further, and the collector runs without a break. */
 class HeapTripwireTest {
-    private static final int PIECE_BYTES = 1 << 10;
     private static final int GUARDS_ROUNDS = 2;
 
     @Test
@@ -35,23 +34,8 @@ class HeapTripwireTest {
     }
 
     private static String outcome(int livePercent, int garbagePercent, Duration patience) throws Exception {
-        Process child = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xmx256m",
-                        "-Xmn16m",
-                        "-XX:+UseSerialGC",
-                        "-Xlog:disable",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        HeapTripwireTest.class.getName(),
-                        Integer.toString(livePercent),
-                        Integer.toString(garbagePercent),
-                        patience.toString())
-                .redirectError(ProcessBuilder.Redirect.INHERIT)
-                .start();
-        try (var output = child.inputReader()) {
-            return output.readAllAsString();
-        }
+        return SmallHeap.outputOf(
+                HeapTripwireTest.class, Integer.toString(livePercent), Integer.toString(garbagePercent), patience.toString());
     }
 
     public static void main(String[] arguments) throws InterruptedException {
@@ -65,8 +49,8 @@ class HeapTripwireTest {
         watchUntilStuck(guard, run);
 
         Runnable thrash = () -> {
-            byte[][] hoard = fill(livePercent);
-            Reference.reachabilityFence(fill(garbagePercent));
+            byte[][] hoard = SmallHeap.fill(livePercent);
+            Reference.reachabilityFence(SmallHeap.fill(garbagePercent));
             long deadlineNs = System.nanoTime() + patience.toNanos();
             while (!isHopeless.get() && System.nanoTime() - deadlineNs < 0) {
                 System.gc();
@@ -76,10 +60,6 @@ class HeapTripwireTest {
         CompletableFuture.runAsync(thrash, run).join();
         System.out.print(run.areStarved() ? "stopped" : "left alone");
         System.out.print(isHopeless.get() ? ", and then restarted" : "");
-    }
-
-    private static byte[][] fill(int heapPercent) {
-        return new byte[(int) (Runtime.getRuntime().maxMemory() / 100 * heapPercent / PIECE_BYTES)][PIECE_BYTES];
     }
 
     private static void watchUntilStuck(MemoryGuard guard, RunWorkers run) throws InterruptedException {
