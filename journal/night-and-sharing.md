@@ -9,7 +9,7 @@ All of that is decided by placement and the leader, so it needs one design. Five
 | [what-the-leader-does](what-the-leader-does.md) | Coordinators stay on the leader. Routine reports share writes and go last. | the leader's CPU, measured in the simulator |
 | [handing-over-a-shard](handing-over-a-shard.md) | A planned move seals the shard, and replays nothing. | reasoning |
 | [a-local-gate](a-local-gate.md) | One round of prompt answers, and later only from witnesses. | timed in the simulator; its safety is reasoning |
-| [one-scheduler](one-scheduler.md) | A scheduler gives each run nodes and a weight. Programs get a process apart from the voter. | reasoning |
+| [one-scheduler](one-scheduler.md) | A scheduler gives each run nodes and a weight. Programs get a process apart from the voter. | built, but for the second process |
 
 They fit together by one rule: **each question has one owner, and everything but the ledger is a hint.** The rating says which nodes are fit, the scheduler which of those a run has, the run's placer which shard goes where, and the gate when a result may be saved.
 Only the handover and the gate can affect an answer. A wrong rating, allotment or placement costs time.
@@ -34,9 +34,9 @@ Every step can land alone, and none leaves a message that nothing sends.
 | H2 | `Owner.since`, `Cause.HANDOVER`, sealing and handing back. Logs are still sent again. **P F** | `Owner`, `NewOwners`, `ExecutionState`, `PreCopier`, `Checkpointer`, `ShardRunner`, `ShardStarter`, `Prefetches`, `ReplayCheck`, `Handovers`; L's `ShardMover` | the six plants are caught, and a run without losses never closes its gate |
 | L2 | The simulator charges for the leader's work. | `time/Loop`, the simulator's `Core`, `Coordinator` | it gives the measured table within a factor of two |
 | L3 | Reports that linger, are smaller, and go last. Views along the grid. **P** | `Reporter`, `Views`, `ViewBroadcaster`, `OpenEpoch`; S's `RunNetwork`, and a new class for the queues that `Coordinators` calls | the leader's CPU on 1,000 nodes is at most 1.5 times that on 125 |
-| S1 | Disjoint first placements: each run's deal starts at another node. | `Coordinators`; one parameter of L's `Rebalancer.start` | four simulated runs take under twice one's time |
+| S1 | Disjoint first placements: each run's deal starts at another node. | `Coordinators`; one parameter of L's `Rebalancer.start` | built |
 | S2 | The server and the worker as two processes. **P** | `NodeRunner`, `Node`, `NodeSettings`, `NodeIdentity`, `local`, the chart | a full heap causes no election |
-| S3 | Needs in the ledger, sizes in commits, weights and reasons in views and statuses, and `FairPool` by weight. **P F** | `RunRecord`, `QueueTicket`, `View`, `RunStatus`, `FairPool`; L's `OpenEpoch` | a higher priority takes the cores, and `status` says why a run waits |
+| S3 | Needs in the ledger, sizes in commits, weights and reasons in views and statuses, and `FairPool` by weight. **P F** | `RunRecord`, `QueueTicket`, `View`, `RunStatus`, `FairPool`; L's `OpenEpoch` | built |
 
 ### Second stage
 | step | what | files | done when |
@@ -45,8 +45,8 @@ Every step can land alone, and none leaves a message that nothing sends.
 | H4 | A fetch asks a live holder first, by a live corner, and is hedged within 0.25 s. Find the cause first. | `StateFetcher`, `store/Get`, `overlay` | a cut of a tenth costs 1,000 nodes at most 1.5 times what it costs 125 |
 | L4 | Checkpoints before moves, moves that repay, and a hub that always has a successor. After H2. | `Coordinator`, `ShardMover`, `Standbys`, `Rebalancer`, `Assignment` | no replay of the group takes over 2 s, and `million-short` is no slower than without moves |
 | L5 | Slow voters and leaders are replaced. Repair and replacement wait 15 s for a silent node. Fewer accusations. | `VoterReconfigurer`, `Repairer`, `LayerRepairer`, `FailureDetector` | a voter with a tenth of a core is replaced, and a cut of 5 s copies nothing |
-| S4 | `Scheduler` in place of `AdmissionPolicy`: order, admission, trials, suspension. | `leader/queue`, `Ledger.layers` | twenty runs take as long as in turn, and a short one waits under 2 s |
-| S5 | Allotments, and hosts only on them. Shrinking one needs H2. | `Coordinators`, `Hosts`, `ForeignRuns`; L's `NodePool` and `Views` | four of `night` are faster than in turn |
+| S4 | `Scheduler` in place of `AdmissionPolicy`: order, admission, trials, suspension. | `leader/queue`, `Ledger.layers` | built |
+| S5 | Allotments, and hosts only on them. Shrinking one needs H2. | `Coordinators`, `Hosts`, `ForeignRuns`; L's `NodePool` and `Views` | built, without H2; four of `night` should be faster than in turn |
 
 ### Third stage
 | step | what | files | done when |

@@ -1,6 +1,6 @@
 # One scheduler, and a heap that programs can't reach
 
-The scheduler is built, and [the manual](../docs/runs.md#the-queue) has its rules. [Memory](#memory) and [small runs](#small-runs) are still designs, by reasoning.
+The scheduler is built, and [the manual](../docs/runs.md#the-queue) has its rules. [The second process](#still-to-build-two-processes) and the speed of [small runs](#small-runs) are still designs.
 
 **Problem.** Each run was placed as if it were alone, on all the nodes. Four of `night` had the same shards on the same machines, and took about seven times as long as in turn. [The queue](run-queue.md) guessed from the nodes' load, with waits that doubled, and a priority stopped nothing that had started.
 A run that fills a heap takes the voter in that process with it.
@@ -50,26 +50,46 @@ On one real node of four cores and 640 MiB, behind a sweep of twenty, `hello` at
 Now that a suspension loses no work, that trial is the one rule. Its price is that a faulty run holds up its equals and all trials for as long as it takes to fill a heap, and a sound one that only could not share does so once, for 20 s.
 
 **Found by tests.** Trials at first started while a run was recovering, on heaps that only seemed empty.
+On 16 real nodes, runs that came seconds apart were each given a trial on all nodes, and the first two were placed again twice. Runs now overlap until none has come or gone for 3 s, and one that is probably long gets no trial if it need not wait.
+That also removed a special case, in which a young run was started again without a checkpoint.
 
 **Not built.** Bystanders are still sent each run's views, of which they use only the layers to keep. `MemoryGuard` has runs take equal turns on a tight heap, whatever their weights.
 
 ## Memory
-**A node that both votes and computes becomes two processes.** `idem node` runs the server, with the voter, the leader's work and the durable store, in a small heap of its own. It starts a child with `--role worker` and the rest of the memory, and starts it again when it exits.
-Both roles exist, and both name the same machine, so copies are still counted by machines. The new parts are the supervision, a flag that the server has no cores, and a second port, which users must open. `status` shows the pair as one node. A heap of under 512 MiB stays one process.
-The server must take its speed from its worker's test, since the worker's threads would otherwise count against it.
+### One death no longer fills the survivors
+Three nodes of 456 MiB held 660 MiB of state, and one was killed. The two others took its shards until three quarters of each heap was live. That is the whole old generation, so they thrashed before the limit stopped them.
 
-**A shard that is known not to fit is not placed.** A commit records each shard's size, and `Placer.house` returns no node where today it counts `NO_ROOM` as a flaw. The run then waits, and says for how many bytes. If the shards would not fit with the absent nodes either, it fails at once.
+| a node stops taking absent nodes' shards at | restarts | elections | slowest fetch of another run | the run |
+| --- | --- | --- | --- | --- |
+| 75% of its heap, one trial | 2 | 2 | 13 s | failed |
+| 62%, two trials | 0 | 0 | 4 s | waited; where the node was started again, it went on 35 s later |
 
-**A worker whose heap is full exits,** and leaves a note of what each of its runs held at its last checkpoint, and has allocated since. Its shards are recovered like any. If it had one run, that is to blame. Otherwise the one that is furthest over its allotted heap is, and if none is, the latest to start.
-The scheduler then treats that run as any that was stopped.
+With 560 MiB there were no restarts either, and the run waited too. The machine's load was over 100. The price is that a run waits which would have limped on between the two limits.
 
-That should delete `CrashLoopGuard`, `MemoryHistory`'s tenants, `HeapOverflows`, `FailoverAdmission` and most of `MemoryGuard`. `ThrashingDetector` stays, to make the worker exit, and so does `UncommittedBytes`, which prevents a full heap and does not explain one.
+**The design was not to place a shard whose known size does not fit. That is not built, since no size is known.** A checkpoint's figure is a generous guess: it multiplies a stream's bytes by a constant, and counts a shared value in every shard that holds it.
+A run with a large broadcast table would have waited for a dead node though it fitted. Only the heap can say, so `FailoverAdmission` stays. For the same reason the scheduler caps a run's state at what the nodes' heaps have shown.
+
+### Still to build: two processes
+This is reasoning. **A node that both votes and computes becomes two processes.** `idem node` runs the server, with the voter, the leader's work and the durable store, in a small heap of its own. It starts a child with `--role worker` and the rest of the memory, and starts it again when it exits.
+Each step can land alone, in this order:
+
+1. **A server without cores.** `NodeSettings` refuses `cores < 1`. Allow 0 for a server. `Coordinators.poolOf` makes such a node a bystander, `Hosts` treats every run as foreign, and `RunQueue.live`, `LoadSurvey` and `Submitter.coresByNode` leave it out. No message changes its shape. This alone lets an operator keep programs off the voters.
+2. **The child.** `NodeCommand` starts it with the same `--machine` and `--zone`, a port of its own, and `worker/` under the data folder. It ends with its standard input, as `idem serve` does. SIGTERM drains the child first. The launcher must know the split before the JVM starts, since it sets the heap. A heap of under 512 MiB stays one process.
+3. **What assumes one process to a machine.** A checkpoint's three copies must go to three machines, and not to a server and its own worker. The server must take its speed from its worker's test. The grid should not give the pair two places. `status` shows one line. `LocalCluster`, `testing/promises` and the chart kill, pause and probe one process and one port.
+4. **A worker whose heap is full exits,** and leaves a note of what each of its runs had allocated. If it had one run, that is to blame, and otherwise the scheduler's trial alone decides, as now. That should delete `CrashLoopGuard`'s counts, `HeapOverflows`' restarts, and `MemoryGuard`'s turns.
+   To fix [the object that takes node after node](bugs/one-large-object-takes-node-after-node.md), the server tells the leader at once that its worker is thrashing, and the coordinator holds that worker's shards until the note has come. Only a second process can tell a full node from a silent one.
+
 The leader still gathers a run's outcome in its own heap, so that needs a bound in bytes.
 
 ## Small runs
-`hello` takes 340 ms, and at least seven entries in the log, one after another: its submission, its placement, its result, three commits and its end. Profile it before changing anything. By reading, the steps are:
-place it in the entry that admits it; end it by one epoch, as `TerminationDetector.showsEndAlone` already does after a loss; remember the leader's check by the code's hash; and start hosts only on its allotment.
-The clients' one process for many calls is independent of all this.
+**A client's calls share one process.** A submission still has one to itself, since a wiring may fill the heap or never end, and four run at a time. Every other command gets an id and a thread.
+One process for all was rejected for that reason, and polling for the waits because it would not fetch results as they are saved.
+The first version pointed `System.out` at a new stream for each command. Picocli compares that with the one it saw a moment before, and if they differ replaces the command's own writer, so answers went astray when eight commands began together.
+
+**`hello` is no faster yet.** By reading, these are the steps, and each should be profiled first:
+- Every command asks for the cluster's status several times, and that lists every run that the ledger has. So a small run costs more with each earlier one. Commands should ask for the one run, key or stamp that they need.
+- Every command connects and shakes hands anew, even in a process that stays.
+- A run takes at least seven entries in the log, one after another: its submission, its placement, its result, three commits and its end. Place it in the entry that admits it, and end it by one epoch, as `TerminationDetector.showsEndAlone` does after a loss.
 
 ## Rejected
 - **One placer for all runs' shards.** Its search would grow with the sum of all runs, on the leader, and each run's moves would disturb the others.

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class OwnMachinesTest {
     private static final int NODES = 10;
 
-    private final Scene scene = new Scene(Periods.on(NODES, 300), NODES, 1);
+    private final Scene scene = new Scene(Periods.on(NODES, 400), NODES, 1);
     private final World world = scene.world;
 
     @Test

@@ -43,6 +43,11 @@ final class Allotments {
         return Set.copyOf(byRun.getOrDefault(run, Set.of()));
     }
 
+    /** Says whether no run has come or gone for a while. */
+    boolean isSteady(long nowMs) {
+        return nowMs - steadySinceMs >= STEADY_MS;
+    }
+
     /**
      * Takes the tenants, the earliest first, and the nodes that may be allotted, in the grid's order. A node that is not among
      * those stays with its run, and does not count.
@@ -54,7 +59,7 @@ final class Allotments {
             steadySinceMs = nowMs;
         }
         byRun.keySet().retainAll(runs);
-        boolean isSteady = nowMs - steadySinceMs >= STEADY_MS;
+        boolean isSteady = isSteady(nowMs);
         boolean isAlone = tenants.size() < 2;
         if (nodes.size() < LEAST_NODES_PER_RUN * Math.max(2, tenants.size()) || (isAlone && isSteady)) {
             byRun.clear();

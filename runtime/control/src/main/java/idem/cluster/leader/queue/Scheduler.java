@@ -1,6 +1,7 @@
 package idem.cluster.leader.queue;
 
 import idem.cluster.leader.queue.Claim.Sign;
+import idem.cluster.ledger.Need;
 import idem.cluster.ledger.QueueTicket;
 import idem.cluster.ledger.QueueTicket.Terms;
 import idem.cluster.protocol.Load;
@@ -160,6 +161,9 @@ final class Scheduler {
         if (!run.isQueued() || run.trials() == 0 || run.ticket().isHungry() || running.size() >= MOST_RUNNING) {
             return;
         }
+        if (startsApartSoon(run)) {
+            return;
+        }
         List<Claim> trials = running.stream()
                 .filter(other -> other.isOn(Terms.TRIAL) && !other.is(Sign.OVERDUE))
                 .toList();
@@ -176,6 +180,18 @@ final class Scheduler {
         if (hasHeap && ofProgram < run.trials() && (trials.isEmpty() || cores <= TRIAL_LOAD * room.cores())) {
             start(run, Terms.TRIAL);
         }
+    }
+
+    /** A run that is probably long, and need not wait, would only be placed twice for a trial. */
+    private boolean startsApartSoon(Claim run) {
+        boolean seemsLong = !run.need().isShort()
+                && (!run.need().equals(Need.UNKNOWN)
+                        || regular().anyMatch(other -> other.program().equals(run.program())));
+        if (!seemsLong || !runApart()) {
+            return false;
+        }
+        QueueReason obstacle = obstacleTo(run);
+        return obstacle == null || obstacle.kind() == Kind.MEASURING;
     }
 
     private double coresOnTrial(Claim run) {

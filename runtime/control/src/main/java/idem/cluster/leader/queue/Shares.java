@@ -89,7 +89,13 @@ final class Shares {
         weights.forEach((run, weight) ->
                 shares.put(run, new RunShare(weight, nodesOfTrials.getOrDefault(run, allotments.of(run)))));
         Set<Integer> allottable = Set.copyOf(nodes);
+        // While more runs may be about to join, they share nodes, so that each is placed again only once.
+        boolean isFinal = allotments.isSteady(nowMs)
+                && confinable.stream()
+                        .noneMatch(claim -> claim.isOn(QueueTicket.Terms.TRIAL)
+                                && !claim.need().isShort());
         misplaced = tenants.stream()
+                .filter(_ -> isFinal)
                 .filter(run -> run.owners().stream()
                         .anyMatch(disk -> allottable.contains(disk)
                                 && !Objects.requireNonNull(shares.get(run.run()))

@@ -16,9 +16,6 @@ final class Suspensions {
     /** A run whose memory is wanted goes back to its last commit, if it can't make another in this time. */
     static final long MOST_WAIT_MS = 5000;
 
-    /** A run that has saved and committed nothing in so short a time is simply started again. */
-    private static final long LITTLE_TO_LOSE_MS = 5000;
-
     private record Notice(int attempt, int committed, long sinceMs) {}
 
     private final Map<Long, Notice> notices = new HashMap<>();
@@ -54,8 +51,7 @@ final class Suspensions {
                     new Notice(attempt, execution.committed(), nowMs),
                     (given, fresh) -> given.attempt() == attempt ? given : fresh);
             boolean isReady = execution.committed() > notice.committed()
-                    || (leave == Leave.AT_ONCE && nowMs - notice.sinceMs() >= MOST_WAIT_MS)
-                    || (leave == null && execution.committed() == 0 && run.sinceMs() < LITTLE_TO_LOSE_MS);
+                    || (leave == Leave.AT_ONCE && nowMs - notice.sinceMs() >= MOST_WAIT_MS);
             if (isReady) {
                 QueueTicket next = run.ticket().with(run.need()).suspended();
                 changes.add(run.getting(leave == null ? next.admitted(true) : next));

@@ -107,10 +107,11 @@ class SchedulerTest {
         var busy = new Load(1, 100);
         var need = new Need(3200, 1, 60_000, true);
         Claims[] runs = LongStream.rangeClosed(1, 6)
-                .mapToObj(id -> (id == 1 ? running(id) : queued(id)).needing(need))
+                .mapToObj(id -> (id == 1 ? running(id) : queued(id).trials(id < 5 ? 1 : 0)).needing(need))
                 .toArray(Claims[]::new);
 
-        assertThat(started(new Room(32, 32, busy, busy, false), runs)).containsOnlyKeys(2L, 3L, 4L);
+        assertThat(started(new Room(32, 32, busy, busy, false), runs))
+                .isEqualTo(Map.of(2L, Terms.REGULAR, 3L, Terms.REGULAR, 4L, Terms.REGULAR));
     }
 
     @Test

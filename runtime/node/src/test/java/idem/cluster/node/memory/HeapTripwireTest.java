@@ -6,7 +6,6 @@ import idem.cluster.node.threads.FairPool;
 import idem.cluster.node.threads.RunWorkers;
 import idem.cluster.node.threads.Workers;
 import java.lang.ref.Reference;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +34,10 @@ class HeapTripwireTest {
 
     private static String outcome(int livePercent, int garbagePercent, Duration patience) throws Exception {
         return SmallHeap.outputOf(
-                HeapTripwireTest.class, Integer.toString(livePercent), Integer.toString(garbagePercent), patience.toString());
+                HeapTripwireTest.class,
+                Integer.toString(livePercent),
+                Integer.toString(garbagePercent),
+                patience.toString());
     }
 
     public static void main(String[] arguments) throws InterruptedException {
