@@ -232,6 +232,9 @@ public final class Coordinator {
             spotChecks.advance(known::duties, nanoClock.getAsLong());
         }
         decide(known);
+        if (!proposer.isDeciding()) {
+            broadcaster.spareSlowNodes(known.views());
+        }
         mover.chooseBorrowers(known);
         trace.review(known, pool.slow(), results.isWithholding());
     }
@@ -246,6 +249,8 @@ public final class Coordinator {
         trace.hear(node, heard);
         switch (heard) {
             case Report.Status status -> hear(known, node, status);
+            case Report.Agreed agreed ->
+                results.hear(node, agreed.agreement(), known.epoch().owners());
             case Report.ChunksStored stored -> results.hear(node, stored);
             case Report.Published published -> {
                 published.traces().forEach(known.rebalancer()::hear);
@@ -253,6 +258,10 @@ public final class Coordinator {
             }
             case Report.Standbys report -> mover.hear(known, node, report);
             case Report.Prefetched prefetched -> mover.hear(node, prefetched);
+            case Report.Handover handover -> {
+                mover.hear(known, node, handover);
+                decide(known);
+            }
             case Report.WorkersHeld held -> mover.hear(known, node, held);
             case Report.Ended ended -> hear(known, ended);
             case Report.Replayed replayed -> {
@@ -318,7 +327,7 @@ public final class Coordinator {
             spotChecks.hear(status);
         }
         now.epoch().hear(node, status, network);
-        results.hear(node, status, now.epoch().owners());
+        results.hear(node, status.agreement(), now.epoch().owners());
         mover.hear(now, node, status);
         int epoch = now.epoch().number();
         if (status.epoch() == epoch && status.checkpointing() && !checkpointWanted) {
@@ -358,11 +367,13 @@ public final class Coordinator {
         } else if (!now.isPlaced()) {
             mover.start(now);
         } else if (now.hasOwnersOutside(pool.admitted())) {
-            if (lost) {
+            if (lost || pool.slow().stream().anyMatch(now.epoch().owners()::contains)) {
                 scheduler.lost(nanoClock.getAsLong());
             }
             // Survivors that were at rest have nothing to keep, and a partial commit could not find the end.
             mover.recover(now, !wasAtRest || movedSinceCommit(now.execution()));
+        } else if (mover.hasSealedShards(now)) {
+            mover.finishHandovers(now);
         } else if (now.execution().ended()) {
             finish(now.execution());
         } else if (now.epoch().isComplete() && now.epoch().isPartial()) {
@@ -387,7 +398,7 @@ public final class Coordinator {
         }
     }
 
-    /** Shards move only between a commit and the next call, so no move costs a checkpoint. */
+    /** Shards move only between a commit and the next call, so no move costs a checkpoint. A call that is due waits only briefly for them. */
     private void moveOrCall(EpochContext now) {
         long nowNs = nanoClock.getAsLong();
         boolean yields = results.awaitsReplays() && scheduler.yieldsToReplay(pool.meanInflowBytes(), nowNs);
@@ -398,7 +409,7 @@ public final class Coordinator {
         // A move would begin the search for the end again.
         boolean isEnding = seemsOver && termination.census().held() == 0;
         boolean mayMove = !isEnding && !results.isWithholding() && !(due && movedSinceCommit(now.execution()));
-        boolean moving = mover.rebalance(now, mayMove, nowNs);
+        boolean moving = mover.rebalance(now, mayMove, due, nowNs);
         if (due && !moving) {
             callForCheckpoints(now);
         }
