@@ -24,9 +24,10 @@ Four runs at once on 128 simulated nodes, of a job that waits for one hub, again
 | --- | --- |
 | Before | 4.0 |
 | Each deal starts at another node (`RingTurns`) | 1.47 |
-| And allotments | 1.58 |
+| And allotments, with each run placed again as soon as another came | 1.58 |
+| And only once runs have stopped coming; handovers were merged meanwhile | 1.28 |
 
-So allotments gain nothing there. That job leaves its workers idle, the simulator charged the leader nothing, and the first run is placed twice. They are for what rotation can't do: no hub shares a machine with another run, and the leader hears from each node about one run.
+Each is one seed. So allotments gain little there. That job leaves its workers idle, the simulator charged the leader nothing, and the first run is placed twice. They are for what rotation can't do: no hub shares a machine with another run, and the leader hears from each node about one run.
 The script for these figures reported each node's speed through a method that the rating had replaced. We dropped that one line, `rig.world.servers.forEach(server -> rig.reportSpeed(server, 4000))`, and its limits are the same.
 
 On one real node of four cores and 640 MiB, behind a sweep of twenty, `hello` at priority 10 was still queued after 20 s. It now takes 1.1 s.
@@ -49,7 +50,7 @@ On one real node of four cores and 640 MiB, behind a sweep of twenty, `hello` at
 **Who is to blame for a full heap.** The old queue failed a run beside others if those proved to hold next to nothing, and otherwise [left it queued](bugs/greedy-run-stays-queued.md). It had rejected a trial alone, since that stops everybody.
 Now that a suspension loses no work, that trial is the one rule. Its price is that a faulty run holds up its equals and all trials for as long as it takes to fill a heap, and a sound one that only could not share does so once, for 20 s.
 
-**Found by tests.** Trials at first started while a run was recovering, on heaps that only seemed empty.
+**Found by tests.** Trials at first started while a run was recovering, on heaps that only seemed empty, and then just after, on what the nodes had said meanwhile.
 On 16 real nodes, runs that came seconds apart were each given a trial on all nodes, and the first two were placed again twice. Runs now overlap until none has come or gone for 3 s, and one that is probably long gets no trial if it need not wait.
 That also removed a special case, in which a young run was started again without a checkpoint.
 
@@ -82,7 +83,7 @@ Each step can land alone, in this order:
 The leader still gathers a run's outcome in its own heap, so that needs a bound in bytes.
 
 ## Small runs
-**A client's calls share one process.** A submission still has one to itself, since a wiring may fill the heap or never end, and four run at a time. Every other command gets an id and a thread.
+**A client's calls share one process.** A submission still has one to itself, since a wiring may fill the heap or never end, and four run at a time. Every other command gets an id and a thread. A hundred waits then took one process of 402 MiB, in one trial.
 One process for all was rejected for that reason, and polling for the waits because it would not fetch results as they are saved.
 The first version pointed `System.out` at a new stream for each command. Picocli compares that with the one it saw a moment before, and if they differ replaces the command's own writer, so answers went astray when eight commands began together.
 

@@ -70,6 +70,7 @@ public final class RunQueue {
     private Map<Long, RunShare> shares = Map.of();
     private Map<Long, QueueReason> reasons = Map.of();
     private long dueMs;
+    private boolean wasRecovering;
     private boolean isDecided;
     private boolean committing;
 
@@ -179,12 +180,18 @@ public final class RunQueue {
             makeRoom(stopped.get());
             return;
         }
+        boolean isRecovering = claims.size() > 1 && awaitsRecovery();
+        if (wasRecovering && !isRecovering) {
+            // The nodes were asked before the lost shards were back.
+            survey.forget();
+        }
+        wasRecovering = isRecovering;
         var room = new Room(
                 live.size(),
                 live.stream().mapToInt(node -> node.who().cores()).sum(),
                 survey.load(),
                 survey.roughLoad(),
-                claims.size() > 1 && awaitsRecovery());
+                isRecovering);
         Scheduler.Plan plan = Scheduler.plan(claims, room);
         reasons = plan.reasons();
         List<QueueTicket.Change> changes = new ArrayList<>(suspensions.review(
