@@ -4,12 +4,16 @@ import static idem.testkit.simulation.Timeline.MS;
 import static idem.testkit.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.api.Future;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
 import idem.engine.host.HostSettings;
+import idem.engine.protocol.Direction;
 import idem.engine.run.Phase;
+import idem.engine.shard.Tuning;
 import idem.engine.snapshot.Paging;
+import idem.engine.wire.PacketKind;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -67,6 +71,28 @@ class ShortReplayTest {
     }
 
     @Test
+    void soIsAHubThatComputesLittleButWouldBeSentMuchAgain() {
+        var wide = new Tuning(4 * MS, 2, 1 << 26, false);
+        script = new Script(
+                Workload.sized(Drain.class),
+                new Conditions(
+                        5, 2, new HostSettings(1, 1L << 32, wide), MS / 100, MS / 10, 80 * MS, 100 * MS, SECOND, 0, 0));
+        awaitCommits(1);
+        script.cluster.lost = packet -> PacketKind.of(packet) == PacketKind.DIRECTION
+                && Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.View view
+                && view.standing().checkpointWanted();
+        script.runUntilSaved(Drain.RESULTS - 2);
+        assertThat(script.machineOf("sink")).isNotSameAs(script.machineOf("source"));
+
+        script.cluster.crash(script.machineOf("sink"));
+        script.runUntil(() -> script.state().recoveries() == 1);
+        script.cluster.lost = _ -> false;
+
+        assertThat(script.finish().violations()).isEmpty();
+        assertThat(script.count("recoveries_from_interims")).isEqualTo(1);
+    }
+
+    @Test
     void anInterimThatIsLostWithItsSuccessorCostsOnlyTheReplayFromTheCommit() {
         awaitCommits(2);
         long committed = script.state().committedEpoch();
@@ -113,6 +139,40 @@ class ShortReplayTest {
                     results.publish("sum-" + result, Long.toString(value));
                 }
             }
+        }
+    }
+
+    /** A source sends 400 MB to a sink that keeps none of it. */
+    public static final class Drain implements Program {
+        static final int RESULTS = 20;
+        private static final int PARCELS_PER_RESULT = 20;
+
+        public interface Sink {
+            Future<Long> take(int parcel, long[] words);
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher results = wiring.publisher("parcel-*");
+            Sink sink = wiring.create("sink", Sink.class, (parcel, words) -> {
+                if (parcel % PARCELS_PER_RESULT == 0) {
+                    results.publish("parcel-" + parcel, Long.toString(words[1]));
+                }
+                return Future.of(words[0]);
+            });
+            wiring.create("source", Grinder.Task.class, () -> {
+                        for (int parcel = 0; parcel < RESULTS * PARCELS_PER_RESULT; parcel++) {
+                            long[] words = new long[125_000];
+                            for (int i = 0; i < words.length; i++) {
+                                words[i] = (parcel + i) * 0x9E3779B97F4A7C15L;
+                            }
+                            Future<Long> receipt = sink.take(parcel, words);
+                            if (parcel % 4 == 0) {
+                                var _ = receipt.get();
+                            }
+                        }
+                    })
+                    .run();
         }
     }
 

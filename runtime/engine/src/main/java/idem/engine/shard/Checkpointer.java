@@ -37,6 +37,9 @@ final class Checkpointer {
     /** The part of the last image of either kind that queues may account for. */
     private long imagedQueueBytes;
 
+    /** What it had been sent by then. A hub may compute little, and yet take seconds to be sent the rest again. */
+    private long imagedInflowBytes;
+
     Checkpointer(ShardParts parts, Slices slices, Pinner pinner, ReplayCheck replays) {
         this.parts = parts;
         this.slices = slices;
@@ -73,7 +76,7 @@ final class Checkpointer {
             interims.checkpointed(calledNs);
         } else if (interims.isDue(
                 slices.enteredNs(),
-                replayNs(),
+                replayNs() + RESENDING_NS_PER_BYTE * (inflow.everBytes() - imagedInflowBytes),
                 parts.links.logBytes() + queueGrowthBytes(),
                 slices.steps(),
                 parts.hasAwakeObjects())) {
@@ -146,6 +149,7 @@ final class Checkpointer {
 
     private void observeImage(long tookNs, long bytes) {
         interims.observe(tookNs, bytes);
+        imagedInflowBytes = inflow.everBytes();
         imagedQueueBytes = Math.min(bytes, parts.channelTable.queuedBytes());
     }
 
