@@ -33,6 +33,15 @@ the fence applies, the next leader holds clients back as after a restore, the di
 
 A second command, or an option of `remove`, would have needed each of those steps again. The recovery skips its wait for an election when a voter says that only the named nodes are awaited.
 
+The review's script for this case now gives the command. It waited 75 s for an answer before.
+
+    -    if not c.until(bool, 75):
+    +    if not c.until(bool, 10):
+    +        if f"`idem cluster recover --destroyed {c.address(2)}`" not in c.error: return 1, ...
+    +        code, answer, error = c.ask("cluster", "recover", "--destroyed", c.address(2), limit=30)
+    +        if code != 0 or answer["new_group"]: return 1, ...
+    +    if not c.until(bool, 10):
+
 ## Runs after a new group
 A queued run already survived, from the file `starts`. A running one is now handed to the ledger as if it were queued, so no entry changed its meaning, and old logs replay as they did.
 Its checkpoints are not used, since the surviving log may name older ones than the senders had trimmed to. A run is left failed if two disks disagree on a result, or if any log shows it as stopped.
@@ -43,6 +52,9 @@ A run whose end only the lost disks knew runs again, even if it was cancelled, u
 A node whose replica trailed passes the test of speed, so it ranks as one that has failed an offer, or it would be the next spare. One silent voter of five gets 15 s, and two get none.
 The leader looked at its voters every 20 ms, which took 11% of its CPU among 1,000 simulated nodes. It now looks when the roster or a replica has changed, or after 250 ms. We did not profile it again.
 
+On six real nodes, a leader that was stopped for 45 ms in every 50 handed over 0.44 s after the rating's verdict, and had lost its replica after 21 s. No result waited for over 0.5 s.
+In an earlier trial, on cores that two test suites also used, the rating gave no verdict in 100 s, so nothing was replaced.
+
 ## The wait for a checkpoint
 Waiting for as long as the work took costs at most twice the best choice. The floor of 15 s is for a cut or a pause of seconds, and because only committed work is counted.
 The simulator excused a fresh start only after 85 s. It now follows the same rule, less 5 s.
@@ -50,6 +62,9 @@ The simulator excused a fresh start only after 85 s. It now follows the same rul
 ## Settled
 A file counted as short only below a majority. Counting every file below the target would keep a busy cluster unsettled for ever, since a result is saved before its last copy is on record. So the target counts only for a file that has lost a copy.
 Files that were saved while a node was away are therefore not counted when it returns, and neither is a restored disk's loss until repair has listed that disk.
+
+A search of 1,500 further schedules of `GroupSchedulesTest` found no second history, and one wait: seed 157 of `inTheEndABareMajorityMayRestart`. The cluster was settled though a reopened replica had yet to get the new leader's log, and so had no cached hard state.
+`settled` now waits until the leader has written to every replica. `WeakVotersTest` has the case.
 
 ## What is left
 1. **Serving by itself after a reboot, with an archive.** Nodes have no access to the witness. A client that finds no leader could compare the survivors' logs with the witness's position, and send `GoOnWithout` if they reach it. That needs a role below `node` for the request.
