@@ -38,7 +38,7 @@ final class CutDetector {
 
     private static final int ENOUGH_JUDGES = GRACE_MS.length - 1;
 
-    /** A rack returns a few nodes at a time, and each revival sends a view to every node. */
+    /** A rack returns a few nodes at a time, and each revival sends a view to every node. Stragglers after a second revival wait twice as long. */
     private static final long REVIVAL_GAP_MS = 400;
 
     private static final Logger LOG = LoggerFactory.getLogger(CutDetector.class);
@@ -218,7 +218,8 @@ final class CutDetector {
         }
         answered.clear();
         if (!returned.isEmpty()) {
-            revivalDueMs = nowMs + REVIVAL_GAP_MS;
+            boolean followsAnother = revivalDueMs > 0 && nowMs - revivalDueMs < REVIVAL_GAP_MS;
+            revivalDueMs = nowMs + (followsAnother ? 2 : 1) * REVIVAL_GAP_MS;
             commit(new Entry.Revive(returned));
         }
     }
