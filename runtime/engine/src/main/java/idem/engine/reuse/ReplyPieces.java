@@ -9,7 +9,7 @@ import java.util.List;
  * mostly a container of sums, with many zeros, so those are left out:
  *
  * <pre>
- * PACKED | the reply's words: int | the words of all the pieces: int | for each 32 words: (a bit for each that is not 0: int | those)
+ * PACKED | the reply's words: int | the words of all the pieces: int | the reply, as {@link Zeros} packs it
  * </pre>
  */
 public final class ReplyPieces {
@@ -34,14 +34,7 @@ public final class ReplyPieces {
 
     /** Returns how many words a reply's pieces have in all. */
     public static int wordsOf(int[] reply) {
-        if (!isPacked(reply.length)) {
-            return reply.length;
-        }
-        int kept = 0;
-        for (int word : reply) {
-            kept += (word | -word) >>> 31;
-        }
-        return HEAD_WORDS + Math.ceilDiv(reply.length, Integer.SIZE) + kept;
+        return isPacked(reply.length) ? HEAD_WORDS + Zeros.packedWords(reply, reply.length) : reply.length;
     }
 
     /** Takes a reply, and its {@link #wordsOf}. */
@@ -49,23 +42,11 @@ public final class ReplyPieces {
         if (!isPacked(reply.length)) {
             return List.of(reply);
         }
-        // Each word is written before it is known to be wanted, so there is room for one more.
         int[] packed = new int[packedWords + 1];
         packed[0] = PACKED;
         packed[1] = reply.length;
         packed[2] = packedWords;
-        for (int from = 0, end = HEAD_WORDS; from < reply.length; from += Integer.SIZE) {
-            int maskAt = end++;
-            int mask = 0;
-            for (int bit = 0, bits = Math.min(Integer.SIZE, reply.length - from); bit < bits; bit++) {
-                int word = reply[from + bit];
-                int isKept = (word | -word) >>> 31;
-                packed[end] = word;
-                end += isKept;
-                mask |= isKept << bit;
-            }
-            packed[maskAt] = mask;
-        }
+        Zeros.pack(reply, reply.length, packed, HEAD_WORDS);
         List<int[]> pieces = new ArrayList<>();
         for (int from = 0; from < packedWords; from += SealedReply.MOST_WORDS) {
             pieces.add(Arrays.copyOfRange(packed, from, Math.min(packedWords, from + SealedReply.MOST_WORDS)));
@@ -95,11 +76,7 @@ public final class ReplyPieces {
             return words;
         }
         int[] reply = new int[words[1]];
-        for (int from = 0, next = HEAD_WORDS; from < reply.length; from += Integer.SIZE) {
-            for (int mask = words[next++]; mask != 0; mask &= mask - 1) {
-                reply[from + Integer.numberOfTrailingZeros(mask)] = words[next++];
-            }
-        }
+        Zeros.unpack(words, HEAD_WORDS, reply, 0, reply.length);
         return reply;
     }
 }

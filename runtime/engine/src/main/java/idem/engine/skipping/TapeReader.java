@@ -139,7 +139,7 @@ public final class TapeReader {
 
     private void take(List<int[]> pieces) {
         isFetching = false;
-        int more = pieces.stream().mapToInt(ZeroPacking::countOf).sum();
+        int more = pieces.stream().mapToInt(Piece::countOf).sum();
         if (end + more > words.length) {
             int[] larger = end - at + more > words.length ? new int[2 * (end - at) + more] : words;
             System.arraycopy(words, at, larger, 0, end - at);
@@ -148,10 +148,10 @@ public final class TapeReader {
             at = 0;
         }
         for (int[] piece : pieces) {
-            ZeroPacking.unpack(piece, words, end);
+            Piece.unpack(piece, words, end);
             at += (int) Math.max(0, position - fetched);
-            end += ZeroPacking.countOf(piece);
-            fetched += ZeroPacking.countOf(piece);
+            end += Piece.countOf(piece);
+            fetched += Piece.countOf(piece);
             nextPiece++;
         }
         onArrival.run();

@@ -55,7 +55,7 @@ final class TapeRecorder {
     /** Stores the last piece, and returns the tape's length, or {@link Tape#DROPPED}. It may be called again. */
     long finish() {
         if (tailWords > 0) {
-            deck.store(object, tape, piece, ZeroPacking.pack(tail, tailWords));
+            deck.store(object, tape, piece, Piece.pack(tail, tailWords));
         }
         return length;
     }
@@ -93,7 +93,7 @@ final class TapeRecorder {
     }
 
     private void storeTail() {
-        int[] packed = ZeroPacking.pack(tail, tailWords);
+        int[] packed = Piece.pack(tail, tailWords);
         storedWords += packed.length;
         if (deck.affords(packed.length, storedWords, share, pooledBytes)) {
             deck.store(object, tape, piece++, packed);
