@@ -1,5 +1,6 @@
 package idem.engine.skipping;
 
+import idem.api.Sender;
 import idem.engine.calls.ValueContents;
 import idem.engine.calls.Values;
 import idem.engine.calls.WordList;
@@ -43,7 +44,7 @@ public final class HubGuard {
         advance();
     }
 
-    /** Call it before a reply leaves. A file with the same name may have other bytes, so no reply may name one. */
+    /** Call it before a reply leaves. The same words may now stand for another file's bytes or another sender, so no reply may name those. */
     public void reply(WordList reply) {
         int[] words = Arrays.copyOf(reply.array(), reply.size());
         if (isDone()
@@ -52,9 +53,9 @@ public final class HubGuard {
             deck.giveUp(name + " gave another reply than in the base");
         }
         if (ValueContents.of(words, values)
-                .filter(found -> found.files().isEmpty())
+                .filter(found -> found.files().isEmpty() && !found.classes().contains(Sender.class))
                 .isEmpty()) {
-            deck.giveUp(name + " replies with a file of the input");
+            deck.giveUp(name + " replies with a file of the input, or with a sender");
         }
         advance();
     }
