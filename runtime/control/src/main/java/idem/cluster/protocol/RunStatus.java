@@ -46,6 +46,7 @@ public record RunStatus(
         List<Integer> owners,
         int placeInQueue,
         int requeues,
+        Scheduling scheduling,
         String hold,
         SkipReport skipping) {
     public boolean isQueued() {

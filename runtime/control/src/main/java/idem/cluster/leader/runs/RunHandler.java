@@ -271,6 +271,7 @@ public final class RunHandler {
                 IntStream.range(0, ownersListed).mapToObj(state::ownerOf).toList(),
                 queue.placeOf(run, ledger),
                 run.ticket().requeues(),
+                queue.schedulingOf(run),
                 run.lifecycle().hold(),
                 state.skipping().report());
     }
