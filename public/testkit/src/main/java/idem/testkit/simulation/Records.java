@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import idem.engine.plan.Submission;
 import idem.engine.ports.BlobRef;
+import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.SkipReport;
 import idem.engine.run.Skipping;
+import idem.engine.skipping.Decision;
 import idem.engine.skipping.SkipPlanner;
 import idem.verifier.outcome.Outcome;
 import java.util.concurrent.CompletableFuture;
@@ -20,9 +22,8 @@ final class Records {
     /** That of the latest run that finished with its whole plan. */
     private SkipPlanner.@Nullable Base base;
 
-    private SkipPlanner.@Nullable Decision decision;
+    private @Nullable Decision decision;
     private SkipReport report = SkipReport.NONE;
-    private boolean hasGivenUp;
 
     Records(long pooledBytes, int recheckGap, SkipPlanner.@Nullable Base base) {
         this.pooledBytes = pooledBytes;
@@ -39,13 +40,17 @@ final class Records {
         return report;
     }
 
-    /** Returns the smaller plan if there is one, and it has not been given up. */
+    /** Returns the layout of the plan that the run is to start with, or start again with. */
     Layout layoutOf(Subject subject, int shards) {
         Layout whole = subject.recorded(shards, pooledBytes);
         Submission submission = whole.submission();
-        decision = base == null || hasGivenUp
-                ? null
-                : SkipPlanner.decide(submission.plan(), requireNonNull(submission.fingerprints()), base, recheckGap);
+        if (decision == null && base != null) {
+            decision =
+                    SkipPlanner.decide(submission.plan(), requireNonNull(submission.fingerprints()), base, recheckGap);
+        }
+        if (decision != null && decision.probing() != null) {
+            return whole.running(decision.probing().plan());
+        }
         return decision == null || decision.smaller() == null
                 ? whole
                 : whole.running(decision.smaller().plan());
@@ -60,15 +65,19 @@ final class Records {
                         .join();
     }
 
-    /** Hears that the run is to start again with its whole plan. */
-    void gaveUp(RunState state) {
-        hasGivenUp = true;
-        report = state.skipping().report();
+    /** Hears that a command has given the run another plan. */
+    void replanned(RunCommand command, RunState state) {
+        Decision ended = requireNonNull(decision);
+        decision = command instanceof RunCommand.Probed(boolean isSame)
+                ? isSame
+                        ? requireNonNull(ended.probing()).ifSame()
+                        : new Decision(ended.report(), ended.smaller(), null)
+                : Decision.whole(state.skipping().report());
     }
 
     void stopped(RunState last, @Nullable Outcome outcome, Storage storage) {
         Skipping left = last.skipping();
-        report = hasGivenUp ? report : left.report();
+        report = left.report();
         byte[] fingerprints = left.fingerprints() == null ? null : storage.read(left.fingerprints());
         byte[] profiles = left.profiles() == null ? null : storage.read(left.profiles());
         if (fingerprints != null && profiles != null && outcome != null) {

@@ -10,6 +10,7 @@ import idem.engine.shard.Tuning;
 import idem.engine.wire.RecordCodec;
 import idem.testkit.simulation.Violation.Promise;
 import idem.verifier.outcome.Outcome;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,7 +40,9 @@ public final class Simulation {
     private final Map<Promise, Checker> checkers = new EnumMap<>(Promise.class);
     private final Set<Violation> violations = new LinkedHashSet<>();
     private RunState seen;
-    private boolean hasGivenUp;
+
+    /** What has given the run another plan, which ends this simulation. */
+    private @Nullable RunCommand replanning;
 
     Simulation(Subject subject, Conditions conditions, long seed) {
         this(subject, conditions, seed, null);
@@ -109,15 +112,20 @@ public final class Simulation {
     /** As {@link #run}, with the tasks that earlier runs have left in {@code caches}, to which it adds its own. */
     static Verdict run(Subject subject, Conditions conditions, long seed, Caches caches) {
         return onOwnThread(() -> {
-            var first = new Simulation(subject, conditions, seed, caches);
-            Verdict verdict = first.finish();
-            if (!first.hasGivenUp || !verdict.violations().isEmpty()) {
-                return verdict;
+            List<String> earlier = new ArrayList<>();
+            // A real cluster gives each plan new hosts too.
+            while (true) {
+                var attempt = new Simulation(subject, conditions, seed, caches);
+                Verdict verdict = attempt.finish();
+                if (attempt.replanning == null || !verdict.violations().isEmpty()) {
+                    earlier.forEach(verdict.coverage()::count);
+                    return verdict;
+                }
+                earlier.add(
+                        attempt.replanning instanceof RunCommand.Probed(boolean isSame)
+                                ? isSame ? "probes that found no difference" : "probes that found a difference"
+                                : "smaller plans given up");
             }
-            // A real cluster gives the whole plan new hosts too.
-            Verdict whole = new Simulation(subject, conditions, seed, caches).finish();
-            whole.coverage().count("smaller plans given up");
-            return whole;
         });
     }
 
@@ -135,7 +143,7 @@ public final class Simulation {
 
     /** Runs until {@code condition} holds, and says whether it did so before the run stopped or was stuck. */
     boolean runUntil(BooleanSupplier condition) {
-        while (seen.phase() == Phase.RUNNING && !hasGivenUp && !watchdog.isStuck()) {
+        while (seen.phase() == Phase.RUNNING && replanning == null && !watchdog.isStuck()) {
             if (condition.getAsBoolean()) {
                 return true;
             }
@@ -149,8 +157,8 @@ public final class Simulation {
         if (cluster.replays != null) {
             cluster.replays.judge(cluster.layout.loadedOn(0), cluster.coverage, breach(Promise.P5));
         }
-        if (hasGivenUp) {
-            Objects.requireNonNull(cluster.records).gaveUp(seen);
+        if (replanning != null) {
+            Objects.requireNonNull(cluster.records).replanned(replanning, seen);
         } else if (seen.phase() == Phase.RUNNING) {
             breach(Promise.PROGRESS)
                     .accept("the run is stuck in epoch " + seen.execution().epoch());
@@ -186,13 +194,13 @@ public final class Simulation {
     }
 
     private void committed(Entry entry) {
-        if (hasGivenUp) {
+        if (replanning != null) {
             return;
         }
         RunState before = seen;
         seen = entry.state;
-        hasGivenUp = before.skipping().isSmaller() && entry.command instanceof RunCommand.RunWhole;
-        if (hasGivenUp) {
+        if (!seen.plan().equals(before.plan())) {
+            replanning = entry.command;
             return;
         }
         checkers.forEach((promise, checker) -> checker.committed(before, entry.command, entry.state, breach(promise)));

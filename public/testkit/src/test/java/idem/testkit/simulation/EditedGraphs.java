@@ -54,6 +54,8 @@ final class EditedGraphs {
                     wiring.create("namer", Start.class, () -> named.take(itself.id())).start();
                     Sink printed = sink(wiring, "text");
                     wiring.create("printer", Start.class, () -> printed.take(("" + itself).hashCode())).start();
+                    Sink inTask = sink(wiring, "task");
+                    wiring.create("lender", Start.class, () -> inTask.take(Idem.task(Objects::hashCode, itself).get())).start();
                     Sink future = sink(wiring, "future");
                     wiring.create("tasker", Start.class, () -> future.take(Idem.task(Math::abs, 1L).hashCode())).start();
                     wiring.create("looper", Sink.class, new Looper(sink(wiring, "loop"))).take(3);
@@ -266,6 +268,79 @@ final class EditedGraphs {
                 }
             }
             """, Map.of("knobs.txt", "3 5 quiet plain none", "rates.txt", "5"));
+
+    /**
+     * A source that sends to each of the deals that {@code deals.txt} names, which report to a total. Its habit decides what else an
+     * inserted deal changes for the others.
+     */
+    static final EditedModel FAN =
+            new EditedModel("""
+            package model;
+
+            import idem.api.*;
+            import java.util.*;
+
+            public class Main implements Program {
+                public interface Start { void start(); }
+
+                public interface Deal extends Merged { void loss(int period, long amount); void rates(int period, InputFile file); }
+
+                public interface Total extends Merged { void add(int period, long amount); }
+
+                @Override
+                public void wire(Wiring wiring) {
+                    String habit = new String(wiring.input().bytes("habit.txt"));
+                    InputFile rates = wiring.input().file("rates.txt");
+                    Start source = wiring.declare("source", Start.class);
+                    Total total = wiring.declare("total", Total.class);
+                    List<Deal> deals = new ArrayList<>();
+                    for (String name : new String(wiring.input().bytes("deals.txt")).split(" ")) {
+                        Deal deal = wiring.create(name, Deal.class, new Contract(name.hashCode(), total));
+                        wiring.create("late-" + name, Start.class, () -> deal.loss(40, 1)).start();
+                        deals.add(deal);
+                    }
+                    wiring.define(total, new Sum(wiring.publisher("sum*")));
+                    wiring.define(source, () -> {
+                        int count = deals.size();
+                        for (int period = 0; period < 30 + (habit.equals("more") ? count : habit.equals("fewer") ? -count : 0); period++) {
+                            for (Deal deal : deals) {
+                                deal.loss(period, habit.equals("amount") && period == 29 ? count : period);
+                                deal.rates(period, rates);
+                                deal.mark(period + 1);
+                            }
+                        }
+                        deals.forEach(deal -> deal.mark(habit.equals("mark") && count > 5 ? 39 : 50));
+                    });
+                    source.start();
+                }
+            }
+
+            final class Contract implements Main.Deal {
+                final Main.Total total;
+                long sum;
+
+                Contract(long sum, Main.Total total) { this.sum = sum; this.total = total; }
+
+                public void rates(int period, InputFile file) { sum += file.read(0, 1)[0]; }
+
+                public void loss(int period, long amount) {
+                    sum = 31 * sum + amount;
+                    if (period == 40) {
+                        total.add(0, sum);
+                        total.close();
+                    }
+                }
+            }
+
+            final class Sum implements Main.Total {
+                final Publisher results;
+                int count;
+
+                Sum(Publisher results) { this.results = results; }
+
+                public void add(int period, long amount) { results.publish("sum" + count++, "" + amount); }
+            }
+            """, Map.of("deals.txt", "a b c d e", "habit.txt", "plain", "rates.txt", "5"));
 
     private EditedGraphs() {}
 }

@@ -1,6 +1,7 @@
 package idem.testkit.simulation;
 
 import static idem.testkit.simulation.EditedGraphs.CYCLE;
+import static idem.testkit.simulation.EditedGraphs.FAN;
 import static idem.testkit.simulation.EditedGraphs.ONE_WAY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs that skip objects. The simulation compares each result as it is saved, and each run's histories and counts, with the reference's,
@@ -68,7 +70,7 @@ class SkippingTest {
                         "a value's method", ONE_WAY.code("side * side", "side + side"), "pool: it has other code", 2),
                 argumentSet("a default method", ONE_WAY.code("amount + 2", "amount + 4"), "pool: it has other code", 2),
                 argumentSet("a task", ONE_WAY.code("41L", "42L"), "feed-a: it has other code", 6),
-                argumentSet("the report", ONE_WAY.code("Total: ", "Sum: "), "report: it has other code", 11),
+                argumentSet("the report", ONE_WAY.code("Total: ", "Sum: "), "report: it has other code", 12),
                 argumentSet(
                         "the numbers of requests",
                         ONE_WAY.code(
@@ -81,9 +83,9 @@ class SkippingTest {
                         "the order of senders",
                         ONE_WAY.file("feeds.txt", "b a c d."),
                         "pool: it has other senders",
-                        15),
-                argumentSet("an inserted object", ONE_WAY.file("feeds.txt", "a e b c d."), "feed-e: it is new", 16),
-                argumentSet("a removed object", ONE_WAY.file("feeds.txt", "a c d."), "pool: it has other senders", 15));
+                        17),
+                argumentSet("an inserted object", ONE_WAY.file("feeds.txt", "a e b c d."), "feed-e: it is new", 18),
+                argumentSet("a removed object", ONE_WAY.file("feeds.txt", "a c d."), "pool: it has other senders", 17));
     }
 
     @ParameterizedTest
@@ -101,7 +103,7 @@ class SkippingTest {
         assertThat(causesIn(after(ONE_WAY, ONE_WAY.file("feeds.txt", "a e b c d."))))
                 .filteredOn(cause -> cause.endsWith("have shifted"))
                 .extracting(cause -> cause.substring(0, cause.indexOf(':')))
-                .containsExactly("hasher", "namer", "printer", "tasker");
+                .containsExactly("hasher", "namer", "printer", "lender", "tasker");
     }
 
     @Test
@@ -188,6 +190,24 @@ class SkippingTest {
     }
 
     @Test
+    void aSenderThatGainsOrLosesAReceiverSpoilsNoOther() {
+        SkipReport inserted = after(FAN, FAN.file("deals.txt", "a b x c d e"));
+        SkipReport removed = after(FAN, FAN.file("deals.txt", "a c d e"));
+
+        assertThat(inserted.objects() - inserted.skipped()).isEqualTo(4);
+        assertThat(removed.objects() - removed.skipped()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"amount", "more", "fewer", "mark", "file"})
+    void unlessItNowSendsThemSomethingElse(String habit) {
+        EditedModel base = FAN.file("habit.txt", habit);
+        EditedModel edited = base.file("deals.txt", "a b x c d e").file("rates.txt", habit.equals("file") ? "7" : "5");
+
+        assertThat(after(base, edited).skipped()).isLessThanOrEqualTo(5);
+    }
+
+    @Test
     void noChangedByteOfATapeGivesAWrongAnswer() {
         for (int stride : new int[] {1, 53, 997, 4001}) {
             Caches rotten = leftBy(ONE_WAY).next().change(file -> {
@@ -244,6 +264,11 @@ class SkippingTest {
                         .toList(),
                 Stream.of("3 5 echo plain none", "3 7 echo plain none", "3 5 echo last none", "3 5 echo early none")
                         .map(knobs -> subject(cycle(knobs)))
+                        .toList(),
+                Stream.of("plain", "amount")
+                        .flatMap(habit -> Stream.of("a b c d e", "a b x c d e", "c e")
+                                .map(deals ->
+                                        subject(FAN.file("habit.txt", habit).file("deals.txt", deals))))
                         .toList(),
                 List.of(catLoss("", ""), catLoss("1,100,900", "1,50,900"), catLoss("0.27,1000", "0.27,900")));
         for (List<Subject> line : lines) {

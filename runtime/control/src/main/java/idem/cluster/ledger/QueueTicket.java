@@ -9,7 +9,7 @@ import java.util.Objects;
  * @param attempt how often it has been taken off the nodes. Packets name it, so each attempt has hosts and a coordinator of its own.
  * @param shared whether another run has been on the nodes during this attempt
  * @param hunger 0 unless its program has met with a full heap, and then the percentage of the heaps that it is taken to need; over 100 means all
- * @param restarts how many of its attempts began to have lost results computed again, or to give up a smaller plan
+ * @param restarts how many of its attempts began to have lost results computed again, or to go on to another plan
  * @param suspensions how many of its attempts the scheduler ended. The rest ended for lack of memory.
  * @param need what was known when the ticket was issued, from which a new leader starts
  */

@@ -218,9 +218,9 @@ public record RunRecord(
     RunRecord after(RunCommand command) {
         RunState next = namingBuildsIfFailed(
                 Recomputation.keepingEndOf(state, coordinatedState().apply(command)));
-        if (command instanceof RunCommand.RunWhole && !next.plan().equals(state.plan())) {
-            // Hosts and coordinators keep their plan, so the whole one is another attempt.
-            QueueTicket again = ticket.startedOver();
+        if (next.phase() == Phase.RUNNING && !next.plan().equals(state.plan())) {
+            // Hosts and coordinators keep their plan, so the next one is another attempt.
+            QueueTicket again = ticket.startedOver().on(ticket.terms());
             return with(next).with(ticket.queued() ? again : again.admitted(ticket.shared()));
         }
         if (!isTwin()) {

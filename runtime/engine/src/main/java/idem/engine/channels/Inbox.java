@@ -143,6 +143,25 @@ public final class Inbox extends BlockQueue {
                 : blocks.mentioned(block, 0).name();
     }
 
+    /** Removes the first request if it has this method and these words, and says whether it did. No mark may be before it. */
+    public boolean takeIfEqual(int method, int[] expected, int from, int to) {
+        boolean isRun = startsWithRun();
+        int[] words = array();
+        int start = isRun ? Entry.payload(words, at) : Entry.start(words, at);
+        int stop = isRun ? start + Entry.stride(words[at]) : Entry.end(words, at);
+        if (Entry.code(words[at]) != method
+                || (isRun && Entry.carriesFuture(words[at]))
+                || !Arrays.equals(words, start, stop, expected, from, to)) {
+            return false;
+        }
+        if (isRun) {
+            removeFromRun(1);
+        } else {
+            removeEntry(stop);
+        }
+        return true;
+    }
+
     /** Says whether a request is queued, and not only marks. */
     public boolean hasRequest() {
         return countRequests() > 0;

@@ -95,8 +95,7 @@ public final class Coordinator {
         this.blobs = blobs;
         this.nanoClock = nanoClock;
         long nowNs = nanoClock.getAsLong();
-        proposer = new Proposer(
-                this, command -> propose.apply(skipping.isSmaller() ? Ending.forSmallerPlan(command) : command));
+        proposer = new Proposer(this, command -> propose.apply(Ending.forPlanOf(skipping, command)));
         pool = new NodePool(nanoClock);
         broadcaster = new ViewBroadcaster(network, pool, effort, nanoClock);
         trace = new TraceKeeper(proposer, nanoClock);

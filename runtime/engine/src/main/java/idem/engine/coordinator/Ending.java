@@ -24,7 +24,9 @@ final class Ending {
     static CompletableFuture<RunCommand> of(OutcomeCollector parts, Skipping skipping, Blobs blobs) {
         Outcome own = parts.outcome();
         BlobRef skipped = skipping.skippedPart();
-        if (skipped == null) {
+        if (skipping.isProbing()) {
+            return CompletableFuture.completedFuture(new RunCommand.Probed(own.succeeded()));
+        } else if (skipped == null) {
             List<byte[]> profiles = skipping.fingerprints() != null && own.succeeded() ? parts.profiles() : List.of();
             return store(own, profiles, blobs);
         } else if (!own.succeeded()) {
@@ -38,10 +40,11 @@ final class Ending {
     }
 
     /** A smaller plan has other loads and other ways to fail, so only the whole one can show that the run fails. */
-    static RunCommand forSmallerPlan(RunCommand command) {
-        return command instanceof RunCommand.Fail(String why) && !RunState.disputesResults(why)
-                ? new RunCommand.RunWhole(why)
-                : command;
+    static RunCommand forPlanOf(Skipping skipping, RunCommand command) {
+        if (skipping.isSmaller() && command instanceof RunCommand.Fail(String why) && !RunState.disputesResults(why)) {
+            return skipping.isProbing() ? new RunCommand.Probed(false) : new RunCommand.RunWhole(why);
+        }
+        return command;
     }
 
     private static CompletableFuture<RunCommand> join(

@@ -189,6 +189,10 @@ public final class LoadedProgram implements Naming {
         return skips != null ? skips.salt() : taping != null ? taping.salt() : new byte[0];
     }
 
+    public boolean isMuted(long id) {
+        return skips != null && skips.isMuted(id);
+    }
+
     public boolean isSkipped(long id) {
         return skips != null && skips.isSkipped(id);
     }

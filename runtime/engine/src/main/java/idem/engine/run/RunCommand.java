@@ -107,6 +107,10 @@ public sealed interface RunCommand {
         }
     }
 
+    /** Ends a run's probe, if it is running one, and starts the plan that follows. */
+    @Tag(31)
+    record Probed(@Tag(1) boolean isSame) implements RunCommand {}
+
     /** Starts a run again with its whole plan, if it has a smaller one. Its results stay. */
     @Tag(30)
     record RunWhole(@Tag(1) String why) implements RunCommand {

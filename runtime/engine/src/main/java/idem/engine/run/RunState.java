@@ -174,7 +174,9 @@ public record RunState(
 
     /** Has a run that has not begun skip nothing, for a reason. */
     public RunState withWholePlan(String why) {
-        return with(Objects.requireNonNullElse(skipping.wholePlan(), plan), skipping.givenUp(why));
+        return with(
+                Objects.requireNonNullElse(skipping.wholePlan(), plan),
+                skipping.whole(skipping.report().givenUp(why)));
     }
 
     /** Takes the run back to its beginning, with another plan. Its results stay, so what it publishes is compared with them. */
@@ -366,13 +368,11 @@ public record RunState(
             case RunCommand.Note note -> withTrace(trace.withSetbacks(note.setbacks()));
             case RunCommand.Keep keep -> withOpenChunks(keep.chunks(), List.of());
             case RunCommand.Finish finish ->
-                with(skipping.withProfiles(finish.profiles())).stop(Phase.FINISHED, finish.outcome(), "");
+                with(skipping.stopped(finish.profiles())).stop(Phase.FINISHED, finish.outcome(), "");
             case RunCommand.RunWhole whole ->
-                skipping.isSmaller()
-                        ? withWholePlan(whole.why())
-                                .with(execution.restarted(execution.shards().size()), results)
-                                .withoutOpenChunks()
-                        : this;
+                skipping.isSmaller() ? withWholePlan(whole.why()).fromBeginning() : this;
+            case RunCommand.Probed probed ->
+                skipping.isProbing() ? afterProbe(probed.isSame()).fromBeginning() : this;
             case RunCommand.FinishInTrouble finish -> stop(Phase.FINISHED, finish.outcome(), finish.trouble());
             case RunCommand.Fail fail -> stop(Phase.FAILED, null, fail.why());
             case RunCommand.Cancel _ -> stop(Phase.CANCELLED, null, "");
@@ -401,8 +401,16 @@ public record RunState(
         return with(execution, next).withTrace(trace.with(command.traces())).withOpenChunks(List.of(), nowSaved);
     }
 
-    private RunState withoutOpenChunks() {
-        return withOpenChunks(List.of(), List.copyOf(openChunks.values()));
+    private RunState afterProbe(boolean isSame) {
+        Skipping.Smaller next = isSame ? skipping.ifSame() : skipping.ifNot();
+        return next == null
+                ? withWholePlan(skipping.report().whyNot())
+                : with(next.plan(), skipping.running(next, Objects.requireNonNull(skipping.wholePlan())));
+    }
+
+    private RunState fromBeginning() {
+        return with(execution.restarted(execution.shards().size()), results)
+                .withOpenChunks(List.of(), List.copyOf(openChunks.values()));
     }
 
     /** Versions of the state share the map, so this takes logarithmic time for each chunk. */
@@ -482,6 +490,6 @@ public record RunState(
                 input,
                 List.of(),
                 Set.of(),
-                skipping.stopped());
+                skipping.stopped(skipping.profiles()));
     }
 }

@@ -14,6 +14,7 @@ import idem.engine.frames.ContinuationContext;
 import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
 import idem.engine.futures.FutureTable;
+import idem.engine.skipping.Examiner;
 import idem.engine.skipping.Feeder;
 import idem.engine.skipping.HubGuard;
 import idem.engine.skipping.Profiler;
@@ -97,7 +98,7 @@ final class ActiveObject extends Traced implements Caller, Runnable {
     @Nullable
     Set<String> published;
 
-    /** At most one of these three is set, and only for a wired object: see {@link TapeRoles}. */
+    /** At most one of these four is set, and only for a wired object: see {@link TapeRoles}. */
     @Nullable
     Profiler profiler;
 
@@ -106,6 +107,9 @@ final class ActiveObject extends Traced implements Caller, Runnable {
 
     @Nullable
     TapePlayer player;
+
+    @Nullable
+    Examiner examiner;
 
     // The rest is not checkpointed. A restored object is woken, and finds it out again.
 

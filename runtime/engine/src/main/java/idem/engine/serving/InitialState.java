@@ -30,7 +30,7 @@ public final class InitialState {
             if (skips != null && skips.isSkipped(id)) {
                 var _ = in.readGraph(inert);
                 if (skips.roleOf(id) != Role.ABSENT) {
-                    population.giveType(population.add(id, new long[0]), type);
+                    population.giveType(population.add(id, skips.isMuted(id) ? new long[0] : senders), type);
                 }
                 continue;
             }

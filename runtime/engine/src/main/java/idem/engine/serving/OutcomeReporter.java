@@ -91,7 +91,7 @@ public final class OutcomeReporter {
                 || (object.fromSelf != null && object.fromSelf.hasRequest())
                 || (object.fromWiring != null && object.fromWiring.hasRequest())
                 || (object.merge != null && object.merge.countSorted() > 0);
-        if (!queued && (object.feeder == null || object.feeder.isDone())) {
+        if (!queued && TapeRoles.isSatisfied(object)) {
             return null;
         }
         long sender = object.merge != null ? object.merge.awaitedSender() : object.chosen;

@@ -186,8 +186,8 @@ public final class Server {
         if (population.observer != null) {
             population.observer.beginTurn(object);
         }
-        if (object.player != null) {
-            play(object, object.player);
+        if (object.player != null || object.examiner != null) {
+            followTape(object);
             return;
         }
         if (object.protocol == null && object.failure == null) {
@@ -222,8 +222,11 @@ public final class Server {
         }
     }
 
-    private void play(ActiveObject object, TapePlayer player) {
-        while (!outOfTime && player.step(services)) {
+    private void followTape(ActiveObject object) {
+        while (!outOfTime
+                && (object.player != null
+                        ? object.player.step(services)
+                        : requireNonNull(object.examiner).step())) {
             countStep();
             if (object.interrupted) {
                 object.interrupted = false;

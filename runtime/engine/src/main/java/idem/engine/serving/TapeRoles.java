@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import idem.engine.calls.Protocol;
 import idem.engine.plan.LoadedProgram;
+import idem.engine.skipping.Examiner;
 import idem.engine.skipping.Feeder;
 import idem.engine.skipping.HubGuard;
 import idem.engine.skipping.Profile;
@@ -44,7 +45,11 @@ final class TapeRoles {
         }
         Tape which = skips.roleOf(id) == Role.REPUBLISHES ? Tape.RESULTS : Tape.HISTORY;
         var tape = new TapeReader(deck, object.name(), which, cue.words(), object);
-        if (skips.isSkipped(id)) {
+        if (skips.roleOf(id) == Role.EXAMINES) {
+            var receiver = new Examiner.Receiver(object.name(), object.slot, object.inboxes, object.merge);
+            object.examiner = new Examiner(receiver, skips, cue, deck, tape);
+            return;
+        } else if (skips.isSkipped(id)) {
             object.player = new TapePlayer(object, skips, tape);
             return;
         }
@@ -63,6 +68,8 @@ final class TapeRoles {
             object.profiler.write(out);
         } else if (object.feeder != null) {
             object.feeder.write(out);
+        } else if (object.examiner != null) {
+            object.examiner.write(out);
         } else if (object.player != null) {
             out.writeLong(object.player.tape().position());
         }
@@ -73,9 +80,17 @@ final class TapeRoles {
             object.profiler.read(in);
         } else if (object.feeder != null) {
             object.feeder.read(in);
+        } else if (object.examiner != null) {
+            object.examiner.read(in);
         } else if (object.player != null) {
             object.player.tape().seek(in.readLong());
         }
+    }
+
+    /** Says whether an object at rest has had all that its tape has for it. */
+    static boolean isSatisfied(ActiveObject object) {
+        return (object.feeder == null || object.feeder.isDone())
+                && (object.examiner == null || object.examiner.isSatisfied());
     }
 
     /** Returns the shard's part of the run's profiles, which is empty unless it has any. The run must have ended. */

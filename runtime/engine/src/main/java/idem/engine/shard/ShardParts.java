@@ -89,7 +89,7 @@ final class ShardParts {
         gauge = new LoadGauge(index, links::takeTraffic, world.nanoClock().getAsLong());
         // What a skipped object would be sent is dropped where it is sent, and what it would send is fed where it is
         // served.
-        LongToIntFunction shardOf = id -> program.isSkipped(id) ? index : program.shardOf(id);
+        LongToIntFunction shardOf = id -> program.isMuted(id) ? index : program.shardOf(id);
         channelTable = new ChannelTable(
                 index,
                 shardOf,
@@ -99,7 +99,7 @@ final class ShardParts {
                 world.tuning().queueBytes(),
                 world.tuning().paging().threads(),
                 world.nanoClock());
-        channelTable.discardFor(program::isSkipped);
+        channelTable.discardFor(program::isMuted);
         sends = new SendTable(
                 index,
                 shardOf,

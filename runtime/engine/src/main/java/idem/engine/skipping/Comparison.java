@@ -1,6 +1,7 @@
 package idem.engine.skipping;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,35 @@ final class Comparison {
                 Arrays.stream(base.of(idInBase[id]).senders())
                         .map(sender -> idOfBase[sender])
                         .toArray());
+    }
+
+    /** Lists the objects, other than new ones, that hold references to others than they did. */
+    BitSet withOtherReceivers() {
+        var found = new BitSet();
+        for (int id = 0; id < size(); id++) {
+            for (int sender : now.of(id).senders()) {
+                if (!isNew(sender) && (isNew(id) || placeInBase(sender, id) < 0)) {
+                    found.set(sender);
+                }
+            }
+        }
+        for (int old = 0; old < idOfBase.length; old++) {
+            for (int sender : base.of(old).senders()) {
+                int id = idOfBase[sender];
+                if (id != Skips.GONE
+                        && (idOfBase[old] == Skips.GONE
+                                || Arrays.binarySearch(now.of(idOfBase[old]).senders(), id) < 0)) {
+                    found.set(id);
+                }
+            }
+        }
+        return found;
+    }
+
+    /** Says whether words that an object sends mean what the same words did in the base. They may name files and senders. */
+    boolean meansTheSame(int id) {
+        return !profileOf(id).sawIds()
+                && now.kindOf(id).files().equals(base.kindOf(idInBase[id]).files());
     }
 
     /** Says whether the history of an object that does just what it did in the base has another hash. */

@@ -26,6 +26,7 @@ record Cut(int hub, BitSet dirty, BitSet guessed, BitSet running) {
     static final class Finder {
         private final Comparison wirings;
         private final BitSet changed;
+        private final Edges fillers;
         private final Edges requests;
         private final Edges replies;
         private final Edges all;
@@ -35,10 +36,8 @@ record Cut(int hub, BitSet dirty, BitSet guessed, BitSet running) {
             this.wirings = wirings;
             this.changed = changed;
             int size = wirings.size();
-            var fillers = new Edges(size, id -> IntStream.of(wirings.now.of(id).answerers()));
-            requests = new Edges(size, id -> IntStream.of(wirings.now.of(id).senders()))
-                    .and(fillers)
-                    .reversed();
+            fillers = new Edges(size, id -> IntStream.of(wirings.now.of(id).answerers()));
+            requests = new Edges(size, this::sendersOf).and(fillers).reversed();
             replies = new Edges(size, id -> wirings.isNew(id) ? IntStream.empty() : wirings.callersOf(id));
             all = requests.and(replies);
             answerers = replies.reversed().and(fillers);
@@ -65,17 +64,59 @@ record Cut(int hub, BitSet dirty, BitSet guessed, BitSet running) {
             return Optional.of(cut(hubs[0], dirty, guessed, _ -> false));
         }
 
+        /** No other change may reach a probed object, nor may its own come back to it, so its input is known to be the base's. */
+        Optional<Probe> probe(IntPredicate isWanted) {
+            BitSet senders = wirings.withOtherReceivers();
+            senders.andNot(all.reachedFrom(changed.stream().flatMap(all::from)));
+            IntStream.of(senders.stream()
+                            .filter(id -> !wirings.meansTheSame(id))
+                            .toArray())
+                    .forEach(senders::clear);
+            BitSet dirty = new Edges(
+                            wirings.size(),
+                            id -> sendersOf(id).filter(sender -> !senders.get(sender) || !wirings.canBeFed(id)))
+                    .and(fillers)
+                    .reversed()
+                    .and(replies)
+                    .reachedFrom(changed.stream());
+            var examined = new BitSet();
+            senders.stream()
+                    .flatMap(requests::from)
+                    .filter(id -> !dirty.get(id))
+                    .forEach(examined::set);
+            IntStream.of(senders.stream()
+                            .filter(id -> requests.from(id).noneMatch(examined::get))
+                            .toArray())
+                    .forEach(senders::clear);
+            return examined.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(new Probe(
+                            senders,
+                            examined,
+                            needs(NO_HUB, new BitSet()).reachedFrom(senders.stream()),
+                            cut(NO_HUB, dirty, new BitSet(), isWanted)));
+        }
+
         private Cut cut(int hub, BitSet dirty, BitSet guessed, IntPredicate isWanted) {
-            var needs = new Edges(
-                    wirings.size(),
-                    id -> IntStream.of(wirings.now.of(id).senders())
-                            .filter(sender -> !wirings.canBeFed(id)
-                                    || wirings.placeInBase(sender, id) < 0
-                                    || (guessed.get(sender) && id != hub)));
-            BitSet running = needs.and(answerers)
+            BitSet running = needs(hub, guessed)
                     .reachedFrom(IntStream.range(0, wirings.size())
                             .filter(id -> dirty.get(id) || !canBeSkipped(id, guessed.get(id)) || isWanted.test(id)));
             return new Cut(hub, dirty, guessed, running);
+        }
+
+        private IntStream sendersOf(int id) {
+            return IntStream.of(wirings.now.of(id).senders());
+        }
+
+        /** Leads from each object to those that must run if it does. */
+        private Edges needs(int hub, BitSet guessed) {
+            return new Edges(
+                            wirings.size(),
+                            id -> sendersOf(id)
+                                    .filter(sender -> !wirings.canBeFed(id)
+                                            || wirings.placeInBase(sender, id) < 0
+                                            || (guessed.get(sender) && id != hub)))
+                    .and(answerers);
         }
 
         /** No result may be published on the strength of a guess. */

@@ -11,5 +11,8 @@ public enum Role {
     REPUBLISHES,
 
     /** Its history has ids in it that have shifted. So that is folded again from its tape, which also has its results. */
-    REFOLDS
+    REFOLDS,
+
+    /** Only in a {@link Probe}: an {@link Examiner} takes its place. */
+    EXAMINES
 }

@@ -1,12 +1,9 @@
 package idem.engine.skipping;
 
 import idem.engine.plan.Plan;
-import idem.engine.ports.BlobRef;
 import idem.engine.reuse.Hashing;
-import idem.engine.run.RunState;
 import idem.engine.run.SkipReport;
 import idem.engine.run.SkippedPart;
-import idem.engine.run.Skipping;
 import idem.verifier.outcome.History;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.outcome.Thrown;
@@ -18,10 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Makes a smaller plan of a whole one, by comparing its wiring with a base's. It is a pure function of the two. */
 public final class SkipPlanner {
@@ -38,26 +34,6 @@ public final class SkipPlanner {
 
     /** What a run that finished has left. The first two are encoded. */
     public record Base(long number, byte[] fingerprints, byte[] profiles, Outcome outcome) {}
-
-    /** The plan and the {@link SkippedPart} of the outcome, both encoded. */
-    public record Smaller(byte[] plan, byte[] skippedPart) {}
-
-    /** Has a smaller plan unless the report says why not. */
-    public record Decision(SkipReport report, @Nullable Smaller smaller) {
-        /** Yields the state that a run is to begin with, once what that needs has been stored. */
-        public CompletableFuture<RunState> appliedTo(
-                RunState whole, Function<byte[], CompletableFuture<BlobRef>> store) {
-            BlobRef fingerprints = whole.skipping().fingerprints();
-            return smaller == null
-                    ? CompletableFuture.completedFuture(
-                            whole.with(new Skipping(fingerprints, null, null, null, report)))
-                    : store.apply(smaller.plan)
-                            .thenCombine(
-                                    store.apply(smaller.skippedPart),
-                                    (plan, part) -> whole.with(
-                                            plan, new Skipping(fingerprints, null, whole.plan(), part, report)));
-        }
-    }
 
     private final Base base;
     private final Profiles profiles;
@@ -87,10 +63,10 @@ public final class SkipPlanner {
      */
     public static Decision decide(byte[] wholePlan, byte[] fingerprints, Base base, int recheckGap) {
         return objectionTo(base.outcome)
-                .map(why -> new Decision(SkipReport.declined("in run " + base.number + ", " + why), null))
+                .map(why -> Decision.whole(SkipReport.declined("in run " + base.number + ", " + why)))
                 .orElseGet(() -> new SkipPlanner(Fingerprints.decode(fingerprints), base)
                         .decide(
-                                wholePlan,
+                                Plan.decode(wholePlan),
                                 Hashing.prefixOf(new Hashing().add(fingerprints).finish()),
                                 recheckGap));
     }
@@ -107,26 +83,52 @@ public final class SkipPlanner {
         return Optional.empty();
     }
 
-    private Decision decide(byte[] wholePlan, long chance, int recheckGap) {
+    private Decision decide(Plan whole, long chance, int recheckGap) {
+        IntPredicate isRechecked = id ->
+                recheckGap > 0 && Math.floorMod(ObjectIds.mix(chance + id), recheckGap) == 0 && isCheapToRecheck(id);
         var cuts = new Cut.Finder(wirings, changed);
-        Cut plain = cuts.withoutGuess(_ -> false);
+        Cut plain = cuts.withoutGuess(isRechecked);
         Cut cut = cuts.withGuess()
-                .filter(guess -> guess.running().cardinality() < plain.running().cardinality() && isWorthRisking(guess))
-                .orElseGet(() -> cuts.withoutGuess(id -> recheckGap > 0
-                        && Math.floorMod(ObjectIds.mix(chance + id), recheckGap) == 0
-                        && isCheapToRecheck(id)));
+                .filter(guess -> guess.running().cardinality() < plain.running().cardinality()
+                        && isWorthRisking(guess.running(), guess.dirty()))
+                .orElse(plain);
+        Decision decision = decisionFor(cut, whole);
+        return cuts.probe(isRechecked)
+                .filter(probe -> isWorthRisking(probe.running(), probe.senders()) && isWorthProbing(probe, cut))
+                .map(probe ->
+                        decision.after(whole.smaller(skipsOf(probe)).encode(), decisionFor(probe.ifSame(), whole)))
+                .orElse(decision);
+    }
+
+    private Decision decisionFor(Cut cut, Plan whole) {
         int skipped = wirings.size() - cut.running().cardinality();
-        if (skipped == 0 || costNs(cut.running().stream()) > Math.max(TRIFLE_NS, MOST_RUNNING * objectsNs)) {
+        if (!isWorthSkipping(cut)) {
             String why = (skipped == 0 ? "every" : "nearly every")
                     + " object has changed, is reached by a change, or is needed by one that is";
-            return new Decision(report(0, why), null);
+            return Decision.whole(report(0, why));
         }
         Role[] roles = IntStream.range(0, wirings.size())
                 .mapToObj(id -> roleOf(id, cut))
                 .toArray(Role[]::new);
-        byte[] plan = Plan.decode(wholePlan).smaller(skipsOf(roles, cut)).encode();
+        Skips skips = skipsOf(id -> roles[id], id -> cueOf(id, roles[id], cut));
         return new Decision(
-                report(skipped, ""), new Smaller(plan, partOf(roles, cut).encode()));
+                report(skipped, ""),
+                new Decision.Smaller(
+                        whole.smaller(skips).encode(), partOf(roles, cut).encode()),
+                null);
+    }
+
+    private boolean isWorthSkipping(Cut cut) {
+        return cut.running().cardinality() < wirings.size()
+                && costNs(cut.running()) <= Math.max(TRIFLE_NS, MOST_RUNNING * objectsNs);
+    }
+
+    /** The probed objects run twice, and the run starts twice. */
+    private boolean isWorthProbing(Probe probe, Cut otherwise) {
+        long savedNs = costNs(otherwise.running()) - costNs(probe.ifSame().running()) - costNs(probe.running());
+        return isWorthSkipping(probe.ifSame())
+                && probe.ifSame().running().cardinality() < otherwise.running().cardinality()
+                && (objectsNs <= TRIFLE_NS || savedNs > TRIFLE_NS);
     }
 
     private SkipReport report(int skipped, String whyNot) {
@@ -134,10 +136,10 @@ public final class SkipPlanner {
     }
 
     /** The tasks of clean objects are remembered. What the others' cost is not known, so they count as the average. */
-    private boolean isWorthRisking(Cut guess) {
+    private boolean isWorthRisking(BitSet running, BitSet dirty) {
         long workNs = Math.max(profiles.workNs(), objectsNs);
-        double tasksNs = (double) (workNs - objectsNs) * guess.dirty().cardinality() / wirings.size();
-        return costNs(guess.running().stream()) + tasksNs <= Math.max(TRIFLE_NS, MOST_AT_STAKE * workNs);
+        double tasksNs = (double) (workNs - objectsNs) * dirty.cardinality() / wirings.size();
+        return costNs(running) + tasksNs <= Math.max(TRIFLE_NS, MOST_AT_STAKE * workNs);
     }
 
     /** One that would bring others with it is left alone, as is one whose history can't be compared. */
@@ -148,8 +150,9 @@ public final class SkipPlanner {
                 && wirings.now.of(id).answerers().length == 0;
     }
 
-    private long costNs(IntStream ids) {
-        return ids.filter(id -> !wirings.isNew(id))
+    private long costNs(BitSet ids) {
+        return ids.stream()
+                .filter(id -> !wirings.isNew(id))
                 .mapToLong(id -> wirings.profileOf(id).costNs())
                 .sum();
     }
@@ -164,43 +167,56 @@ public final class SkipPlanner {
     }
 
     @SuppressWarnings("EnumOrdinal") // A plan is only read by the build that wrote it.
-    private Skips skipsOf(Role[] roles, Cut cut) {
-        byte[] ordinals = new byte[roles.length];
+    private Skips skipsOf(IntFunction<Role> roles, IntFunction<Optional<Skips.Cue>> cueOf) {
+        byte[] ordinals = new byte[wirings.size()];
         Map<Integer, Skips.Cue> cues = new TreeMap<>();
-        for (int id = 0; id < roles.length; id++) {
-            ordinals[id] = (byte) roles[id].ordinal();
-            Skips.Cue cue = switch (roles[id]) {
-                case RUNS -> feedingOf(id, cut);
-                case ABSENT -> null;
-                case REPUBLISHES -> new Skips.Cue(wirings.profileOf(id).resultWords(), 0, false, List.of());
-                case REFOLDS -> new Skips.Cue(wirings.profileOf(id).historyWords(), 0, false, List.of());
-            };
-            if (cue != null) {
-                cues.put(id, cue);
-            }
-        }
+        IntStream.range(0, ordinals.length).forEach(id -> {
+            ordinals[id] = (byte) roles.apply(id).ordinal();
+            cueOf.apply(id).ifPresent(cue -> cues.put(id, cue));
+        });
         return new Skips(new Hashing().add(base.fingerprints).finish(), ordinals, wirings.idOfBase, cues);
     }
 
-    private Skips.@Nullable Cue feedingOf(int id, Cut cut) {
-        int[] skipped = IntStream.of(wirings.now.of(id).senders())
-                .filter(sender -> !cut.running().get(sender))
-                .toArray();
-        if (skipped.length == 0 && id != cut.hub()) {
-            return null;
-        }
+    private Skips skipsOf(Probe probe) {
+        return skipsOf(
+                id -> probe.running().get(id) ? Role.RUNS : probe.examined().get(id) ? Role.EXAMINES : Role.ABSENT,
+                id -> probe.running().get(id)
+                        ? feedingOf(id, probe.running(), false)
+                        : probe.examined().get(id)
+                                ? Optional.of(cueFor(id, probe.senders()::get, false))
+                                : Optional.empty());
+    }
+
+    private Optional<Skips.Cue> cueOf(int id, Role role, Cut cut) {
+        return switch (role) {
+            case RUNS -> feedingOf(id, cut.running(), id == cut.hub());
+            case ABSENT, EXAMINES -> Optional.empty();
+            case REPUBLISHES -> Optional.of(new Skips.Cue(wirings.profileOf(id).resultWords(), 0, false, List.of()));
+            case REFOLDS -> Optional.of(new Skips.Cue(wirings.profileOf(id).historyWords(), 0, false, List.of()));
+        };
+    }
+
+    private Optional<Skips.Cue> feedingOf(int id, BitSet running, boolean isHub) {
+        return isHub || !IntStream.of(wirings.now.of(id).senders()).allMatch(running::get)
+                ? Optional.of(cueFor(id, sender -> !running.get(sender), isHub))
+                : Optional.empty();
+    }
+
+    /** Describes what some of an object's senders sent it in the base. */
+    private Skips.Cue cueFor(int id, IntPredicate isChosen, boolean isHub) {
         Profile profile = wirings.profileOf(id);
         long requests = 0;
         List<Skips.ChannelEnd> ends = new ArrayList<>();
-        for (int sender : skipped) {
+        for (int sender :
+                IntStream.of(wirings.now.of(id).senders()).filter(isChosen).toArray()) {
             int place = wirings.placeInBase(sender, id);
             requests += profile.requests()[place];
-            if (wirings.now.kindOf(id).isMerged()) {
-                Skips.ChannelEnd end = profile.ends().get(place);
-                ends.add(new Skips.ChannelEnd(sender, end.key(), end.isClosed()));
-            }
+            ends.add(
+                    profile.ends().isEmpty()
+                            ? new Skips.ChannelEnd(sender, Long.MIN_VALUE, false)
+                            : profile.ends().get(place).of(sender));
         }
-        return new Skips.Cue(profile.historyWords(), requests, id == cut.hub(), ends);
+        return new Skips.Cue(profile.historyWords(), requests, isHub, ends);
     }
 
     private SkippedPart partOf(Role[] roles, Cut cut) {

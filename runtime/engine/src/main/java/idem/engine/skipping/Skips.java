@@ -20,14 +20,18 @@ public record Skips(byte[] salt, byte[] roles, int[] idOfBase, Map<Integer, Cue>
      * How an object uses its tape.
      *
      * @param words the length of the tape
-     * @param requests how many of the requests on it are to be fed
+     * @param requests how many of the requests on it are to be fed or examined
      * @param isHub whether it is guessed to reply as it did in the base
-     * @param ends of a merged object's skipped senders
+     * @param ends of the senders of those
      */
     public record Cue(long words, long requests, boolean isHub, List<ChannelEnd> ends) {}
 
-    /** The last that a merged object heard of a sender. */
-    public record ChannelEnd(int sender, long key, boolean isClosed) {}
+    /** The last that an object heard of a sender. Only a merged one hears of keys and closes. */
+    public record ChannelEnd(int sender, long key, boolean isClosed) {
+        ChannelEnd of(int senderNow) {
+            return new ChannelEnd(senderNow, key, isClosed);
+        }
+    }
 
     /** Takes any id. */
     public Role roleOf(long id) {
@@ -36,6 +40,11 @@ public record Skips(byte[] salt, byte[] roles, int[] idOfBase, Map<Integer, Cue>
 
     public boolean isSkipped(long id) {
         return roleOf(id) != Role.RUNS;
+    }
+
+    /** Says whether what is sent to an object is dropped. */
+    public boolean isMuted(long id) {
+        return isSkipped(id) && roleOf(id) != Role.EXAMINES;
     }
 
     /** Takes the sender of a request on a tape, which may be the wiring. */

@@ -1,7 +1,7 @@
 package idem.testkit.simulation;
 
-import idem.engine.skipping.Taping;
 import idem.engine.reuse.Tally;
+import idem.engine.skipping.Taping;
 import idem.testkit.simulation.Violation.Promise;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +18,9 @@ public final class LineOfEdits {
     public LineOfEdits(long seed) {
         dice = new Dice(seed);
         caches = new Caches(dice.anyLong());
-if (seed % 2 == 0) { caches = caches.skipping(seed % 8 == 0 ? 0 : Taping.POOLED_BYTES); }
+        if (seed % 2 == 0) {
+            caches = caches.skipping(seed % 8 == 0 ? 0 : Taping.POOLED_BYTES);
+        }
     }
 
     /** Runs under faults, on another cluster than the run before. Its caches may have been damaged or lost, and its build may be new. */
