@@ -11,7 +11,9 @@ import java.util.stream.IntStream;
 
 /** Matches the objects of a new wiring with its base's by their names, and says which have changed. Ids are the new ones, unless said. */
 final class Comparison {
-    final Fingerprints now;
+    private static final int[] NOBODY = {};
+
+final Fingerprints now;
     final Fingerprints base;
     final int[] idOfBase;
     private final List<Profile> profiles;
@@ -48,19 +50,15 @@ final class Comparison {
         return profiles.get(idInBase[id]);
     }
 
-    /** Lists those that it replied to in the base, as far as they are left. */
-    IntStream callersOf(int id) {
-        return Arrays.stream(profileOf(id).callers())
-                .map(caller -> idOfBase[caller])
-                .filter(caller -> caller != Skips.GONE);
+    /** Lists those that any object replied to in the base, as far as they are left. */
+int[] callersOf(int id) {
+return isNew(id) || profileOf(id).callers().length == 0 ? NOBODY : Arrays.stream(profileOf(id).callers()).map(caller -> idOfBase[caller]).filter(caller -> caller != Skips.GONE).toArray();
     }
 
     boolean hasSameSenders(int id) {
-        return Arrays.equals(
-                now.of(id).senders(),
-                Arrays.stream(base.of(idInBase[id]).senders())
-                        .map(sender -> idOfBase[sender])
-                        .toArray());
+        int[] old = base.of(idInBase[id]).senders().clone();
+Arrays.setAll(old, place -> idOfBase[old[place]]);
+return Arrays.equals(now.of(id).senders(), old);
     }
 
     /** Lists the objects, other than new ones, that hold references to others than they did. */
@@ -95,9 +93,7 @@ final class Comparison {
     /** Says whether the history of an object that does just what it did in the base has another hash. */
     boolean hasShiftedHistory(int id) {
         Profile profile = profileOf(id);
-        return (profile.metFutures() && idsHaveShifted)
-                || (profile.calledItself() && hasShifted(id))
-                || Arrays.stream(now.of(id).senders()).anyMatch(this::hasShifted);
+        return idsHaveShifted && (profile.metFutures() || (profile.calledItself() && hasShifted(id)) || Arrays.stream(now.of(id).senders()).anyMatch(this::hasShifted));
     }
 
     /** Says whether the base has a tape of any object, whose requests it can still read. */
@@ -126,7 +122,7 @@ final class Comparison {
         } else if (idsHaveShifted && (kind.readsIds() || profileOf(id).sawIds())) {
             return Optional.of("it looks at ids, and those have shifted");
         }
-        return kind.files().keySet().stream()
+        return kind.files().equals(old.files()) ? Optional.empty() : kind.files().keySet().stream()
                 .filter(file ->
                         !Objects.equals(kind.files().get(file), old.files().get(file)))
                 .findFirst()

@@ -26,7 +26,8 @@ record Cut(int hub, BitSet dirty, BitSet guessed, BitSet running) {
     static final class Finder {
         private final Comparison wirings;
         private final BitSet changed;
-        private final Edges fillers;
+        private final Edges upstream;
+private final Edges fillers;
         private final Edges requests;
         private final Edges replies;
         private final Edges all;
@@ -36,9 +37,10 @@ record Cut(int hub, BitSet dirty, BitSet guessed, BitSet running) {
             this.wirings = wirings;
             this.changed = changed;
             int size = wirings.size();
-            fillers = new Edges(size, id -> IntStream.of(wirings.now.of(id).answerers()));
-            requests = new Edges(size, this::sendersOf).and(fillers).reversed();
-            replies = new Edges(size, id -> wirings.isNew(id) ? IntStream.empty() : wirings.callersOf(id));
+            fillers = new Edges(size, id -> wirings.now.of(id).answerers());
+upstream = new Edges(size, id -> wirings.now.of(id).senders());
+            requests = upstream.and(fillers).reversed();
+            replies = new Edges(size, id -> wirings.callersOf(id));
             all = requests.and(replies);
             answerers = replies.reversed().and(fillers);
         }
@@ -67,14 +69,13 @@ record Cut(int hub, BitSet dirty, BitSet guessed, BitSet running) {
         /** No other change may reach a probed object, nor may its own come back to it, so its input is known to be the base's. */
         Optional<Probe> probe(IntPredicate isWanted) {
             BitSet senders = wirings.withOtherReceivers();
-            senders.andNot(all.reachedFrom(changed.stream().flatMap(all::from)));
+            if (senders.isEmpty()) { return Optional.empty(); }
+senders.andNot(all.reachedFrom(changed.stream().flatMap(all::from)));
             IntStream.of(senders.stream()
                             .filter(id -> !wirings.meansTheSame(id))
                             .toArray())
                     .forEach(senders::clear);
-            BitSet dirty = new Edges(
-                            wirings.size(),
-                            id -> sendersOf(id).filter(sender -> !senders.get(sender) || !wirings.canBeFed(id)))
+            BitSet dirty = upstream.only((id, sender) -> !senders.get(sender) || !wirings.canBeFed(id))
                     .and(fillers)
                     .reversed()
                     .and(replies)
@@ -104,18 +105,13 @@ record Cut(int hub, BitSet dirty, BitSet guessed, BitSet running) {
             return new Cut(hub, dirty, guessed, running);
         }
 
-        private IntStream sendersOf(int id) {
-            return IntStream.of(wirings.now.of(id).senders());
-        }
+        
 
         /** Leads from each object to those that must run if it does. */
         private Edges needs(int hub, BitSet guessed) {
-            return new Edges(
-                            wirings.size(),
-                            id -> sendersOf(id)
-                                    .filter(sender -> !wirings.canBeFed(id)
+            return upstream.only((id, sender) -> !wirings.canBeFed(id)
                                             || wirings.placeInBase(sender, id) < 0
-                                            || (guessed.get(sender) && id != hub)))
+                                            || (guessed.get(sender) && id != hub))
                     .and(answerers);
         }
 

@@ -1,56 +1,76 @@
 package idem.engine.skipping;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
-import java.util.Queue;
-import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
-/** A directed graph over the ids of wired objects. */
+/** A directed graph over the ids of wired objects. It uses loops and not streams, since a submission waits for it in a cold JVM. */
 final class Edges {
-    private final List<int[]> targets;
+    private final int[][] targets;
 
-    Edges(int size, IntFunction<IntStream> targetsOf) {
-        targets = IntStream.range(0, size)
-                .mapToObj(id -> targetsOf.apply(id).toArray())
-                .toList();
+    /** Tells one edge from the others. */
+    interface Test {
+        boolean keeps(int from, int to);
+    }
+
+    Edges(int size, IntFunction<int[]> targetsOf) {
+        targets = new int[size][];
+        Arrays.setAll(targets, targetsOf);
     }
 
     IntStream from(int id) {
-        return IntStream.of(targets.get(id));
+        return IntStream.of(targets[id]);
     }
 
     Edges reversed() {
-        List<IntStream.Builder> sources = new ArrayList<>();
-        targets.forEach(_ -> sources.add(IntStream.builder()));
-        for (int id = 0; id < targets.size(); id++) {
-            for (int target : targets.get(id)) {
-                sources.get(target).add(id);
+        int[] counts = new int[targets.length];
+        for (int[] some : targets) {
+            for (int target : some) {
+                counts[target]++;
             }
         }
-        return new Edges(targets.size(), id -> sources.get(id).build());
+        var reversed = new Edges(counts.length, id -> new int[counts[id]]);
+        for (int id = 0; id < targets.length; id++) {
+            for (int target : targets[id]) {
+                reversed.targets[target][--counts[target]] = id;
+            }
+        }
+        return reversed;
     }
 
     Edges and(Edges others) {
-        return new Edges(targets.size(), id -> IntStream.concat(from(id), others.from(id)));
+        return new Edges(targets.length, id -> {
+            int[] both = Arrays.copyOf(targets[id], targets[id].length + others.targets[id].length);
+            System.arraycopy(others.targets[id], 0, both, targets[id].length, others.targets[id].length);
+            return both;
+        });
+    }
+
+    Edges only(Test test) {
+        return new Edges(targets.length, id -> {
+            int[] kept = new int[targets[id].length];
+            int count = 0;
+            for (int target : targets[id]) {
+                kept[count] = target;
+                count += test.keeps(id, target) ? 1 : 0;
+            }
+            return Arrays.copyOf(kept, count);
+        });
     }
 
     /** Returns some objects, and all that they lead to. */
     BitSet reachedFrom(IntStream starts) {
         var reached = new BitSet();
-        Queue<Integer> unvisited = new ArrayDeque<>();
-        IntConsumer reach = id -> {
-            if (!reached.get(id)) {
-                reached.set(id);
-                unvisited.add(id);
+        starts.forEach(reached::set);
+        int[] unvisited = Arrays.copyOf(reached.stream().toArray(), targets.length);
+        for (int left = reached.cardinality(); left > 0; ) {
+            for (int target : targets[unvisited[--left]]) {
+                if (!reached.get(target)) {
+                    reached.set(target);
+                    unvisited[left++] = target;
+                }
             }
-        };
-        starts.forEach(reach);
-        while (!unvisited.isEmpty()) {
-            from(unvisited.remove()).forEach(reach);
         }
         return reached;
     }

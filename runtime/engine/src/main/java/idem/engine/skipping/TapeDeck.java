@@ -91,13 +91,19 @@ public final class TapeDeck {
                 .toList();
         fetches++;
         var _ = cache.find(keys.stream().map(key -> queryOf(object, key)).toList())
-                .thenAccept(lookup -> shard.execute(() -> {
-                    fetches--;
-                    action.accept(open(object, keys, lookup));
-                }));
-    }
+                .thenAccept(lookup -> {
+// The shard's thread may be the run's critical path, so it gets the pieces ready to use.
+List<int[]> pieces = open(keys, lookup);
+boolean isLost = pieces.size() < count && !lookup.isUnexamined(pieces.size());
+shard.execute(() -> {
+fetches--;
+if (isLost) { giveUp("a part of the tape of " + object + " is lost or out of reach"); }
+action.accept(pieces);
+});
+}); }
 
-    private List<int[]> open(String object, List<byte[]> keys, Lookup lookup) {
+    private static List<int[]> open(List<byte[]> keys, Lookup lookup) {
+var hashing = new Hashing();
         int[] @Nullable [] found = new int[keys.size()][];
         for (Lookup.Offer offer : lookup.offers()) {
             if (found[offer.place()] == null && offer.reply().isSealedWith(keys.get(offer.place()), hashing)) {
@@ -108,9 +114,7 @@ public final class TapeDeck {
         while (pieces.size() < found.length && found[pieces.size()] != null) {
             pieces.add(found[pieces.size()]);
         }
-        if (pieces.size() < found.length && !lookup.isUnexamined(pieces.size())) {
-            giveUp("a part of the tape of " + object + " is lost or out of reach");
-        }
+        
         return pieces;
     }
 

@@ -1,5 +1,6 @@
 package idem.engine.skipping;
 
+import java.util.List;
 import idem.engine.reuse.Hashing;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -48,13 +49,14 @@ public record Taping(byte[] salt, int[] shares, long pooledBytes) {
     /** Lists the objects that a reply may reach, and that lead to one that may reply. No tape can feed those while a {@link Cut} guesses. */
     private static IntStream withinCycles(Fingerprints wiring) {
         var upstream =
-                new Edges(wiring.size(), id -> Arrays.stream(wiring.of(id).senders()));
-        int[] repliers = IntStream.range(0, wiring.size())
-                .filter(id -> wiring.kindOf(id).mayReply())
+                new Edges(wiring.size(), id -> wiring.of(id).senders());
+        List<Boolean> mayReply = wiring.kinds().stream().map(Fingerprints.Kind::mayReply).toList();
+int[] repliers = IntStream.range(0, wiring.size())
+                .filter(id -> mayReply.get(wiring.of(id).kind()))
                 .toArray();
         BitSet within = upstream.reachedFrom(Arrays.stream(repliers));
         within.and(upstream.reversed().reachedFrom(Arrays.stream(repliers).flatMap(upstream::from)));
-        return within.stream().filter(id -> !wiring.kindOf(id).mayReply());
+        return within.stream().filter(id -> !mayReply.get(wiring.of(id).kind()));
     }
 
     /** Walks upstream, depth first. A sender that closes a cycle counts only for itself. */
