@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 final class Comparison {
     private static final int[] NOBODY = {};
 
-final Fingerprints now;
+    final Fingerprints now;
     final Fingerprints base;
     final int[] idOfBase;
     private final List<Profile> profiles;
@@ -51,14 +51,19 @@ final Fingerprints now;
     }
 
     /** Lists those that any object replied to in the base, as far as they are left. */
-int[] callersOf(int id) {
-return isNew(id) || profileOf(id).callers().length == 0 ? NOBODY : Arrays.stream(profileOf(id).callers()).map(caller -> idOfBase[caller]).filter(caller -> caller != Skips.GONE).toArray();
+    int[] callersOf(int id) {
+        return isNew(id) || profileOf(id).callers().length == 0
+                ? NOBODY
+                : Arrays.stream(profileOf(id).callers())
+                        .map(caller -> idOfBase[caller])
+                        .filter(caller -> caller != Skips.GONE)
+                        .toArray();
     }
 
     boolean hasSameSenders(int id) {
         int[] old = base.of(idInBase[id]).senders().clone();
-Arrays.setAll(old, place -> idOfBase[old[place]]);
-return Arrays.equals(now.of(id).senders(), old);
+        Arrays.setAll(old, place -> idOfBase[old[place]]);
+        return Arrays.equals(now.of(id).senders(), old);
     }
 
     /** Lists the objects, other than new ones, that hold references to others than they did. */
@@ -93,7 +98,10 @@ return Arrays.equals(now.of(id).senders(), old);
     /** Says whether the history of an object that does just what it did in the base has another hash. */
     boolean hasShiftedHistory(int id) {
         Profile profile = profileOf(id);
-        return idsHaveShifted && (profile.metFutures() || (profile.calledItself() && hasShifted(id)) || Arrays.stream(now.of(id).senders()).anyMatch(this::hasShifted));
+        return idsHaveShifted
+                && (profile.metFutures()
+                        || (profile.calledItself() && hasShifted(id))
+                        || Arrays.stream(now.of(id).senders()).anyMatch(this::hasShifted));
     }
 
     /** Says whether the base has a tape of any object, whose requests it can still read. */
@@ -122,11 +130,13 @@ return Arrays.equals(now.of(id).senders(), old);
         } else if (idsHaveShifted && (kind.readsIds() || profileOf(id).sawIds())) {
             return Optional.of("it looks at ids, and those have shifted");
         }
-        return kind.files().equals(old.files()) ? Optional.empty() : kind.files().keySet().stream()
-                .filter(file ->
-                        !Objects.equals(kind.files().get(file), old.files().get(file)))
-                .findFirst()
-                .map(file -> "its file " + file + " has other bytes");
+        return kind.files().equals(old.files())
+                ? Optional.empty()
+                : kind.files().keySet().stream()
+                        .filter(file -> !Objects.equals(
+                                kind.files().get(file), old.files().get(file)))
+                        .findFirst()
+                        .map(file -> "its file " + file + " has other bytes");
     }
 
     private boolean hasShifted(int id) {

@@ -27,7 +27,7 @@ record Cut(int hub, BitSet dirty, BitSet guessed, BitSet running) {
         private final Comparison wirings;
         private final BitSet changed;
         private final Edges upstream;
-private final Edges fillers;
+        private final Edges fillers;
         private final Edges requests;
         private final Edges replies;
         private final Edges all;
@@ -38,7 +38,7 @@ private final Edges fillers;
             this.changed = changed;
             int size = wirings.size();
             fillers = new Edges(size, id -> wirings.now.of(id).answerers());
-upstream = new Edges(size, id -> wirings.now.of(id).senders());
+            upstream = new Edges(size, id -> wirings.now.of(id).senders());
             requests = upstream.and(fillers).reversed();
             replies = new Edges(size, id -> wirings.callersOf(id));
             all = requests.and(replies);
@@ -69,8 +69,10 @@ upstream = new Edges(size, id -> wirings.now.of(id).senders());
         /** No other change may reach a probed object, nor may its own come back to it, so its input is known to be the base's. */
         Optional<Probe> probe(IntPredicate isWanted) {
             BitSet senders = wirings.withOtherReceivers();
-            if (senders.isEmpty()) { return Optional.empty(); }
-senders.andNot(all.reachedFrom(changed.stream().flatMap(all::from)));
+            if (senders.isEmpty()) {
+                return Optional.empty();
+            }
+            senders.andNot(all.reachedFrom(changed.stream().flatMap(all::from)));
             IntStream.of(senders.stream()
                             .filter(id -> !wirings.meansTheSame(id))
                             .toArray())
@@ -105,13 +107,11 @@ senders.andNot(all.reachedFrom(changed.stream().flatMap(all::from)));
             return new Cut(hub, dirty, guessed, running);
         }
 
-        
-
         /** Leads from each object to those that must run if it does. */
         private Edges needs(int hub, BitSet guessed) {
             return upstream.only((id, sender) -> !wirings.canBeFed(id)
-                                            || wirings.placeInBase(sender, id) < 0
-                                            || (guessed.get(sender) && id != hub))
+                            || wirings.placeInBase(sender, id) < 0
+                            || (guessed.get(sender) && id != hub))
                     .and(answerers);
         }
 

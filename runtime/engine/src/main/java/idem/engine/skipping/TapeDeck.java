@@ -91,19 +91,17 @@ public final class TapeDeck {
                 .toList();
         fetches++;
         var _ = cache.find(keys.stream().map(key -> queryOf(object, key)).toList())
-                .thenAccept(lookup -> {
-// The shard's thread may be the run's critical path, so it gets the pieces ready to use.
-List<int[]> pieces = open(keys, lookup);
-boolean isLost = pieces.size() < count && !lookup.isUnexamined(pieces.size());
-shard.execute(() -> {
+.thenApply(lookup -> open(keys, lookup))
+.whenComplete((pieces, failure) -> shard.execute(() -> {
 fetches--;
-if (isLost) { giveUp("a part of the tape of " + object + " is lost or out of reach"); }
+if (failure != null || pieces.isEmpty()) { giveUp("a part of the tape of " + object + " is lost or out of reach"); }
 action.accept(pieces);
-});
-}); }
+}));
+}
 
+/** This runs where the answer has come, since the shard's thread may be the run's critical path. An answer always reaches the first key. */
     private static List<int[]> open(List<byte[]> keys, Lookup lookup) {
-var hashing = new Hashing();
+        var hashing = new Hashing();
         int[] @Nullable [] found = new int[keys.size()][];
         for (Lookup.Offer offer : lookup.offers()) {
             if (found[offer.place()] == null && offer.reply().isSealedWith(keys.get(offer.place()), hashing)) {
@@ -114,7 +112,7 @@ var hashing = new Hashing();
         while (pieces.size() < found.length && found[pieces.size()] != null) {
             pieces.add(found[pieces.size()]);
         }
-        
+
         return pieces;
     }
 

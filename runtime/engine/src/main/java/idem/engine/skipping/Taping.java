@@ -1,9 +1,9 @@
 package idem.engine.skipping;
 
-import java.util.List;
 import idem.engine.reuse.Hashing;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -48,10 +48,10 @@ public record Taping(byte[] salt, int[] shares, long pooledBytes) {
 
     /** Lists the objects that a reply may reach, and that lead to one that may reply. No tape can feed those while a {@link Cut} guesses. */
     private static IntStream withinCycles(Fingerprints wiring) {
-        var upstream =
-                new Edges(wiring.size(), id -> wiring.of(id).senders());
-        List<Boolean> mayReply = wiring.kinds().stream().map(Fingerprints.Kind::mayReply).toList();
-int[] repliers = IntStream.range(0, wiring.size())
+        var upstream = new Edges(wiring.size(), id -> wiring.of(id).senders());
+        List<Boolean> mayReply =
+                wiring.kinds().stream().map(Fingerprints.Kind::mayReply).toList();
+        int[] repliers = IntStream.range(0, wiring.size())
                 .filter(id -> mayReply.get(wiring.of(id).kind()))
                 .toArray();
         BitSet within = upstream.reachedFrom(Arrays.stream(repliers));
