@@ -90,6 +90,7 @@ public class DivergenceTest {
                 "towardsALostNode",
                 "withLargeResults",
                 "ofASlowValue",
+                "ofAValueSeenFarAway",
                 "ofAValueThatIsSentLate",
                 "ofAValueThatIsPublishedFirst",
                 "ofChildrenThatAreBornLate",
@@ -107,6 +108,17 @@ public class DivergenceTest {
         String ending = PatchedIdem.run(List.of(SKEWED_VALUES), DivergenceTest.class, way);
 
         assertThat(ending).startsWith("FAILED [read-early] ").contains("not deterministic");
+    }
+
+    @Test
+    void aHomeThatSignedBeforeItHadComparedWouldLetAnotherHistoryBeSaved() throws Exception {
+        Patch signsAtOnce =
+                Patch.call("idem/engine/shard/ReplayCheck", "signIfCompared", "hasComparedSightings", "yes");
+
+        String ending =
+                PatchedIdem.run(List.of(SKEWED_VALUES, signsAtOnce), DivergenceTest.class, "ofAValueSeenFarAway");
+
+        assertThat(ending).startsWith("FAILED [read-early, own-late] ");
     }
 
     @Test
@@ -194,6 +206,18 @@ public class DivergenceTest {
 
     public static String ofASlowValue() {
         return replay(new Script(Workload.sized(Ponderer.class), 5, 2).withoutCheckpoints(), 1);
+    }
+
+    /** The home has agreed by the time that it hears of the reader's sighting, and its task ends long after that. */
+    public static String ofAValueSeenFarAway() {
+        var script = slowly(Dawdler.class, 2).withoutCheckpoints();
+        script.runUntilSaved(1);
+        Machine reader = script.machineOf("reader");
+        script.cluster.machines.forEach(other -> script.cluster.wires.slowDown(reader, other, 200 * Timeline.MS));
+        script.move("source", script.nodeWithout("source", "reader"), RunCommand.Cause.PLACEMENT);
+        script.cluster.lost = _ -> false;
+        Hooks.skew = 1;
+        return endingOf(script);
     }
 
     /** The replay's task ends before the reader's sighting has come, and its future is sent long after. */
@@ -534,6 +558,26 @@ public class DivergenceTest {
             wiring.create("source", Mirror.Job.class, () -> {
                         long number = Mirror.fragileNumber();
                         Future<Long> slow = Idem.task((Integer low) -> low + Mirror.grind(SLOW_STEPS), (int) number);
+                        own.publish("own-late", number + " " + reader.read(slow).get());
+                    })
+                    .run();
+        }
+    }
+
+    /** As {@link Ponderer}, but its first task is long enough that the second does not run in its caller's turn. */
+    public static final class Dawdler implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher read = wiring.publisher("read-early");
+            Ponderer.Reader reader = wiring.create("reader", Ponderer.Reader.class, number -> {
+                read.publish("read-early", "" + number.get());
+                return Future.of(Mirror.grind(SLOW_STEPS / 100));
+            });
+            Publisher own = wiring.publisher("own-late");
+            wiring.create("source", Mirror.Job.class, () -> {
+                        long number = LateParent.ponder().get();
+                        Future<Long> slow =
+                                Idem.task((Integer low) -> low + Mirror.grind(SLOW_STEPS / 4), (int) number);
                         own.publish("own-late", number + " " + reader.read(slow).get());
                     })
                     .run();
