@@ -107,6 +107,17 @@ class SkippingTest {
     }
 
     @Test
+    void aSpotCheckOfAnObjectIsNoLookAtIds() {
+        var caches = new Caches(1).skipping(Taping.POOLED_BYTES);
+        var sampled = new Simulation(subject(FAN), CALM, 1, caches);
+        sampled.cluster.replays = new StretchReplays(sampled.cluster.timeline);
+        assertThat(sampled.finish().violations()).isEmpty();
+
+        assertThat(causesIn(run(subject(FAN.file("deals.txt", "x a b c d e")), caches.next())))
+                .noneMatch(cause -> cause.endsWith("have shifted"));
+    }
+
+    @Test
     void anInitializerChangesEveryObject() {
         assertThat(after(ONE_WAY, ONE_WAY.code("{23}", "{24}")).whyNot()).startsWith("every object has changed");
     }

@@ -2,6 +2,7 @@ package idem.engine.replay;
 
 import static java.util.Objects.requireNonNull;
 
+import idem.api.spi.Activity;
 import idem.api.spi.NamedFuture;
 import idem.api.spi.Ready;
 import idem.engine.calls.Fold;
@@ -68,7 +69,14 @@ public final class StateDigest {
 
     /** Returns a hash, which is never 0, or nothing if the state is too large for a {@link Stretch}. */
     public static OptionalLong of(StaticObjects constants, @Nullable Object[] roots) {
-        return new StateDigest(constants).walk(roots);
+        // The hashes of references and futures that it asks for are no look of the object's at ids.
+        Activity running = Activity.currentOrNull();
+        Activity.enter(null);
+        try {
+            return new StateDigest(constants).walk(roots);
+        } finally {
+            Activity.enter(running);
+        }
     }
 
     private OptionalLong walk(Object root) {

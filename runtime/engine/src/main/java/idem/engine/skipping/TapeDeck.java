@@ -91,15 +91,17 @@ public final class TapeDeck {
                 .toList();
         fetches++;
         var _ = cache.find(keys.stream().map(key -> queryOf(object, key)).toList())
-.thenApply(lookup -> open(keys, lookup))
-.whenComplete((pieces, failure) -> shard.execute(() -> {
-fetches--;
-if (failure != null || pieces.isEmpty()) { giveUp("a part of the tape of " + object + " is lost or out of reach"); }
-action.accept(pieces);
-}));
-}
+                .thenApply(lookup -> open(keys, lookup))
+                .whenComplete((pieces, failure) -> shard.execute(() -> {
+                    fetches--;
+                    if (failure != null || pieces.isEmpty()) {
+                        giveUp("a part of the tape of " + object + " is lost or out of reach");
+                    }
+                    action.accept(pieces);
+                }));
+    }
 
-/** This runs where the answer has come, since the shard's thread may be the run's critical path. An answer always reaches the first key. */
+    /** This runs where the answer has come, since the shard's thread may be the run's critical path. An answer always reaches the first key. */
     private static List<int[]> open(List<byte[]> keys, Lookup lookup) {
         var hashing = new Hashing();
         int[] @Nullable [] found = new int[keys.size()][];
