@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -55,7 +56,7 @@ public final class Subject {
         Submission plain = inShards(shards).submission();
         return recordedLayouts.computeIfAbsent(
                 List.of((long) shards, pooledBytes),
-                _ -> new Layout(plain.recorded(program, pooledBytes), program.input()));
+                _ -> new Layout(plain.fingerprinted(program, OptionalLong.of(pooledBytes)), program.input()));
     }
 
     boolean isTape(String result) {

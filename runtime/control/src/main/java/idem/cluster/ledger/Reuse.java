@@ -1,5 +1,7 @@
 package idem.cluster.ledger;
 
+import idem.engine.plan.Submission;
+import idem.verifier.program.CheckedProgram;
 import idem.verifier.stored.Tag;
 import java.util.List;
 
@@ -26,6 +28,16 @@ public record Reuse(
     /** Asks to keep all that a later run can reuse, or nothing. */
     public static Reuse asking(boolean remembers, String base) {
         return new Reuse(remembers, base, 0, List.of(), "", remembers);
+    }
+
+    /** Returns the same for a run that skips objects, but leaves no record of them. */
+    public Reuse withoutRecord() {
+        return new Reuse(remembers, base, baseNumber, sources, whyNot, false);
+    }
+
+    /** Adds what a run needs to skip objects, or to record them, if it is to do either. */
+    public Submission prepare(Submission plain, CheckedProgram program) {
+        return recordsObjects || !base.isEmpty() ? plain.fingerprinted(program, recordsObjects) : plain;
     }
 
     Reuse granted(long number, List<String> runs) {

@@ -13,6 +13,7 @@ import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.WiredObject;
 import idem.verifier.program.WiringRequest;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * plan names their chunks.
  *
  * @param originals what a leader needs for its {@link SecondCheck}
- * @param fingerprints null unless it is {@link #recorded}
+ * @param fingerprints null unless it is {@link #fingerprinted}
  */
 public record Submission(
         byte[] plan,
@@ -118,24 +119,22 @@ public record Submission(
         return new Submission(Plan.decode(plan).audited().encode(), packs, originals, shards, line, fingerprints);
     }
 
-    /** Has the run leave a record of its objects, so that later ones can skip them, unless they are too many. */
-    public Submission recorded(CheckedProgram program) {
-        return recorded(program, Taping.POOLED_BYTES);
+    /** Lets the run be compared with a base, unless it has too many objects. If it {@code records} them, it can be a base itself. */
+    public Submission fingerprinted(CheckedProgram program, boolean records) {
+        return fingerprinted(program, records ? OptionalLong.of(Taping.POOLED_BYTES) : OptionalLong.empty());
     }
 
-    /** Does the same, with other {@link Taping#pooledBytes}. */
-    public Submission recorded(CheckedProgram program, long pooledBytes) {
+    /** Does the same for a run that records its objects if it is given {@link Taping#pooledBytes}. */
+    public Submission fingerprinted(CheckedProgram program, OptionalLong pooledBytes) {
         Plan whole = Plan.decode(plan);
         return Fingerprinter.of(program, whole.input())
                 .map(wiring -> {
                     byte[] encoded = wiring.encode();
-                    return new Submission(
-                            whole.with(Taping.of(wiring, encoded, pooledBytes)).encode(),
-                            packs,
-                            originals,
-                            shards,
-                            line,
-                            encoded);
+                    byte[] next = pooledBytes.isEmpty()
+                            ? plan
+                            : whole.with(Taping.of(wiring, encoded, pooledBytes.getAsLong()))
+                                    .encode();
+                    return new Submission(next, packs, originals, shards, line, encoded);
                 })
                 .orElse(this);
     }

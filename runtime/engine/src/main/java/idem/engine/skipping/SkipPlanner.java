@@ -29,7 +29,7 @@ public final class SkipPlanner {
     /** A guess may fail at the last reply, and all that has run is then lost. */
     private static final double MOST_AT_STAKE = 0.1;
 
-    /** A smaller plan records nothing, so one that saves little would leave later edits to be compared with an ever older run. */
+    /** A smaller plan records nothing. So a run that was to record its objects runs whole, unless that costs much more. */
     private static final double MOST_RUNNING = 0.8;
 
     /** What a run that finished has left. The first two are encoded. */
@@ -42,9 +42,7 @@ public final class SkipPlanner {
     private final BitSet changed = new BitSet();
     private final List<SkipReport.Change> changes = new ArrayList<>();
 
-    private SkipPlanner(Fingerprints now, Base base) {
-        this.base = base;
-        profiles = Profiles.decode(base.profiles);
+    private SkipPlanner(Fingerprints now, Base base, Profiles profiles) { this.base = base; this.profiles = profiles;
         objectsNs = profiles.objects().stream().mapToLong(Profile::costNs).sum();
         wirings = new Comparison(now, Fingerprints.decode(base.fingerprints), profiles.objects());
         for (int id = 0; id < wirings.size(); id++) {
@@ -62,24 +60,25 @@ public final class SkipPlanner {
      * @param recheckGap about one in so many of the objects that could be skipped runs all the same, and is compared; none if it is 0
      */
     public static Decision decide(byte[] wholePlan, byte[] fingerprints, Base base, int recheckGap) {
-        return objectionTo(base.outcome)
+        Profiles profiles = Profiles.decode(base.profiles);
+return objectionTo(base.outcome, profiles)
                 .map(why -> Decision.whole(SkipReport.declined("in run " + base.number + ", " + why)))
-                .orElseGet(() -> new SkipPlanner(Fingerprints.decode(fingerprints), base)
+                .orElseGet(() -> new SkipPlanner(Fingerprints.decode(fingerprints), base, profiles)
                         .decide(
                                 Plan.decode(wholePlan),
                                 Hashing.prefixOf(new Hashing().add(fingerprints).finish()),
                                 recheckGap));
     }
 
-    /** An outcome has only sums of these, from which no object's part can be taken. */
-    private static Optional<String> objectionTo(Outcome outcome) {
+    /** An outcome has only sums of the first three, from which no object's part can be taken. */
+    private static Optional<String> objectionTo(Outcome outcome, Profiles profiles) {
         if (!outcome.succeeded()) {
             return Optional.of("objects halted or were left waiting");
         } else if (outcome.children().count() > 0) {
             return Optional.of("objects had children");
         } else if (!outcome.thrown().equals(Thrown.NONE)) {
             return Optional.of("requests or tasks threw");
-        }
+        } else if (profiles.objects().size() != outcome.histories().size()) { return Optional.of("a node kept no record of its objects"); }
         return Optional.empty();
     }
 
@@ -94,7 +93,9 @@ public final class SkipPlanner {
                 .orElse(plain);
         Decision decision = decisionFor(cut, whole);
         return cuts.probe(isRechecked)
-                .filter(probe -> isWorthRisking(probe.running(), probe.senders()) && isWorthProbing(probe, cut))
+                .filter(probe -> isWorthRisking(probe.running(), probe.senders())
+                        && isWorthSkipping(probe.ifSame(), whole)
+                        && isWorthProbing(probe, cut))
                 .map(probe ->
                         decision.after(whole.smaller(skipsOf(probe)).encode(), decisionFor(probe.ifSame(), whole)))
                 .orElse(decision);
@@ -102,7 +103,7 @@ public final class SkipPlanner {
 
     private Decision decisionFor(Cut cut, Plan whole) {
         int skipped = wirings.size() - cut.running().cardinality();
-        if (!isWorthSkipping(cut)) {
+        if (!isWorthSkipping(cut, whole)) {
             String why = (skipped == 0 ? "every" : "nearly every")
                     + " object has changed, is reached by a change, or is needed by one that is";
             return Decision.whole(report(0, why));
@@ -118,16 +119,15 @@ public final class SkipPlanner {
                 null);
     }
 
-    private boolean isWorthSkipping(Cut cut) {
+    private boolean isWorthSkipping(Cut cut, Plan whole) {
         return cut.running().cardinality() < wirings.size()
-                && costNs(cut.running()) <= Math.max(TRIFLE_NS, MOST_RUNNING * objectsNs);
+                && (whole.taping() == null || costNs(cut.running()) <= Math.max(TRIFLE_NS, MOST_RUNNING * objectsNs));
     }
 
     /** The probed objects run twice, and the run starts twice. */
     private boolean isWorthProbing(Probe probe, Cut otherwise) {
         long savedNs = costNs(otherwise.running()) - costNs(probe.ifSame().running()) - costNs(probe.running());
-        return isWorthSkipping(probe.ifSame())
-                && probe.ifSame().running().cardinality() < otherwise.running().cardinality()
+        return probe.ifSame().running().cardinality() < otherwise.running().cardinality()
                 && (objectsNs <= TRIFLE_NS || savedNs > TRIFLE_NS);
     }
 

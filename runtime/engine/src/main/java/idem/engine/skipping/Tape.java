@@ -31,7 +31,7 @@ public enum Tape {
     static final long DROPPED = -1;
 
     private static final int FIRST_PIECE_WORDS = 1 << 10;
-    private static final int PIECES_PER_DOUBLING = 8;
+    private static final int PIECES_PER_DOUBLING = 16;
     private static final int DOUBLINGS = 6;
 
     /** Only the last piece of a tape is shorter. */

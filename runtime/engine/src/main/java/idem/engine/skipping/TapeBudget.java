@@ -8,7 +8,7 @@ import java.util.function.IntSupplier;
  * thread-safe.
  */
 public final class TapeBudget {
-    /** A byte takes about a nanosecond to seal and store. */
+    /** A byte takes 2 to 5 ns to pack, seal and store. */
     private static final long LEAST_NS_PER_BYTE = 16;
 
     /** Beyond so much, the disks are dearer than the time. */
@@ -19,14 +19,16 @@ public final class TapeBudget {
     /** What others leave unused lets an object exceed its share, by two to this power while nothing is used. */
     private static final int SLACK_DOUBLINGS = 12;
 
-    private final IntSupplier nodes;
+    private final IntSupplier liveNodes;
 
     private final LongAdder workNs = new LongAdder();
     private final LongAdder tapedBytes = new LongAdder();
 
-    public TapeBudget(IntSupplier nodes) {
+    /** It is 0 until it is first needed. */
+    private volatile int nodes;
 
-        this.nodes = nodes;
+    public TapeBudget(IntSupplier liveNodes) {
+        this.liveNodes = liveNodes;
     }
 
     /** Counts time that objects or tasks have taken, or that a remembered task once took. */
@@ -36,12 +38,12 @@ public final class TapeBudget {
 
     /** Estimates what the whole run has cost so far. */
     long runsWorkNs() {
-        return workNs.sum() * nodes.getAsInt();
+        return workNs.sum() * nodes();
     }
 
     /** Says whether an object with that {@linkplain Taping#shares share} may store some more, and counts that if so. */
     boolean grants(long moreBytes, long ownBytes, int share, long pooledBytes) {
-        int hosts = nodes.getAsInt();
+        int hosts = nodes();
         long ns = workNs.sum() * hosts;
         long budget = Math.min(ns / LEAST_NS_PER_BYTE, PLENTY_BYTES + ns / NS_PER_BYTE_BEYOND);
         long allBytes = tapedBytes.sum() * hosts;
@@ -52,5 +54,14 @@ public final class TapeBudget {
             tapedBytes.add(moreBytes);
         }
         return isGranted;
+    }
+
+    private int nodes() {
+        int known = nodes;
+        if (known == 0) {
+            known = Math.max(1, liveNodes.getAsInt());
+            nodes = known;
+        }
+        return known;
     }
 }

@@ -171,7 +171,7 @@ final class Submitter {
                     IntStream.of(cores).sum(),
                     uploads::start,
                     () -> wiring.handedOver(awaitInput(uploads)));
-            submission = booking.reuse().recordsObjects() ? submission.recorded(program) : submission;
+            submission = booking.reuse().prepare(submission, program);
             submission = booking.checks().audit() ? submission.audited() : submission;
             Stream.ofNullable(submission.fingerprints()).forEach(uploads::start);
             uploads.start(submission.plan());

@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 final class ReuseOptions {
     /**
      * Gains the skipping of objects in later runs, which takes a treaty's edit from about 7% of the main job to 1%. It is off since tapes may
-     * cost a program without tasks several percent, and each object needs a fingerprint. Turn it on for a run of which what-ifs will be
+     * cost a program without tasks a fifth, and each object needs a fingerprint. Turn it on for a run of which what-ifs will be
      * asked. Tasks are remembered either way. See journal/what-ifs.md.
      */
     @Option(
@@ -35,10 +35,12 @@ final class ReuseOptions {
             return remember ? Reuse.asking(true, "") : Reuse.TASKS_ONLY;
         }
         RunOption named = RunOption.naming(BookingOptions.checked("--reuse", base));
+        Reuse asked;
         try {
-            return Reuse.asking(true, named.find(client.status()).identity());
+            asked = Reuse.asking(true, named.find(client.status()).identity());
         } catch (CommandException unknown) {
-            return Reuse.asking(true, "").declined(String.valueOf(unknown.getMessage()));
+            asked = Reuse.asking(true, "").declined(String.valueOf(unknown.getMessage()));
         }
+        return remember ? asked : asked.withoutRecord();
     }
 }

@@ -131,7 +131,7 @@ public final class Rewirer {
         Submission plain = Submission.of(program, cut.nodes(), cut.cores(), _ -> {}, files::handedOver);
         Origin claimed = request.claimed();
         Submission recorded =
-                claimed != null && claimed.booking().reuse().recordsObjects() ? plain.recorded(program) : plain;
+                claimed == null ? plain : claimed.booking().reuse().prepare(plain, program);
         Submission submission = request.isAudited() ? recorded.audited() : recorded;
         byte[] fingerprints = submission.fingerprints();
         List<BlobRef> packs = Stream.concat(submission.packs().stream(), Stream.of(originals))
