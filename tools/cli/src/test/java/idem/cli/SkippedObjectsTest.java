@@ -21,7 +21,7 @@ class SkippedObjectsTest extends OnOneNode {
 
         for (String edit : List.of("change", "insert", "remove")) {
             String summary = reusing(1, "deals", generate("deals-small", edit, "--edit", edit));
-            assertThat(Integer.parseInt(field(summary, "skipped"))).as(edit).isGreaterThan(50);
+            assertThat(Integer.parseInt(field(summary, "skipped"))).as(edit).isGreaterThan(150);
         }
         assertThat(node.idem(0, "status", "2").out())
                 .containsPattern("objects skipped: \\d+ of \\d+, whose logs are those of run 1")

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
+import idem.engine.run.SkipReport;
+import idem.engine.run.Skipping;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -89,6 +91,51 @@ class BasesTest {
         end("failing", new RunCommand.Fail("out of memory"));
 
         assertThat(disputed()).isEmpty();
+    }
+
+    @Test
+    void eachPlanOfARunIsAnAttemptOfItsOwnOnTheSameTerms() {
+        finished("base", "");
+        ledger = ledger.apply(new Entry.Submit("edit", origin("ann", "build", reusing("base")), probing()));
+        RunRecord first = edit();
+        ledger = ledger.apply(new Entry.Reissue(List.of(new QueueTicket.Change(
+                first.id(), first.ticket(), first.ticket().on(QueueTicket.Terms.TRIAL)))));
+
+        end("edit", new RunCommand.Probed(true));
+        end("edit", new RunCommand.Probed(false));
+        RunRecord second = edit();
+        end("edit", new RunCommand.RunWhole("a tape is lost"));
+        RunRecord third = edit();
+        end("edit", new RunCommand.RunWhole("a late repeat"));
+
+        assertThat(Stream.of(first, second, third).map(run -> run.state().plan().sha256()))
+                .containsExactly("probe", "smaller", BLOB.sha256());
+        assertThat(Stream.of(first, second, third).map(RunRecord::tag)).doesNotHaveDuplicates();
+        assertThat(edit()).isEqualTo(third);
+        assertThat(third.isAdmitted()).isTrue();
+        assertThat(third.ticket().terms()).isEqualTo(QueueTicket.Terms.TRIAL);
+        assertThat(third.state().skipping().report().whyNot()).isEqualTo("a tape is lost");
+    }
+
+    @Test
+    void aSmallerPlanIsDroppedIfItsBaseHasGoneWhileItWasMade() {
+        finished("base", "");
+        ledger = ledger.apply(new Entry.Delete("base"));
+
+        ledger = ledger.apply(new Entry.Submit("edit", origin("ann", "build", reusing("base")), probing()));
+
+        assertThat(edit().state().plan()).isEqualTo(BLOB);
+        assertThat(edit().state().skipping().isSmaller()).isFalse();
+    }
+
+    private RunRecord edit() {
+        return ledger.runWithIdentity("edit").orElseThrow();
+    }
+
+    private static RunState probing() {
+        var smaller = new Skipping.Smaller(new BlobRef("smaller", 1, List.of(0)), BLOB, SkipReport.NONE);
+        return RunState.submitted(BLOB, List.of(), 1)
+                .with(new BlobRef("probe", 1, List.of(0)), Skipping.NONE.probing(smaller, null, BLOB));
     }
 
     private Stream<String> disputed() {

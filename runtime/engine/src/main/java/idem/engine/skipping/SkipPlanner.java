@@ -42,7 +42,9 @@ public final class SkipPlanner {
     private final BitSet changed = new BitSet();
     private final List<SkipReport.Change> changes = new ArrayList<>();
 
-    private SkipPlanner(Fingerprints now, Base base, Profiles profiles) { this.base = base; this.profiles = profiles;
+    private SkipPlanner(Fingerprints now, Base base, Profiles profiles) {
+        this.base = base;
+        this.profiles = profiles;
         objectsNs = profiles.objects().stream().mapToLong(Profile::costNs).sum();
         wirings = new Comparison(now, Fingerprints.decode(base.fingerprints), profiles.objects());
         for (int id = 0; id < wirings.size(); id++) {
@@ -61,7 +63,7 @@ public final class SkipPlanner {
      */
     public static Decision decide(byte[] wholePlan, byte[] fingerprints, Base base, int recheckGap) {
         Profiles profiles = Profiles.decode(base.profiles);
-return objectionTo(base.outcome, profiles)
+        return objectionTo(base.outcome, profiles)
                 .map(why -> Decision.whole(SkipReport.declined("in run " + base.number + ", " + why)))
                 .orElseGet(() -> new SkipPlanner(Fingerprints.decode(fingerprints), base, profiles)
                         .decide(
@@ -78,7 +80,9 @@ return objectionTo(base.outcome, profiles)
             return Optional.of("objects had children");
         } else if (!outcome.thrown().equals(Thrown.NONE)) {
             return Optional.of("requests or tasks threw");
-        } else if (profiles.objects().size() != outcome.histories().size()) { return Optional.of("a node kept no record of its objects"); }
+        } else if (profiles.objects().size() != outcome.histories().size()) {
+            return Optional.of("a node kept no record of its objects");
+        }
         return Optional.empty();
     }
 
