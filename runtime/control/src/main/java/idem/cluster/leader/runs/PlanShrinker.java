@@ -60,7 +60,7 @@ public final class PlanShrinker {
         } else if (base.isEmpty()) {
             return whole(
                     whole,
-                    "the cluster has no record of the objects of run " + reuse.baseNumber() + ", which needs --remember"
+                    "the cluster has no record of the objects of run " + reuse.baseNumber()
                             + ", which needs --remember");
         } else if (given.isEmpty() || !ports.build().equals(submit.origin().buildId())) {
             return whole(whole, "the leader has another build, or has only just started");
