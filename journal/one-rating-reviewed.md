@@ -78,3 +78,11 @@ Those mends then ran `night` with a ninth of its policies, twice with sick machi
 **The calm run had become slower,** 34.6 s against 30.2, in one run each. No well node was ejected. The critical path spent 7 s on one machine, which began with the heaviest region and seven shards of policies, and gave its worker a fifth of the core.
 It was relieved in three steps, of which the last came after 17 s, since most other nodes were full too. At `505b6631` the same happened to another machine, and `Bottlenecks` ended it after 8 s.
 So that class is back, but as a weight: it doubles a node's slowness, and the one placer decides what moves. It counts only waits for a core, which a move can shorten, so a lone hub is never blamed.
+
+## On those machines again
+With those changes, the handover and the quicker gate, one run with sick machines and faults took 62.3 s, where two had taken 79.5 and 80.0. The changes were not timed apart. A machine that fell sick was out of the run after 0.3 to 1.4 s. What that run left:
+
+- **Replays are now the largest cost,** about 1.3 s for each of eight losses. The longest ran on the machines that were slowest anyway, which the placer chose for being empty. Lost shards now avoid the slowest quarter. That is reasoning from one trace, and has not been timed.
+- **Two nodes were ejected, and were back within 2 s,** with net times of 68 and 130 ms. They may really have been held up. Each cost a replay.
+- **The leader fell sick at the submission, and was found after 3 s,** since idle nodes take no samples. The run was accepted after 7 s. Having the voters sample all the time would cost each 0.6% of a core, and has not been tried.
+- **A node that has been slow is slow to be suspected.** Its late answers lengthen its own window, so a pause of one took 3.9 s to find in the earlier runs. The window could be forgotten when the node is rated well.

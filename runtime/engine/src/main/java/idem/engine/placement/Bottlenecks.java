@@ -68,6 +68,11 @@ final class Bottlenecks {
         return penaltiesByNode.getOrDefault(node, 1.0);
     }
 
+    /** Says whether over half of a penalty is left. */
+    boolean isPenalized(int node) {
+        return penaltyOf(node) > Math.sqrt(PENALTY);
+    }
+
     /** A replay keeps its node busy, which says nothing of the next round. */
     private static boolean followsMove(ResultTrace trace) {
         return trace.after() != WaitKind.START

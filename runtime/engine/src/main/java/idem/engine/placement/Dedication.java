@@ -64,14 +64,28 @@ public final class Dedication {
 
     /** Lists the fastest quarter of the nodes that have a speed and do not vote. */
     static Set<Integer> fastestOf(List<Member> members) {
-        List<Member> rated = members.stream()
-                .filter(member -> member.speed() > 0 && !member.voter())
-                .sorted(Comparator.comparingInt(Member::speed))
-                .toList();
+        List<Member> rated = slowestFirst(members);
         return rated.reversed().stream()
                 .limit(rated.size() / 4)
                 .map(Member::node)
                 .collect(Collectors.toSet());
+    }
+
+    /** Lists the slowest quarter of them, but none that is as fast as the median. */
+    static Set<Integer> slowestOf(List<Member> members) {
+        List<Member> rated = slowestFirst(members);
+        return rated.stream()
+                .limit(rated.size() / 4)
+                .filter(member -> member.speed() < rated.get(rated.size() / 2).speed())
+                .map(Member::node)
+                .collect(Collectors.toSet());
+    }
+
+    private static List<Member> slowestFirst(List<Member> members) {
+        return members.stream()
+                .filter(member -> member.speed() > 0 && !member.voter())
+                .sorted(Comparator.comparingInt(Member::speed))
+                .toList();
     }
 
     /** Gives each hub the fast node nearest to where the {@code deal} puts it, which is among its senders, and deals the rest again. */

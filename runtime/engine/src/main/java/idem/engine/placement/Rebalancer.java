@@ -322,6 +322,13 @@ public final class Rebalancer {
                 .toArray();
         var dedication = new Dedication(line, willing.size());
         Set<Integer> fastest = Dedication.fastestOf(willing);
+        // Each round of a run with hubs waits for the slowest replay, and the emptiest nodes are often empty for being
+        // slow.
+        var laggards = new BitSet();
+        if (dedication.isInForce()) {
+            Dedication.slowestOf(willing).forEach(laggards::set);
+            IntStream.of(nodes).filter(bottlenecks::isPenalized).forEach(laggards::set);
+        }
         long unprepared = IntStream.range(0, owners.length)
                 .filter(shard -> prepared[shard] == NOWHERE && Arrays.binarySearch(nodes, staying[shard]) < 0)
                 .count();
@@ -330,7 +337,7 @@ public final class Rebalancer {
             int node = nodes[position];
             return (node == owners[shard] ? Placer.OWN_NODE : 0)
                     + (taken.get(node) ? Placer.TAKEN : 0)
-                    + (dedication.covers(shard) && !fastest.contains(node) ? Placer.NOT_FAST : 0)
+                    + ((dedication.covers(shard) ? !fastest.contains(node) : laggards.get(node)) ? Placer.NOT_FAST : 0)
                     + (warm.get(node) ? 0 : Placer.COLD);
         });
     }

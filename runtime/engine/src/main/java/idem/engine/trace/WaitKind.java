@@ -1,6 +1,7 @@
 package idem.engine.trace;
 
 import idem.verifier.stored.Tag;
+import java.util.EnumSet;
 
 /** What time on a critical path went on. */
 public enum WaitKind {
@@ -49,7 +50,8 @@ public enum WaitKind {
     @Tag(22)
     LOST_TRACE("a node was still at work, and was lost with its trace before a result was saved");
 
-    static final WaitKind[] ALL = values();
+    /** All that a {@link Chain} may hold. A lost trace is only ever found between two chains. */
+    static final WaitKind[] ALL = EnumSet.range(RUNNING, FORWARDING).toArray(WaitKind[]::new);
 
     private final String meaning;
 

@@ -86,6 +86,26 @@ class DedicationTest {
     }
 
     @Test
+    void otherLostShardsShunTheSlowestNodesEvenIfThoseHaveLeastToDo() {
+        int lost = owners[partition.shards() / 2];
+        List<Member> left = members.stream()
+                .filter(member -> member.node() != lost)
+                .map(member -> member.node() % 8 == 7
+                        ? new Member(member.node(), member.node(), member.node(), 1, false, false, 80, false)
+                        : member)
+                .toList();
+        left.stream()
+                .filter(member -> member.speed() == 80)
+                .forEach(member -> IntStream.of(shardsOn(member.node()))
+                        .skip(1)
+                        .forEach(shard -> owners[shard] = member.node() - 1));
+
+        assertThat(rebalancer.house(owners, left, Map.of()).values())
+                .isNotEmpty()
+                .noneMatch(node -> node % 8 == 7);
+    }
+
+    @Test
     void aClusterThatHasShrunkUsesEveryNode() {
         apply(rebalancer.start(members.subList(0, 8), 0));
 
