@@ -166,7 +166,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [running-ahead](running-ahead.md): assessments that waited a period in memory and in checkpoints, and what the model and the runtime each did about it.
 - [lone-marks](lone-marks.md): marks without blocks, and why an idle object still costs several times its target.
 - [quiet-senders](quiet-senders.md): one channel for all of a sender's marks to a shard, and merges that keep quiet senders in an array.
-- [shallow-troughs](shallow-troughs.md): why the books' checkpoints stored a whole period of claims, and what else a checkpoint holds.
+- [shallow-troughs](shallow-troughs.md): a rule for when books checkpoint that gained nothing at full size, and what a checkpoint holds.
 - [a-million-at-the-start](a-million-at-the-start.md): the client's link and cores, an idle object's bytes, and warming up local clusters.
 - [network-jit-and-heap](network-jit-and-heap.md): what TLS, fewer writes, the JIT's thresholds and the young generation's size gain or cost.
 - [the-whole-process](the-whole-process.md): every thread of `flood` and `million-short`, what their clocks wait for, and the remedies for pauses and cold code.

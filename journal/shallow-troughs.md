@@ -40,6 +40,7 @@ Shards moved in all three runs, and a replay fills queues far beyond their usual
 The new one could stop at the first fall, and store a whole period. That may be why the last run was so slow, with its heaps full. We have no trace of it, and the first run of the old build was slow too.
 
 So a first dip after a deep trough no longer counts, and only a second in a row does. Pairs then behave as they did at first. **That rule has shown no gain yet.** It has not run at full size. One run of the cut, on a machine with five times as much work as cores, wrote 13.0 bytes a request, which is within the range of the old rule.
+**Both rules were then removed,** since neither had shown a gain at full size. They are in `818d42fe` and `a31ef993`.
 The next step is to print the images' sizes in a whole run, and to find what makes one run in three so slow.
 
 ## Not done

@@ -17,12 +17,6 @@ final class QueueCycle {
     /** Or this part, where objects hold a round, since the next begins to arrive while they finish it. */
     private static final int OVERLAPPING_DIVISOR = 3;
 
-    /** Queues have had a <em>dip</em> if they fell by a third, and have since risen by this part of the peak. */
-    private static final int REBOUND_DIVISOR = 24;
-
-    /** Dips count as troughs only from so many in a row on. Where rounds end in pairs, the first is half way to a deep one. */
-    private static final int DIPS_BEFORE_SETTLING = 2;
-
     /** An object that waits for a future mostly holds the requests that it can't finish without it. This is a guess at their size. */
     private static final long HELD_BYTES_PER_OBJECT = 2 << 10;
 
@@ -55,17 +49,6 @@ final class QueueCycle {
 
     private long peakBytes;
 
-    /** The highest of the last few, so that a ripple does not pass for the cycle. */
-    private long usualPeakBytes;
-
-    /** The most since the last dip or trough, and the least since then. */
-    private long crestBytes;
-
-    private long valleyBytes;
-
-    /** Those since the last deep trough. */
-    private int dips;
-
     /** Queues up to this size are as good as at their last trough. */
     private long lowBytes;
 
@@ -95,20 +78,13 @@ final class QueueCycle {
         changedNs = bytes == queuedBytes ? changedNs : nowNs;
         falling = bytes < queuedBytes;
         queuedBytes = bytes;
-        valleyBytes = bytes >= crestBytes ? bytes : Math.min(valleyBytes, bytes);
-        crestBytes = Math.max(crestBytes, bytes);
         peakBytes = Math.max(peakBytes, bytes);
-        boolean stoodHigh = peakBytes > 2 * (dips < DIPS_BEFORE_SETTLING ? lowBytes : leastBytes);
-        if (stoodHigh && bytes <= peakBytes / shallowDivisor) {
-            dips = 0;
-            noteTrough(peakBytes / shallowDivisor, nowNs);
-        } else if (stoodHigh && hasRebounded()) {
-            dips = Math.min(dips + 1, DIPS_BEFORE_SETTLING);
-            if (dips == DIPS_BEFORE_SETTLING) {
-                noteTrough(valleyBytes + (Math.max(peakBytes, usualPeakBytes) - valleyBytes) / 4, nowNs);
-            }
-            crestBytes = bytes;
-            valleyBytes = bytes;
+        if (peakBytes > 2 * lowBytes && bytes <= peakBytes / shallowDivisor) {
+            lowBytes = Math.max(leastBytes, peakBytes / shallowDivisor);
+            cycleNs = Math.max(nowNs - troughNs, cycleNs - cycleNs / 8);
+            troughNs = nowNs;
+            peakBytes = bytes;
+            replaying &= bytes > largeBytes || nowNs - startNs < MOST_WAIT_NS;
         }
     }
 
@@ -123,21 +99,5 @@ final class QueueCycle {
                 && nowNs - changedNs < mostStillNs
                 && nowNs - calledNs
                         < Math.min(MOST_CYCLES * cycleNs, overlaps ? MOST_OVERLAPPING_WAIT_NS : MOST_WAIT_NS);
-    }
-
-    /** A merge that serves one round while the next arrives never runs dry. */
-    private boolean hasRebounded() {
-        return valleyBytes <= crestBytes - crestBytes / 3 && queuedBytes - valleyBytes >= peakBytes / REBOUND_DIVISOR;
-    }
-
-    private void noteTrough(long upToBytes, long nowNs) {
-        lowBytes = Math.max(leastBytes, upToBytes);
-        cycleNs = Math.max(nowNs - troughNs, cycleNs - cycleNs / 8);
-        troughNs = nowNs;
-        usualPeakBytes = Math.max(peakBytes, usualPeakBytes - usualPeakBytes / 4);
-        peakBytes = queuedBytes;
-        crestBytes = queuedBytes;
-        valleyBytes = queuedBytes;
-        replaying &= queuedBytes > largeBytes || nowNs - startNs < MOST_WAIT_NS;
     }
 }

@@ -38,36 +38,6 @@ class QueueCycleTest {
     }
 
     @Test
-    void evenIfThatIsFarFromEmptyTwiceInARow() {
-        riseAndFall(1_000);
-        assertThat(waitsAfter(300, 100)).isTrue();
-        assertThat(waitsAfter(100, 40)).isTrue();
-        assertThat(waitsAfter(50, 45)).isTrue();
-        for (int round = 0; round < 3; round++) {
-            assertThat(waitsAfter(400, 70)).isTrue();
-            assertThat(waitsAfter(300, 100)).isTrue();
-            assertThat(waitsAfter(100, 70)).isTrue();
-            assertThat(waitsAfter(100, 40)).isTrue();
-            assertThat(waitsAfter(50, 45)).isFalse();
-            calledMs = nowMs;
-        }
-    }
-
-    @Test
-    void butNotHalfWayThroughAPairOfRounds() {
-        riseAndFall(1_000);
-        for (int pair = 0; pair < 3; pair++) {
-            assertThat(waitsAfter(400, 100)).isTrue();
-            assertThat(waitsAfter(100, 50)).isTrue();
-            assertThat(waitsAfter(100, 60)).isTrue();
-            assertThat(waitsAfter(100, 15)).isTrue();
-            assertThat(waitsAfter(100, 1)).isTrue();
-            assertThat(waitsAfter(100, 6)).isFalse();
-            calledMs = nowMs;
-        }
-    }
-
-    @Test
     void orWhenTheQueuesStandStill() {
         riseAndFall(1_000);
         assertThat(waitsAfter(500, 50)).isTrue();
