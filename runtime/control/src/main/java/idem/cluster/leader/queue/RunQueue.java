@@ -11,6 +11,7 @@ import idem.cluster.ledger.QueueTicket.Terms;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.ledger.Twins;
 import idem.cluster.protocol.Calls;
+import idem.cluster.protocol.Load;
 import idem.cluster.protocol.QueueReason;
 import idem.cluster.protocol.RunShare;
 import idem.cluster.protocol.Scheduling;
@@ -69,6 +70,7 @@ public final class RunQueue {
     private Map<Long, RunShare> shares = Map.of();
     private Map<Long, QueueReason> reasons = Map.of();
     private long dueMs;
+    private boolean wasRecovering;
     private boolean isDecided;
     private boolean committing;
 
@@ -178,12 +180,18 @@ public final class RunQueue {
             makeRoom(stopped.get());
             return;
         }
+        boolean isRecovering = claims.size() > 1 && awaitsRecovery();
+        if (wasRecovering && !isRecovering) {
+            // The nodes were asked before the lost shards were back.
+            survey.forget();
+        }
+        wasRecovering = isRecovering;
         var room = new Room(
                 live.size(),
                 live.stream().mapToInt(node -> node.who().cores()).sum(),
                 survey.load(),
                 survey.roughLoad(),
-                claims.size() > 1 && awaitsRecovery());
+                isRecovering);
         Scheduler.Plan plan = Scheduler.plan(claims, room);
         reasons = plan.reasons();
         List<QueueTicket.Change> changes = new ArrayList<>(suspensions.review(
@@ -295,12 +303,16 @@ public final class RunQueue {
 
     private void learn(long nowMs) {
         Set<Long> tags = new HashSet<>();
+        Load load = survey.load();
         for (WatchedRun seen : byRun.values()) {
             RunRecord run = seen.run();
             RunUsage usage = run.isAdmitted() ? usageByTag.get(run.tag()) : null;
             if (usage != null) {
                 tags.add(run.tag());
                 turns.charge(run.origin().submitter(), seen.see(usage));
+            }
+            if (load != null) {
+                seen.see(load);
             }
             if (seen.hasShownNeed(nowMs)) {
                 history.record(run.id(), seen.likeness, seen.measured(live.size(), false));
