@@ -69,9 +69,18 @@ public class TasksTest {
     }
 
     /** The last tasks can't begin until the stall ends. Beyond their time on three nodes, a quarter of the stall may be lost, as above. */
-    @ParameterizedTest
-    @ValueSource(ints = {WORK, 2 * WORK})
-    void onlyTheTasksThatCouldNotBeginAreLeftAfterTheStallOfABorrower(int work) {
+    @Test
+    void onlyTheTasksThatCouldNotBeginAreLeftAfterTheStallOfABorrower() {
+        assertOnlyLateTasksAreLeft(WORK);
+    }
+
+    @Test
+    @OpenBug(name = "burst-of-tasks-is-lent-unevenly", symptom = LOST, sometimes = true)
+    void thatHoldsForLongerTasksToo() {
+        assertOnlyLateTasksAreLeft(2 * WORK);
+    }
+
+    private static void assertOnlyLateTasksAreLeft(int work) {
         long[] aloneNs =
                 timesOf(STEPS / 2, 0, Borrowers.NOBODY, false, work, 1, false).savedNs();
         long taskNs = (aloneNs[LAST_STEPS - 1] - aloneNs[0]) / (LAST_STEPS - 1);

@@ -256,7 +256,10 @@ public final class Coordinator {
                 results.hear(node, published, known.execution());
             }
             case Report.Standbys report -> mover.hear(known, node, report);
-            case Report.Prefetched prefetched -> mover.hear(node, prefetched);
+            case Report.Prefetched prefetched -> {
+ mover.hear(node, prefetched);
+ decide(known);
+ }
             case Report.Handover handover -> {
                 mover.hear(known, node, handover);
                 decide(known);

@@ -34,8 +34,6 @@ final class Checkpointer {
     /** The part of the last image of either kind that queues may account for. */
     private long imagedQueueBytes;
 
-    
-
     Checkpointer(ShardParts parts, Slices slices, Pinner pinner, ReplayCheck replays) {
         this.parts = parts;
         this.slices = slices;
@@ -145,7 +143,7 @@ final class Checkpointer {
 
     private void observeImage(long tookNs, long bytes) {
         interims.observe(tookNs, bytes);
-        
+
         imagedQueueBytes = Math.min(bytes, parts.channelTable.queuedBytes());
     }
 
