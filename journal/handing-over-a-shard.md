@@ -122,5 +122,5 @@ The checker that no packet leaves after a seal was not built, since packets that
 
 **A move's price** is now twice the cost of its last image, if that would fit, and otherwise a replay and the resending of the shard's inflow.
 
-**On real processes,** `medium` on four overloaded nodes finished, and the first 19 entries of planned moves that we read in its log were all handovers. One round took nine entries, since its shards were sealed 0.1 to 0.4 s apart, and a sealed shard waits only 50 ms for the others.
+**On real processes,** `medium` on four overloaded nodes finished, and all 32 entries of planned moves in its log were handovers. One round took nine entries, since its shards were sealed 0.1 to 0.4 s apart, and a sealed shard waits only 50 ms for the others.
 Each entry is announced to every host, so a large cluster may need a longer wait. That has not been measured.

@@ -257,9 +257,9 @@ public final class Coordinator {
             }
             case Report.Standbys report -> mover.hear(known, node, report);
             case Report.Prefetched prefetched -> {
- mover.hear(node, prefetched);
- decide(known);
- }
+                mover.hear(node, prefetched);
+                decide(known);
+            }
             case Report.Handover handover -> {
                 mover.hear(known, node, handover);
                 decide(known);
