@@ -224,6 +224,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [missed-hold-stays-forgotten](missed-hold-stays-forgotten.md): A hold that a recovery had missed stayed forgotten.
 - [missed-old-hold-loses-to-a-tombstone](missed-old-hold-loses-to-a-tombstone.md): A hold of version 0.2.0 that a recovery missed does not save its run.
 - [move-drops-work-done-ahead](move-drops-work-done-ahead.md): A move drops the tasks that a shard has run ahead.
+- [burst-of-tasks-is-lent-unevenly](burst-of-tasks-is-lent-unevenly.md): A short burst of tasks is lent unevenly.
 - [moved-founder-never-joins](moved-founder-never-joins.md): A founder that moved had a seat, and never joined.
 - [moved-object-waits-for-a-dropped-array](moved-object-waits-for-a-dropped-array.md): A moved object waited for ever for an array that it had dropped.
 - [moved-voter-leaves-a-ghost-seat](moved-voter-leaves-a-ghost-seat.md): A voter that moved left a seat that nothing removed.
