@@ -14,6 +14,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [borrowed-tasks-fill-a-heap-and-fail-the-run](borrowed-tasks-fill-a-heap-and-fail-the-run.md): Borrowed tasks filled a heap, and failed their run.
 - [broken-link-and-restart-of-three](broken-link-and-restart-of-three.md): One cut link, and a restart of its ends, stopped three nodes.
 - [broken-link-stops-the-founding](broken-link-stops-the-founding.md): One broken link kept a new cluster from beginning.
+- [burst-of-tasks-is-lent-unevenly](burst-of-tasks-is-lent-unevenly.md): A short burst of tasks is lent unevenly.
 - [callback-ignores-credit](callback-ignores-credit.md): Requests piled up where their sender could not be held back.
 - [calls-to-a-halted-object-fill-the-heap](calls-to-a-halted-object-fill-the-heap.md): The futures of calls to a halted object filled the heap.
 - [caught-exception-in-a-constant](caught-exception-in-a-constant.md): A constant that holds a caught exception failed every run on a cluster.
@@ -224,7 +225,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [missed-hold-stays-forgotten](missed-hold-stays-forgotten.md): A hold that a recovery had missed stayed forgotten.
 - [missed-old-hold-loses-to-a-tombstone](missed-old-hold-loses-to-a-tombstone.md): A hold of version 0.2.0 that a recovery missed does not save its run.
 - [move-drops-work-done-ahead](move-drops-work-done-ahead.md): A move drops the tasks that a shard has run ahead.
-- [burst-of-tasks-is-lent-unevenly](burst-of-tasks-is-lent-unevenly.md): A short burst of tasks is lent unevenly.
 - [moved-founder-never-joins](moved-founder-never-joins.md): A founder that moved had a seat, and never joined.
 - [moved-object-waits-for-a-dropped-array](moved-object-waits-for-a-dropped-array.md): A moved object waited for ever for an array that it had dropped.
 - [moved-voter-leaves-a-ghost-seat](moved-voter-leaves-a-ghost-seat.md): A voter that moved left a seat that nothing removed.
