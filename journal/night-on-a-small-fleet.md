@@ -27,3 +27,21 @@ The build was `759f1aef`, which has the mended rating and nothing else of the pl
 
 ## The second fleet
 **Questions.** What do the handover, the gate of one round, the quicker verdicts and the replacement of slow voters gain on such machines? Is the run without faults as fast as the release's again? And are four runs at once, on nodes of their own, faster than in turn?
+
+This was another fleet of the same kind, with AVX-512, whose samples we did not time. The build was `bb314d0d`. Each row is one run, in this order, and every run gave the bytes of the first fleet's.
+
+| run | build | total | first result | longest wait | end known after | idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| standard faults and sick machines | `bb314d0d` | 62.3 s | 9.0 s | 3.2 s | 1.6 s | 37% |
+| no faults | `bb314d0d` | 41.4 | 4.7 | 1.1 | 1.1 | 26% |
+| standard faults and sick machines, with other victims | `bb314d0d` | 67.2 | 4.6 | 5.4 | 2.1 | 43% |
+| standard faults alone | `bb314d0d` | 38.6 | 4.6 | 2.8 | 2.0 | 24% |
+| no faults | `505b6631` | 33.6 | 3.8 | 1.6 | 2.3 | 15% |
+| four at once, without faults | `bb314d0d` | 99.6, 117.0, 117.0, 124.5 | 10 to 17 | 3.4 | 4.2 | 7% |
+
+- **Faults and sick machines still double the time** of the release's run without them, where the first fleet's build took 2.6 times as long. The fleets differ, so that is all that can be said of the gain, and no change was timed alone.
+- **The run without faults was again slower than the release's,** and even than the one with faults. So single runs differ by a fifth here, but the sign was the same on both fleets. Two nodes were rated slow in it, whose tests took 6 and 14 times the others'. Batches for the group's node were late in being read for 6.5 s.
+- **Four at once were faster than in turn:** 124.5 s, against four times 33.6 to 41.4. The machines were then 93% busy.
+- **A sick leader delays the start.** The run that was accepted only after 7 s had its leader among the first sick machines. It handed over within 4 s, and the next leader probably checked the code from cold.
+
+The two fleets cost 46 core-hours.
