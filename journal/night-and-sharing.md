@@ -32,8 +32,8 @@ Every step can land alone, and none leaves a message that nothing sends.
 | L1 | The rating, for shards, borrowing, forwarding and checkpoints. **P** | see [its entry](one-rating.md) | built |
 | H1 | A test that needs the gate's second round. Then one round, and `Agreed`. **P** | `BatchReceiver`, `CatchUp`, `ObservedValues`, `ReplayCheck`, `ReplayGate`; L's `Reporter`, and one case in `Coordinator` | a loss withholds results as briefly on 400 nodes as on 50 |
 | H2 | `Owner.since`, `Cause.HANDOVER`, sealing and handing back. Logs are still sent again. **P F** | `Owner`, `NewOwners`, `ExecutionState`, `PreCopier`, `Checkpointer`, `ShardRunner`, `ShardStarter`, `Prefetches`, `ReplayCheck`, `Handovers`; L's `ShardMover` | the six plants are caught, and a run without losses never closes its gate |
-| L2 | The simulator charges for the leader's work. | `time/Loop`, the simulator's `Core`, `Coordinator` | it gives the measured table within a factor of two |
-| L3 | Reports that linger, are smaller, and go last. Views along the grid. **P** | `Reporter`, `Views`, `ViewBroadcaster`, `OpenEpoch`; S's `RunNetwork`, and a new class for the queues that `Coordinators` calls | the leader's CPU on 1,000 nodes is at most 1.5 times that on 125 |
+| L2 | The simulator charges for the leader's work. | `time/Loop`, the simulator's `Core`, `Coordinator` | built |
+| L3 | Reports that linger, are smaller, and go last. Views along the grid. **P** | `Reporter`, `Views`, `ViewBroadcaster`, `OpenEpoch`; S's `RunNetwork`, and a new class for the queues that `Coordinators` calls | built, but for the views; [the target is missed](what-the-leader-does.md#what-was-built) after faults |
 | S1 | Disjoint first placements: each run's deal starts at another node. | `Coordinators`; one parameter of L's `Rebalancer.start` | built |
 | S2 | The server and the worker as two processes. **P** | `NodeRunner`, `Node`, `NodeSettings`, `NodeIdentity`, `local`, the chart | a full heap causes no election |
 | S3 | Needs in the ledger, sizes in commits, weights and reasons in views and statuses, and `FairPool` by weight. **P F** | `RunRecord`, `QueueTicket`, `View`, `RunStatus`, `FairPool`; L's `OpenEpoch` | built |
@@ -43,7 +43,7 @@ Every step can land alone, and none leaves a message that nothing sends.
 | --- | --- | --- | --- |
 | H3 | Links keep their numbers through a handover. | `Links`, `OutLink`, `InLink`, `StandbyState` | a move sends no batch twice |
 | H4 | A fetch asks a live holder first, by a live corner, and is hedged within 0.25 s. Find the cause first. | `StateFetcher`, `store/Get`, `overlay` | a cut of a tenth costs 1,000 nodes at most 1.5 times what it costs 125 |
-| L4 | Checkpoints before moves, moves that repay, and a hub that always has a successor. After H2. | `Coordinator`, `ShardMover`, `Standbys`, `Rebalancer`, `Assignment` | no replay of the group takes over 2 s, and `million-short` is no slower than without moves |
+| L4 | Checkpoints before moves, moves that repay, and a hub that always has a successor. After H2. | `Coordinator`, `ShardMover`, `Standbys`, `Rebalancer`, `Assignment` | built; `million-short` has not been timed against one without moves |
 | L5 | Slow voters and leaders are replaced. Repair and replacement wait 15 s for a silent node. Fewer accusations. | `VoterReconfigurer`, `Repairer`, `LayerRepairer`, `FailureDetector` | a voter with a tenth of a core is replaced, and a cut of 5 s copies nothing |
 | S4 | `Scheduler` in place of `AdmissionPolicy`: order, admission, trials, suspension. | `leader/queue`, `Ledger.layers` | built |
 | S5 | Allotments, and hosts only on them. Shrinking one needs H2. | `Coordinators`, `Hosts`, `ForeignRuns`; L's `NodePool` and `Views` | built, without H2; four of `night` should be faster than in turn |
@@ -52,8 +52,8 @@ Every step can land alone, and none leaves a message that nothing sends.
 | step | what | files | done when |
 | --- | --- | --- | --- |
 | H5 | Only witnesses are asked. **P** | `PacketRouter`, `ReplayCheckProxy`, `Relay`, `ReplayGate` | its plants are caught, and a paused bystander withholds nothing |
-| L6 | The end by one epoch in every run, called for as soon as all hosts are idle. | `TerminationDetector`, `Coordinator`, `Reporter`, `OutcomeCollector`; one condition in H's `Checkpointer` | the end is known 2 s after the last result |
-| L7 | `idem status` and `idem trace` name slow nodes, and the time for which results were withheld. **P F** | `trace`, `ClusterStatus` | the trace of a run with a sick machine names it |
+| L6 | The end by one epoch in every run, called for as soon as all hosts are idle. | `TerminationDetector`, `Coordinator`, `Reporter`, `OutcomeCollector`; one condition in H's `Checkpointer` | built |
+| L7 | `idem status` and `idem trace` name slow nodes, and the time for which results were withheld. **P F** | `trace`, `ClusterStatus` | built |
 | S6 | Shards that don't fit are not placed, a full worker exits, and the guessing goes. | `node/memory`; L's `Placer` and `MemoryPolicy`; H's `FailoverAdmission` | a run that fits nowhere fails once, within 30 s |
 | S7 | Small runs, and one process for a client's calls. | `RunHandler`, `CheckQueue`, the clients | `hello` takes 100 ms |
 

@@ -75,7 +75,30 @@ The probe was the same, with 4.5 results a second on either size, and one run fo
 
 Views along the grid were not built. They are 11 of the 401 samples that a profile took in the leader's loops, and a deputy that failed would leave its row without a view until its next report.
 
+With the gate's one round as well, and the leader paying for its computing, these are milliseconds of its core in each second, and the longest waits for a result in seconds. The target for each ratio is 1.5.
+
+| | 125 nodes | 1,000 nodes | ratio | waits |
+| --- | --- | --- | --- | --- |
+| calm, 13 s | 65 | 100 | 1.53 | 0.23, 0.26 |
+| 7 s with a kill | 65 | 114 | 1.75 | 0.23, 0.27 |
+| 10 s with a cut of a tenth and its end | 73 | 198 | 2.7 | 1.28, 1.25 |
+
+**So a fault costs the run no more on 1,000 nodes, but the leader's CPU misses the target.** The prices are low too: they come to 37 and 64 ms a second when calm, where the same loops took 80 and 110 of real CPU on a crowded machine, and more on a still busier one.
+Packets alone had been 48 and 49 when calm, and 66 and 160 in the cut. They are now 28 and 35, and 35 and 122. `LeaderLoadTest` flatters the ratio, since its program saves fewer results on more nodes.
+
+What is left, by size:
+- **The end of a cut.** The victims' stale accusations arrive after they have been revived, and each opens a case that is challenged by seven paths. An accusation could carry the version of its judge's record. Their stale scouts are each answered too.
+- **`Coordinators.update` builds the members anew** for every result, which is about 10 ms a second on 1,000 nodes. They could be kept until the roster, the voters or the ratings change.
+- **Each epoch's reports and views** are 1,000 of each.
+
 **The end** took four epochs and 2.1 s on 500 nodes, and takes one and 0.8 s. One epoch was already enough after a loss, by an argument that does not need the loss. The findings of 48 hosts were asked for at each update, and now as soon as half have come.
 One case each of `TasksTest` and `LargeValuesTest` asks for some number of epochs, to show that its run was checkpointed often. Two of those were the empty ones at its end, so their runs are now longer, with the same limits.
 
 **A wrong step.** News was first allowed at once after any report that had none. A host then called itself idle just after its checkpoint, a busy run seemed at rest, and `PartialCommitTest` got three partial commits where it needs four. News now waits a tick after any report, as it always had on small clusters.
+
+## When a move repays
+A round's price counted each shard's stall alone, and one under half a second was free. So dozens of small shards could go to one node, whose replays the whole run then waited for. A round must now repay the sum on its busiest target.
+An eighth of `million-short` ran twice with each rule, on four nodes of one core, before shards were handed over whole. It had 10 and 8 rounds of moves with the old rule, and 7 and 4 with the new.
+A request took 582 and 480 ns, and then 661 and 451, on a machine whose load was over 120. **So we could show no gain in time.** Waiting twice as long after a round that did not help is not built, and `BALANCING_GAP_NS` stays.
+
+The group never had an interim checkpoint on 64 machines, since those were weighed against its computing alone, which is a tenth of a core. Being sent its input again now counts too.

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Finding that a run is over usually takes three epochs in a row, and any change of owners begins that count again. */
+/** Finding that a run is over may take three epochs in a row, and any change of owners begins that count again. */
 class EndingTest {
     @Test
     void shardsThatHaveNothingLeftToDoStayWhereTheyAre() {

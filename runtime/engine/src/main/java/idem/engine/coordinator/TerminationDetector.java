@@ -10,7 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides from consecutive epochs whether a run has stopped moving.
+ * Decides from consecutive epochs whether a run has stopped moving. Most ends {@linkplain #showsEndAlone show in one}.
  *
  * <p>A shard counts as busy unless all that it sent before its checkpoint has arrived. So if two epochs in a row show
  * the same activity and nobody busy, no message was in flight. A third covers futures: every shard reminds the homes of

@@ -180,7 +180,7 @@ final class Checkpointer {
                 + parts.tasks.size()
                 + parts.results.beingSaved();
         List<FutureName> lacked = parts.futures.lacked();
-        // Only a run that has lost a node ends by a single epoch.
+        // Only a run that has lost a node finds a deadlock by a single epoch.
         UnfilledFutures unfilled = busy == 0 && replays.hasAnyRestarted() && lacked.size() <= UnfilledFutures.MOST_NAMES
                 ? new UnfilledFutures(awaited(lacked), awaited(parts.futures.unfilled(UnfilledFutures.MOST_NAMES)))
                 : UnfilledFutures.NONE;
