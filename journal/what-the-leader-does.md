@@ -101,4 +101,4 @@ A round's price counted each shard's stall alone, and one under half a second wa
 An eighth of `million-short` ran twice with each rule, on four nodes of one core, before shards were handed over whole. It had 10 and 8 rounds of moves with the old rule, and 7 and 4 with the new.
 A request took 582 and 480 ns, and then 661 and 451, on a machine whose load was over 120. **So we could show no gain in time.** Waiting twice as long after a round that did not help is not built, and `BALANCING_GAP_NS` stays.
 
-On 64 machines a lost group never began from an interim checkpoint, since those were weighed against its computing alone, which is a tenth of a core. Being sent its input again now counts too.
+On 64 machines a lost group began from an interim checkpoint in one of six recoveries. Interims were weighed against its computing alone, which is a tenth of a core. Being sent its input again now counts too, which has not been timed there.
