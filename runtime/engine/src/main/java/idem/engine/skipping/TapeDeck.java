@@ -1,5 +1,7 @@
 package idem.engine.skipping;
 
+import static java.util.Objects.requireNonNull;
+
 import idem.engine.reuse.Hashing;
 import idem.engine.reuse.Lookup;
 import idem.engine.reuse.Query;
@@ -21,11 +23,9 @@ public final class TapeDeck {
     private static final long TAPES = 0;
 
     private final @Nullable TaskCache cache;
-    private final byte[] build;
     private final byte[] salt;
     private final Executor shard;
     private final Consumer<String> failure;
-    private final Hashing hashing = new Hashing();
     private int fetches;
 
     /**
@@ -38,7 +38,6 @@ public final class TapeDeck {
     public TapeDeck(@Nullable TaskCache cache, byte[] salt, Executor shard, Consumer<String> failure) {
         this.cache = cache;
         this.salt = salt;
-        build = hashing.add(cache == null ? "" : cache.build()).finish();
         this.shard = shard;
         this.failure = failure;
     }
@@ -76,7 +75,7 @@ public final class TapeDeck {
     void store(String object, Tape tape, int piece, int[] words) {
         if (cache != null) {
             byte[] key = keyOf(object, tape, piece);
-            cache.keep(queryOf(object, key), SealedReply.of(key, words, 0, hashing));
+            cache.keep(queryOf(object, key), SealedReply.of(key, words, 0, new Hashing()));
         }
     }
 
@@ -119,7 +118,8 @@ public final class TapeDeck {
     }
 
     private byte[] keyOf(String object, Tape tape, int piece) {
-        return hashing.add(build)
+        return new Hashing()
+                .add(requireNonNull(cache).build())
                 .add(salt)
                 .add(object)
                 .add(tape.name())
