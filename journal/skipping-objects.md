@@ -19,3 +19,43 @@ a smaller plan: the same packs and shards, with a role for each object. These op
 | What if a guess fails, or a tape is lost? | One entry in the ledger puts the whole plan back. So does any other failure or trouble, so a smaller plan never decides that a run has failed. | Waking single objects. It saves little, since a failed guess shows early. |
 | What does a smaller run record? | Nothing. Its descendants are compared with the latest whole run. | Splicing two runs' profiles, and writing the group's gigabyte again for each what-if. |
 | An inserted object shifts the later ids, and histories hash those. | Objects are matched by name. One whose senders' ids have moved has its history folded again from its tape. | Naming senders by a hash in the receipt. That changes every receipt in every stored manifest. |
+
+The design that this started from taped only publishers and named objects, and refused a shift of ids. Here any object may have a tape, and the guess about one hub is the only guess.
+
+## Hazards, and their tests
+
+All are in `SkippingTest`, unless another is named. Its simulation compares each result as it is saved, so a wrong result that a restart would hide still fails.
+
+| hazard | rule |
+| --- | --- |
+| Code, constants or input differ, or a state that no history shows. | A fingerprint covers them. An object's code takes in every record and enum, since it may be sent one whose methods only it calls. |
+| The build differs. | A base must have the run's build, and a piece's key has it. |
+| Requests get other numbers. | A tape feeds only an object with the same list of requests. |
+| Ids shift. | An object that has looked at one has changed. `Sender.id` and `new Sender` are found in the code, and hashes, texts and a sent `Sender` as they happen. A task can see an id only through a `Sender` in its argument, which marks its caller. |
+| A skipped sender had not closed. | It ends with its last mark. The first design closed every stand-in, which would have served requests that a run from scratch leaves waiting. |
+| A tape lacks unserved requests, or the edited object leaves some unserved. | A base must have ended without trouble, and trouble in a smaller plan puts the whole one back. |
+| The outcome has only sums for children and for what threw. | Such a run is no base. |
+| A guess justifies itself, or hides a deadlock. | The hub is fed one request at a time, in the tape's order, and can't be merged. No tape stands in for what follows from the guess anywhere else, and nothing that follows from it is republished. |
+| Equal words mean something else. | A hub's reply may name no file or `Sender`, and a probed sender must have the same files and have sent no `Sender`. |
+| Bytes rot. | Seals. |
+| A processor erred in the base, and spot checks never see a skipped object. | Clean objects that run must have the base's history, and one in 256 runs for that. A difference disputes the base. |
+| The base is deleted or disputed while the leader plans. | The ledger puts the whole plan back as it admits the run (`BasesTest`). |
+| Logs vanish. | The summary names the run that has them. |
+| Twins, audits, `verify`, other submitters, deletion | As for remembered tasks: the same grant, and the same folder. |
+
+## What went wrong
+
+- **A result came before its request on the tape.** Flat requests are served in a generated loop and were taped after it, as an audit's are. A history folded again from that was wrong. The first test of an inserted object found it.
+- **Spot checks looked at ids.** Their digest of a state asks each reference for its hash, so about 180 random objects of the graph of deals counted as changed after an insertion, and 4,461 ran.
+  My first fix hashed a stub's receiver instead. A replay's references are not stubs, so every run then failed its first spot check. The digest now runs outside the object's activity.
+- **Shares by the objects upstream dropped the tapes that mattered.** Each unit of `deals` gets 70 MB, which is 93% zeros, and ran ahead of the work that would have paid for it. Leaving out the zeros (2.8 GB to 271 MB),
+  and letting a tape exceed its share while others leave room, took the objects that run after three edits from 202, 932 and 287 to 70, 68 and 32. The two were not measured apart.
+- **I guessed that a byte of tape costs a nanosecond.** It costs about five on a busy core, with its copies, their collection and the tails in checkpoints. So `--remember` costs `deals` 22%, and a run that only has `--reuse` records no objects, or an edit that spoils everything would cost that too.
+- **Marks came to share a channel** while this was written. Those for a skipped object had no merge to go to, and a quiet sender's last mark is not in its inbox.
+
+## Probes
+
+An inserted deal changes its zones, which hold references to it, and so reached a median of 789 deals where a change of terms reaches 28 (counted on the graph). The zones send the others what they did, but only running them shows that.
+
+Guessing it, and checking on the way, would have let unproven values reach publishers, so every result would have had to be withheld. Comparing histories needs no tape, but their hash is not made to resist differences that cancel.
+A probe is instead an exact run of the senders alone, compared word for word. It costs a second start. With the receivers' tapes, 63 objects ran after one insertion, and without most of them 997.

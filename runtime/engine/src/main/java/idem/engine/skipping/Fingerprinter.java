@@ -125,7 +125,7 @@ public final class Fingerprinter {
         ObjectCode reached = code.ofObject(contents.classes, requests);
         SortedMap<String, String> files = new TreeMap<>();
         contents.files.forEach(file ->
-                files.put(file, HexFormat.of().formatHex(Hashing.ofChunks(input.getOrDefault(file, List.of())))));
+                files.put(file, HexFormat.of().formatHex(Hashing.ofChunks(requireNonNull(input.get(file), file)))));
         return new Fingerprints.Kind(
                 requests, Merged.class.isAssignableFrom(contents.type), reached.sha256(), reached.readsIds(), files);
     }
