@@ -59,3 +59,41 @@ An inserted deal changes its zones, which hold references to it, and so reached 
 
 Guessing it, and checking on the way, would have let unproven values reach publishers, so every result would have had to be withheld. Comparing histories needs no tape, but their hash is not made to resist differences that cancel.
 A probe is instead an exact run of the senders alone, compared word for word. It costs a second start. With the receivers' tapes, 63 objects ran after one insertion, and without most of them 997.
+
+## Measurements
+
+One node on four cores, beside a load of 60 to 150 from other work, so times are pessimistic and core-seconds vary by a fifth. Old and new were not alternated on a quiet machine. `evening` ran with the receipt of each edit repeating,
+but receipts were compared with runs from scratch only on `small`, `medium`, `deals-small` and two insertions into `deals`.
+
+| program | step | core-seconds | objects that ran |
+| --- | --- | --- | --- |
+| `evening` | `--remember` | 1,535 | 40,000 |
+| | typical treaty, five times | 3.4 to 5.5 | 136 |
+| | busiest treaty, twice | 8.6, 8.7 | 2,123 |
+| `night`, 50 samples | `--remember` | 359 | 40,000 |
+| | typical treaty, three times | 15.0 to 18.3 (10.2 to 10.7 s) | 136 |
+| `deals` | from scratch, warm | 56, 60 | 7,142 |
+| | `--remember`, warm; cold | 73; 96 | |
+| | five changes of terms | 1.8, 6.1, 7.1, 7.4, 8.1 | 40 to 74 |
+| | five insertions, with all tapes | 8.7, 10.8, 13.4, 13.4, 16.1 | 33 to 78 |
+| | five removals, likewise | 8.1, 9.9, 11.0, 12.9, 13.0 | 30 to 76 |
+| | an insertion and a removal, after the warm base | 31, 29 | 997, 947 |
+
+The goals for a treaty's share, 2% and 6%, hold. Its 5 s was not shown for the whole of `night`: the group alone reads and serves 935 MB on one thread, and each node first indexes its remembered tasks.
+
+**The goals for a deal, 5% and 2 s, are missed:** 12% for a change, and about 22% for an insertion. One cover with 1,068 subjects is dirty after 88% of changes (counted), and takes 3 s, which is 5% by itself.
+An insertion also folds 4.4 GB of histories again, which is about 5 core-seconds: a third is the fold, a third SHA-256, and the rest unpacking. Only a receipt that names senders otherwise than by their place would remove that.
+The warm base had less work to pay for tapes with, and gave up two fifths of the inward deals' bytes, which a probe needs.
+
+Fifteen mistakes were planted, in two batches. Ten failed a test. One was covered by a second check, and the other four showed weak tests, which were rewritten and then failed too.
+The fuzzer of edits skips objects in half of its lines.
+
+## What is left
+
+- A digest of each channel would let a probe do without its receivers' tapes, and save a third of the bytes of `deals`.
+- A graph that passes futures, or pulls by calls, skips little: whoever fills a future runs. A tape of replies could answer the wiring's futures.
+- A base with children, or in which anything threw, is of no use, since outcomes have only sums for those.
+- A change that leaves an object's requests as they were still spreads. A probe could find that too, but would mostly fail.
+- Fingerprints are made after the plan and not beside it, and a skipped object's first state is still fetched and read.
+- A smaller plan keeps the whole plan's shards, so its few objects may share one.
+- The engine's simulator starts each plan of a run afresh, and that of whole nodes has no cache. So only tests on real nodes go from one plan to the next with saved results.

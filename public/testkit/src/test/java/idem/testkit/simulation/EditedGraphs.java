@@ -309,7 +309,7 @@ final class EditedGraphs {
                                 deal.mark(period + 1);
                             }
                         }
-                        deals.forEach(deal -> deal.mark(habit.equals("mark") && count > 5 ? 39 : 50));
+                        deals.forEach(deal -> deal.mark(habit.equals("mark") && count > 5 && deal.equals(deals.get(0)) ? 39 : 50));
                     });
                     source.start();
                 }

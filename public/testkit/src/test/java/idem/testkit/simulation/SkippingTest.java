@@ -107,14 +107,19 @@ class SkippingTest {
     }
 
     @Test
-    void aSpotCheckOfAnObjectIsNoLookAtIds() {
-        var caches = new Caches(1).skipping(Taping.POOLED_BYTES);
-        var sampled = new Simulation(subject(FAN), CALM, 1, caches);
-        sampled.cluster.replays = new StretchReplays(sampled.cluster.timeline);
-        assertThat(sampled.finish().violations()).isEmpty();
+    void noTapeFeedsAnObjectWhoseRequestsHaveOtherNumbers() {
+        EditedModel renumbered = ONE_WAY.code("interface Sink {", "interface Sink { void a();")
+                .code("int count;", "int count; public void a() {}")
+                .code("Looper(Main.Sink sink) {", "public void a() {} Looper(Main.Sink sink) {");
 
-        assertThat(causesIn(run(subject(FAN.file("deals.txt", "x a b c d e")), caches.next())))
-                .noneMatch(cause -> cause.endsWith("have shifted"));
+        assertThat(after(ONE_WAY, renumbered).skipped()).isEqualTo(5);
+    }
+
+    @Test
+    void aPublisherThatFollowsFromTheGuessRuns() {
+        assertThat(after(cycle("3 5 echo plain none"), cycle("3 7 echo plain none"))
+                        .skipped())
+                .isEqualTo(1);
     }
 
     @Test
