@@ -62,8 +62,8 @@ A probe is instead an exact run of the senders alone, compared word for word. It
 
 ## Measurements
 
-One node on four cores, beside a load of 60 to 150 from other work, so times are pessimistic and core-seconds vary by a fifth. Old and new were not alternated on a quiet machine. `evening` ran with the receipt of each edit repeating,
-but receipts were compared with runs from scratch only on `small`, `medium`, `deals-small` and two insertions into `deals`.
+One node on four cores, beside a load of 60 to 150 from other work, so times are pessimistic and core-seconds vary by a fifth. Old and new were not alternated on a quiet machine. Receipts were compared
+with runs from scratch only on `small`, `medium`, `deals-small` and two insertions into `deals`.
 
 | program | step | core-seconds | objects that ran |
 | --- | --- | --- | --- |
