@@ -32,6 +32,19 @@ The script for these figures reported each node's speed through a method that th
 
 On one real node of four cores and 640 MiB, behind a sweep of twenty, `hello` at priority 10 was still queued after 20 s. It now takes 1.1 s.
 
+Three real nodes on 32 cores of an AMD EPYC without AVX-512, by `bench/sharing`, with every byte checked. `ea37ee08c` and `b57b37d38` ran alternately, three times each, and differ by more than the scheduler.
+
+| | before | after | target |
+| --- | --- | --- | --- |
+| `hello` with its result fetched, median of 20 | 0.36, 0.35, 0.29 s | 0.28, 0.26, 0.24 s | 0.1 s |
+| Small runs a second, from eight threads | 130 runs did not end within the 30 s allowed, the cluster's start included | 19.0, 19.2, 19.6 | 50 |
+| `hello` behind 20 queued runs while a node is killed, p95 of 30 | not run | 0.50, 0.45, 0.47 s; the worst 0.92 s | 2 s |
+| Twenty of `medium` together, against in turn | not run | 39.8 s against 45.6 s | 1.05 times |
+
+**The last row is one trial of three.** The other two were cut off at our limit of 100 s for both halves, which the one that ended nearly reached, so it is not known which half was slower.
+On four shared cores, ten runs of `catloss` with 5,000 samples took 35.4 s against 38.4 s, once. The roll-up and `turnover` were not run.
+On 32 node processes, a round of three runs at once had taken 3.85 times as long as that of one. It took 0.75 times, in one trial on 16 cores, where the lone run had the colder code.
+
 ## Where the first design was wrong
 
 | it said | what is built, and why |
@@ -87,7 +100,7 @@ The leader still gathers a run's outcome in its own heap, so that needs a bound 
 One process for all was rejected for that reason, and polling for the waits because it would not fetch results as they are saved.
 The first version pointed `System.out` at a new stream for each command. Picocli compares that with the one it saw a moment before, and if they differ replaces the command's own writer, so answers went astray when eight commands began together.
 
-**`hello` is no faster yet.** By reading, these are the steps, and each should be profiled first:
+**`hello` is still far from 100 ms.** By reading, these are the steps, and each should be profiled first:
 - Every command asks for the cluster's status several times, and that lists every run that the ledger has. So a small run costs more with each earlier one. Commands should ask for the one run, key or stamp that they need.
 - Every command connects and shakes hands anew, even in a process that stays.
 - A run takes at least seven entries in the log, one after another: its submission, its placement, its result, three commits and its end. Place it in the entry that admits it, and end it by one epoch, as `TerminationDetector.showsEndAlone` does after a loss.
