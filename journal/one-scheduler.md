@@ -67,6 +67,9 @@ Now that a suspension loses no work, that trial is the one rule. Its price is th
 On 16 real nodes, runs that came seconds apart were each given a trial on all nodes, and the first two were placed again twice. Runs now overlap until none has come or gone for 3 s, and one that is probably long gets no trial if it need not wait.
 That also removed a special case, in which a young run was started again without a checkpoint.
 
+**Open: a run on trial loses its place.** An independent review saw later runs of the same submitter start in their turn during a trial, after which that run was suspended and waited 100 s behind them.
+`Scheduler.plan` leaves a trial out of the order until it is overdue. A trial that is not known to be short should keep its place there, and become regular when its turn comes.
+
 **Not built.** Bystanders are still sent each run's views, of which they use only the layers to keep. `MemoryGuard` has runs take equal turns on a tight heap, whatever their weights.
 
 ## Memory
