@@ -104,6 +104,7 @@ That one rule should replace `BALANCING_GAP_NS`, `areMovesDear` and `STALL_PER_R
 `Report.Handover` stands for `Holds`, `Refused` and the lost image. Hosts repeat it with each status, which is all that a new leader needs.
 
 **One way out of a shard was missing from the table above.** An image may hold a finished task as not begun, and the successor would compute it again. A moving shard's images kept all results that had a cost, so the last image now keeps them whatever they cost.
+A replay that agrees is invisible, so `HandoverTest` also counts the tasks that are computed and the results that are published, with handovers and without. They are equal, and more tasks are computed if the last image is written as a checkpoint is.
 
 **The plants** are in `HandoverTest`. Its machines compute otherwise from the moment of the move. Without a plant the run finishes, or fails with one history saved. With it, results of two histories are saved.
 
@@ -118,3 +119,8 @@ The same class orders up to 40 handovers at random moments of random schedules o
 The checker that no packet leaves after a seal was not built, since packets that were sent before it may still wait in a `WriteCoalescer`.
 
 **Links don't keep their numbers yet.** The successor sends its logs again from batch zero, and receivers drop the words by position. By the fleet's bytes for each result, a shard of `night` has about 1.5 MB of logs, so that should cost a move some 75 ms. That is a calculation.
+
+**A move's price** is now twice the cost of its last image, if that would fit, and otherwise a replay and the resending of the shard's inflow.
+
+**On real processes,** `medium` on four overloaded nodes finished, and all 32 entries of planned moves in its log were handovers. One round took nine entries, since its shards were sealed 0.1 to 0.4 s apart, and a sealed shard waits only 50 ms for the others.
+Each entry is announced to every host, so a large cluster may need a longer wait. That has not been measured.

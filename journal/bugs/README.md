@@ -14,6 +14,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [borrowed-tasks-fill-a-heap-and-fail-the-run](borrowed-tasks-fill-a-heap-and-fail-the-run.md): Borrowed tasks filled a heap, and failed their run.
 - [broken-link-and-restart-of-three](broken-link-and-restart-of-three.md): One cut link, and a restart of its ends, stopped three nodes.
 - [broken-link-stops-the-founding](broken-link-stops-the-founding.md): One broken link kept a new cluster from beginning.
+- [burst-of-tasks-is-lent-unevenly](burst-of-tasks-is-lent-unevenly.md): A short burst of tasks is lent unevenly.
 - [callback-ignores-credit](callback-ignores-credit.md): Requests piled up where their sender could not be held back.
 - [calls-to-a-halted-object-fill-the-heap](calls-to-a-halted-object-fill-the-heap.md): The futures of calls to a halted object filled the heap.
 - [caught-exception-in-a-constant](caught-exception-in-a-constant.md): A constant that holds a caught exception failed every run on a cluster.

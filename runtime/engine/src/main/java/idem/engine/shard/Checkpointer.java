@@ -18,9 +18,6 @@ import java.util.stream.IntStream;
 final class Checkpointer {
     private static final int LEAST_TAKEN_PER_SENT = 3;
 
-    /** A new owner that has no interim is sent all the inflow again, over one link. */
-    private static final long RESENDING_NS_PER_BYTE = 5;
-
     final Checkpoints checkpoints;
     final PreCopier interims;
     final Inflow inflow = new Inflow();
@@ -37,9 +34,6 @@ final class Checkpointer {
     /** The part of the last image of either kind that queues may account for. */
     private long imagedQueueBytes;
 
-    /** What it had been sent by then. A hub may compute little, and yet take seconds to be sent the rest again. */
-    private long imagedInflowBytes;
-
     Checkpointer(ShardParts parts, Slices slices, Pinner pinner, ReplayCheck replays) {
         this.parts = parts;
         this.slices = slices;
@@ -47,7 +41,7 @@ final class Checkpointer {
         this.replays = replays;
         shardImage = new ShardImage(parts);
         checkpoints = new Checkpoints(parts.index, parts.world, parts.driver, parts.links);
-        interims = new PreCopier(parts.index, parts.incarnation, parts.world, parts.driver, checkpoints);
+        interims = new PreCopier(parts.index, parts.incarnation, parts.world, parts.driver, checkpoints, inflow);
     }
 
     void start(byte[] initialImage) {
@@ -76,7 +70,7 @@ final class Checkpointer {
             interims.checkpointed(calledNs);
         } else if (interims.isDue(
                 slices.enteredNs(),
-                replayNs() + RESENDING_NS_PER_BYTE * (inflow.everBytes() - imagedInflowBytes),
+                replayNs(),
                 parts.links.logBytes() + queueGrowthBytes(),
                 slices.steps(),
                 parts.hasAwakeObjects())) {
@@ -122,7 +116,7 @@ final class Checkpointer {
     }
 
     void reviewMoveStall() {
-        moveStallNs = interims.moveStallNs(replayNs(), parts.links.logBytes()) + RESENDING_NS_PER_BYTE * inflow.bytes();
+        moveStallNs = interims.moveStallNs(replayNs(), stateBytes, parts.links.logBytes() + queueGrowthBytes());
     }
 
     /** Estimates for how long a move would stop the shard. Any thread may call it. */
@@ -149,7 +143,7 @@ final class Checkpointer {
 
     private void observeImage(long tookNs, long bytes) {
         interims.observe(tookNs, bytes);
-        imagedInflowBytes = inflow.everBytes();
+
         imagedQueueBytes = Math.min(bytes, parts.channelTable.queuedBytes());
     }
 
