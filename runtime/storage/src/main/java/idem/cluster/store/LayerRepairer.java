@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Copies a committed checkpoint's layer again as soon as it has lost a holder. Its shard writes it anew for the next commit, but
+ * Copies a committed checkpoint's layer again once it has lost a holder, or has waited long enough for a silent one. Its shard writes it anew for the next commit, but
  * while machines keep going there may be no next commit. It also brings the layers of fallbacks to the servers. Only the repairer's loop may call it.
  *
  * <p>The new copy goes in the durable retention class, where no commit deletes it, and is collected from here once no checkpoint needs it.
@@ -26,6 +26,7 @@ final class LayerRepairer {
     private static final int COPIES_AT_ONCE = 64;
 
     private final Disks disks;
+    private final SilentDisks silent;
     private final BlobCatalogue catalogue;
     private final Operation<?> life;
 
@@ -44,8 +45,9 @@ final class LayerRepairer {
 
     private Iterator<BlobRef> unreviewed = Collections.emptyIterator();
 
-    LayerRepairer(Disks disks, BlobCatalogue catalogue, Operation<?> life) {
+    LayerRepairer(Disks disks, SilentDisks silent, BlobCatalogue catalogue, Operation<?> life) {
         this.disks = disks;
+        this.silent = silent;
         this.catalogue = catalogue;
         this.life = life;
     }
@@ -77,7 +79,7 @@ final class LayerRepairer {
                 .collect(Collectors.toMap(Map.Entry::getKey, held -> List.copyOf(held.getValue()))));
 
         unreviewed = layers.values().stream()
-                .filter(layer -> targetOf(layer).wantsMoreThan(liveHolders(layer)))
+                .filter(layer -> targetOf(layer).wantsMoreThan(counted(layer)))
                 .sorted(Comparator.comparingInt(layer -> liveHolders(layer).size()))
                 .iterator();
         copyMore();
@@ -115,7 +117,7 @@ final class LayerRepairer {
                         .sorted(Comparator.comparing(disk -> failed.contains(disk.id())))
                         .toList();
                 List<Integer> expected = Stream.concat(
-                                live.stream(), copying.getOrDefault(layer.sha256(), Set.of()).stream())
+                                counted(layer).stream(), copying.getOrDefault(layer.sha256(), Set.of()).stream())
                         .toList();
                 targetOf(layer)
                         .additions(expected, candidates)
@@ -140,10 +142,18 @@ final class LayerRepairer {
                 : disks.policy().repairedCheckpoint(afterLoss);
     }
 
+    private List<Integer> counted(BlobRef layer) {
+        boolean ofFallback = fallbackLayers.contains(layer.sha256());
+        return silent.counted(holders(layer), live -> disks.policy().layerCanWaitWith(live, ofFallback));
+    }
+
     private List<Integer> liveHolders(BlobRef layer) {
-        return layer.alsoOn(List.copyOf(copies.getOrDefault(layer.sha256(), Set.of()))).holders().stream()
-                .filter(disks.policy()::isLive)
-                .toList();
+        return holders(layer).stream().filter(disks.policy()::isLive).toList();
+    }
+
+    private List<Integer> holders(BlobRef layer) {
+        return layer.alsoOn(List.copyOf(copies.getOrDefault(layer.sha256(), Set.of())))
+                .holders();
     }
 
     private static void add(Map<String, Set<Integer>> disksByHash, String sha256, int disk) {

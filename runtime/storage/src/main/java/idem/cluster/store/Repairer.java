@@ -28,7 +28,8 @@ import java.util.stream.Stream;
  * survey saw and the catalogue does not name was either never named or is no longer wanted, even if this node has been
  * deposed or paused in between.
  *
- * <p>A copy that only stands in for a holder that is away is not given the last of a disk's room. When that is back, the {@link
+ * <p>A holder that has just fallen silent is waited for, if the other copies are safe enough ({@link SilentDisks}).
+ * A copy that only stands in for a holder that is away is not given the last of a disk's room. When that is back, the {@link
  * Trimmer} drops one of the two.
  */
 public final class Repairer implements AutoCloseable {
@@ -57,6 +58,7 @@ public final class Repairer implements AutoCloseable {
     private final DiskLister surveys;
     private final Collector collector;
     private final Trimmer trimmer;
+    private final SilentDisks silent;
     private final LayerRepairer layerRepairer;
     /** For each blob, the holders that a survey found without it. */
     private final Map<String, Set<Integer>> lacking = new HashMap<>();
@@ -98,7 +100,8 @@ public final class Repairer implements AutoCloseable {
         collector = new Collector(disks, orphanAge);
         life = new Operation<>(loop);
         surveys = new DiskLister(disks, life);
-        layerRepairer = new LayerRepairer(disks, catalogue, life);
+        silent = new SilentDisks(disks);
+        layerRepairer = new LayerRepairer(disks, silent, catalogue, life);
         trimmer = new Trimmer(disks, catalogue, Collections.min(List.of(SURPLUS_AGE, orphanAge)));
         life.after(ROUND, this::round);
     }
@@ -132,6 +135,7 @@ public final class Repairer implements AutoCloseable {
         lacking.keySet().retainAll(blobs.hashes());
         unrecorded.keySet().retainAll(blobs.hashes());
         compared.retainAll(liveNodes());
+        silent.update();
         surveyed.forEach(survey -> note(survey, blobs));
         boolean mayLackBytes = mayLackBytes(blobs);
         for (DiskLister.Survey survey : surveyed) {
@@ -192,17 +196,16 @@ public final class Repairer implements AutoCloseable {
 
     /** A blob is as well off as its group, unless a survey has missed it. */
     private Stream<BlobRef> shortOfCopies(BlobTable blobs) {
-        ReplicationPolicy policy = disks.policy();
-        CopyRule target = policy.target(DURABLE);
+        CopyRule target = disks.policy().target(DURABLE);
         return Stream.concat(
                 blobs.groups().stream()
-                        .filter(group -> target.wantsMoreThan(
-                                group.holders().stream().filter(policy::isLive).toList()))
+                        .filter(group -> target.wantsMoreThan(counted(group.holders())))
                         .flatMap(BlobTable.Group::blobs)
                         .filter(blob -> !lacking.containsKey(blob.sha256())),
                 lacking.keySet().stream()
                         .map(blobs::find)
-                        .filter(blob -> blob != null && target.wantsMoreThan(sound(blob))));
+                        .filter(blob -> blob != null
+                                && target.wantsMoreThan(counted(notLacking(blob).toList()))));
     }
 
     private void repairMore() {
@@ -259,7 +262,8 @@ public final class Repairer implements AutoCloseable {
         ReplicationPolicy policy = disks.policy();
         CopyRule target = policy.target(DURABLE);
         List<Integer> sound = sound(blob);
-        if (!target.wantsMoreThan(sound)) {
+        List<Integer> counted = counted(notLacking(blob).toList());
+        if (!target.wantsMoreThan(counted)) {
             return;
         }
         List<Integer> found = unrecorded.getOrDefault(blob.sha256(), Set.of()).stream()
@@ -277,9 +281,13 @@ public final class Repairer implements AutoCloseable {
         List<Disk> candidates = disks.ringFor(blob.sha256()).stream()
                 .filter(disk -> !resting.contains(disk.id()) && !(standIn && tight.contains(disk.id())))
                 .toList();
-        target.additions(sound, candidates).stream()
+        target.additions(counted, candidates).stream()
                 .findFirst()
                 .ifPresent(disk -> track(blob, copy(blob, disk, standIn)));
+    }
+
+    private List<Integer> counted(List<Integer> holders) {
+        return silent.counted(holders, disks.policy()::canWaitWith);
     }
 
     private List<Integer> sound(BlobRef blob) {

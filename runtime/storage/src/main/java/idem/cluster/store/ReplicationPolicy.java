@@ -64,6 +64,7 @@ public final class ReplicationPolicy {
     private final CopyRule checkpointAfterLoss;
     private final CopyRule securedFallback;
     private final CopyRule repairedFallback;
+    private final boolean fewNodes;
     private final boolean thin;
     private final int mostCopies;
 
@@ -134,7 +135,7 @@ public final class ReplicationPolicy {
         Goal stayingLayers = ofLive(Site::stays, 2, STAYING_LACK);
         drainedCheckpoint = rule(stayingLayers);
         repairedCheckpoint = rule(layerZones, stayingLayers, anyLayers);
-        boolean fewNodes = count(Site::live, domainOf) <= MOST_NODES_PER_VOTER * voters;
+        fewNodes = count(Site::live, domainOf) <= MOST_NODES_PER_VOTER * voters;
         checkpointAfterLoss =
                 rule(ofLive(stayingVoter, fewNodes ? 1 : 0, VOTER_LACK), layerZones, stayingLayers, anyLayers);
 
@@ -249,6 +250,29 @@ public final class ReplicationPolicy {
         List<String> rivals = zonesOf(others, site -> site.stays() || (own != null && own.draining()));
         return (taken.size() > 1 && taken.containsAll(machinesOf(List.of(disk))))
                 || (own != null && rivals.contains(own.zone()) && bearsOneReplicaPerZone(rivals, counted));
+    }
+
+    /** Says whether a disk has joined and is not retired. */
+    boolean isKnown(int disk) {
+        return sites.containsKey(disk);
+    }
+
+    /**
+     * Says whether the repair of a durable blob can wait for holders that are silent. Its live holders must be all that a save,
+     * a drain or a change of the voters needs.
+     */
+    boolean canWaitWith(List<Integer> live) {
+        return quorum.isMetBy(live) && !drained.wantsMoreThan(live) && !nextQuorum.wantsMoreThan(live);
+    }
+
+    /**
+     * Says the same of a checkpoint's layer, which must be able to lose another holder. Among few nodes it never waits: machines
+     * that go one after another soon take all of its holders there, and the copies are few.
+     */
+    boolean layerCanWaitWith(List<Integer> live, boolean ofFallback) {
+        return !fewNodes
+                && !drainedCheckpoint.wantsMoreThan(live)
+                && !(ofFallback && securedFallback.wantsMoreThan(live));
     }
 
     /** Returns what must have synced a blob before its put completes. */
