@@ -79,14 +79,15 @@ class DurabilityTest {
         scene.finish();
         World world = scene.world;
         for (int fault = 0; fault < 8; fault++) {
-            world.pause(fault % 3 == 0 ? world.leader() : world.dice.pick(world.servers), seconds(5));
+            // Repair waits out the first 15 s.
+            world.pause(fault % 3 == 0 ? world.leader() : world.dice.pick(world.servers), seconds(20));
             scene.simulation.holdsWithin(world.dice.upTo(seconds(40)), () -> {
                 assertThat(scene.simulation.client.results).allMatch(result -> world.copiesOf(result.sha256()) >= 5);
                 return false;
             });
         }
 
-        scene.pass(6);
+        scene.pass(21);
         scene.await(
                 "the trimming",
                 120,
