@@ -7,6 +7,7 @@
 
   <dependencies>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-control</artifactId></dependency>
+    <dependency><groupId>dev.idem</groupId><artifactId>idem-s3</artifactId></dependency>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-bugs</artifactId><scope>test</scope></dependency>
   </dependencies>
 </project>

@@ -10,16 +10,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.HttpStatusCode;
+import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -33,8 +37,14 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 public final class Bucket {
     private static final String BYTES = "application/octet-stream";
 
+    /** The object or its version is missing, has another ETag, or is shorter than it was. */
+    private static final Set<Integer> GONE = Set.of(404, 412, 416);
+
     /** An object. Its {@code version} is its ETag, which changes with its bytes but need not be a hash of them, or empty if it has none. */
     public record Entry(String key, long size, String version) {}
+
+    /** Some of a listing, and the token of what follows, which is empty at its end. */
+    public record Page(List<Entry> entries, String next) {}
 
     /** A part that the server has taken. */
     public record Part(int number, String tag, byte[] sha256) {}
@@ -51,28 +61,98 @@ public final class Bucket {
     /** Lists the objects whose keys begin with a prefix, in the order of the keys. */
     public List<Entry> list(String prefix) throws IOException {
         List<Entry> entries = new ArrayList<>();
-        var request = ListObjectsV2Request.builder().bucket(name).prefix(prefix).encodingType(EncodingType.URL);
-        ListObjectsV2Response page;
+        String token = "";
         do {
-            page = server.send("list " + nameOf(prefix), s3 -> s3.listObjectsV2(request.build()));
-            for (var object : page.contents()) {
-                if (!object.key().startsWith(prefix)) {
-                    throw new BucketException("the server lists " + object.key() + " under " + nameOf(prefix)
-                            + ", as S3 does not; check AWS_ENDPOINT_URL");
-                }
-                entries.add(new Entry(object.key(), object.size(), versionOf(object.eTag())));
-            }
-            request.continuationToken(page.nextContinuationToken());
-        } while (page.isTruncated());
+            Page page = page(prefix, token);
+            entries.addAll(page.entries);
+            token = page.next;
+        } while (!token.isEmpty());
         return entries;
+    }
+
+    /** Lists as many of those as the server gives at once. The first page has an empty token. */
+    public Page page(String prefix, String token) throws IOException {
+        List<Entry> entries = new ArrayList<>();
+        var request = ListObjectsV2Request.builder()
+                .bucket(name)
+                .prefix(prefix)
+                .encodingType(EncodingType.URL)
+                .continuationToken(token.isEmpty() ? null : token);
+        ListObjectsV2Response page = server.send("list " + nameOf(prefix), s3 -> s3.listObjectsV2(request.build()));
+        for (var object : page.contents()) {
+            if (!object.key().startsWith(prefix)) {
+                throw new BucketException("the server lists " + object.key() + " under " + nameOf(prefix)
+                        + ", as S3 does not; check AWS_ENDPOINT_URL");
+            }
+            entries.add(new Entry(object.key(), object.size(), versionOf(object.eTag())));
+        }
+        String next = Objects.requireNonNullElse(page.nextContinuationToken(), "");
+        if (page.isTruncated() && next.isEmpty()) {
+            throw new BucketException(
+                    "the server lists only a part of " + nameOf(prefix) + ", as S3 does not; check AWS_ENDPOINT_URL");
+        }
+        return new Page(entries, page.isTruncated() ? next : "");
     }
 
     /** Also finds nothing if there is no such bucket. */
     public Optional<Entry> find(String key) throws IOException {
+        return head(key).map(head -> new Entry(key, head.contentLength(), versionOf(head.eTag())));
+    }
+
+    /** Returns the ID of an object's version, which is empty if the bucket keeps none, or nothing if it is no longer as listed. */
+    public Optional<String> versionIdOf(Entry listed) throws IOException {
+        return head(listed.key)
+                .filter(head -> head.contentLength() == listed.size && hasTag(head.eTag(), listed.version))
+                .map(head -> Objects.requireNonNullElse(head.versionId(), ""))
+                // S3 gives this to an object that the next write replaces.
+                .map(id -> id.equals("null") ? "" : id);
+    }
+
+    /**
+     * Reads these bytes of an object as it was when it had an ETag, or returns nothing if that is gone. It names the version only
+     * once the object has been replaced, since that takes a right of its own.
+     *
+     * @param versionId may be empty
+     */
+    public Optional<byte[]> readPinned(String key, String tag, String versionId, long position, int length)
+            throws IOException {
+        Optional<byte[]> current = readIfTagged(key, tag, null, position, length);
+        return current.isPresent() || versionId.isEmpty()
+                ? current
+                : readIfTagged(key, tag, versionId, position, length);
+    }
+
+    private Optional<byte[]> readIfTagged(String key, String tag, @Nullable String versionId, long position, int length)
+            throws IOException {
+        byte[] bytes = new byte[length];
+        var request = GetObjectRequest.builder()
+                .bucket(name)
+                .key(key)
+                .versionId(versionId)
+                .ifMatch('"' + tag + '"');
+        boolean isThere = length == 0
+                || server.send("read " + nameOf(key), s3 -> {
+                    try {
+                        return readRange(s3, request, position, bytes, answer -> hasTag(answer.eTag(), tag));
+                    } catch (S3Exception e) {
+                        if (!GONE.contains(e.statusCode())) {
+                            throw e;
+                        }
+                        return false;
+                    }
+                });
+        return isThere ? Optional.of(bytes) : Optional.empty();
+    }
+
+    /** A proxy that may compress marks a tag as weak. */
+    private static boolean hasTag(@Nullable String given, String tag) {
+        return versionOf(given).replaceFirst("^W/", "").equals(tag);
+    }
+
+    private Optional<HeadObjectResponse> head(String key) throws IOException {
         return server.send("look for " + nameOf(key), s3 -> {
             try {
-                var head = s3.headObject(request -> request.bucket(name).key(key));
-                return Optional.of(new Entry(key, head.contentLength(), versionOf(head.eTag())));
+                return Optional.of(s3.headObject(request -> request.bucket(name).key(key)));
             } catch (S3Exception e) {
                 if (e.statusCode() != HttpStatusCode.NOT_FOUND) {
                     throw e;
@@ -104,35 +184,45 @@ public final class Bucket {
 
     /** A server need not give either sign. */
     private static boolean isOf(Entry listed, GetObjectResponse answer) {
-        // A proxy that may compress marks a tag as weak.
-        String version = versionOf(answer.eTag()).replaceFirst("^W/", "");
         String range = answer.contentRange();
-        return (version.isEmpty() || listed.version.isEmpty() || version.equals(listed.version))
+        return (versionOf(answer.eTag()).isEmpty() || listed.version.isEmpty() || hasTag(answer.eTag(), listed.version))
                 && (range == null || range.endsWith("/*") || range.endsWith("/" + listed.size));
     }
 
     private byte[] read(String key, long position, int length, Consumer<GetObjectResponse> onAnswer)
             throws IOException {
         byte[] bytes = new byte[length];
-        String range = position + "-" + (position + length - 1);
-        var request = GetObjectRequest.builder().bucket(name).key(key).range("bytes=" + range);
+        var request = GetObjectRequest.builder().bucket(name).key(key);
         boolean isThatRange = length == 0
                 || server.send(
                         "read " + nameOf(key),
-                        s3 -> s3.getObject(request.build(), (answer, body) -> {
+                        s3 -> readRange(s3, request, position, bytes, answer -> {
                             onAnswer.accept(answer);
-                            boolean isOther = (answer.contentLength() != null && answer.contentLength() != length)
-                                    || (answer.contentRange() != null
-                                            && !answer.contentRange().contains(" " + range + "/"));
-                            if (!isOther && body.readNBytes(bytes, 0, length) < length) {
-                                throw new IOException("the answer broke off");
-                            }
-                            return !isOther && body.read() < 0;
+                            return true;
                         }));
         if (!isThatRange) {
             throw new BucketException(nameOf(key) + " has another size than it had; something else has written it");
         }
         return bytes;
+    }
+
+    /** Fills an array, and says whether the server sent just that range, in an answer that {@code isWanted}. */
+    private static boolean readRange(
+            S3Client s3,
+            GetObjectRequest.Builder request,
+            long position,
+            byte[] bytes,
+            Predicate<GetObjectResponse> isWanted) {
+        String range = position + "-" + (position + bytes.length - 1);
+        return s3.getObject(request.range("bytes=" + range).build(), (answer, body) -> {
+            boolean isOther = !isWanted.test(answer)
+                    || (answer.contentLength() != null && answer.contentLength() != bytes.length)
+                    || (answer.contentRange() != null && !answer.contentRange().contains(" " + range + "/"));
+            if (!isOther && body.readNBytes(bytes, 0, bytes.length) < bytes.length) {
+                throw new IOException("the answer broke off");
+            }
+            return !isOther && body.read() < 0;
+        });
     }
 
     /** Writes an object in one request, and returns its version if that is confirmed. */

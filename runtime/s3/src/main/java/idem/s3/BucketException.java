@@ -15,14 +15,21 @@ public final class BucketException extends IOException {
     }
 
     private final Kind kind;
+    private final boolean mayPass;
 
     BucketException(String message) {
-        this(message, Kind.OTHER);
+        this(message, Kind.OTHER, false);
     }
 
-    BucketException(String message, Kind kind) {
+    BucketException(String message, Kind kind, boolean mayPass) {
         super(message);
+        this.mayPass = mayPass;
         this.kind = kind;
+    }
+
+    /** Says whether the server was silent or in trouble, rather than refusing. */
+    public boolean mayPass() {
+        return mayPass;
     }
 
     public Kind kind() {

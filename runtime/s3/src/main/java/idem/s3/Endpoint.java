@@ -85,7 +85,8 @@ final class Endpoint {
                             + (mayPass(e) && Objects.equals(e.numAttempts(), MOST_ATTEMPTS)
                                     ? "it was tried " + MOST_ATTEMPTS + " times, so try again later"
                                     : "check the bucket's name, and the AWS_ variables"),
-                    kindOf(e));
+                    kindOf(e),
+                    mayPass(e));
         }
     }
 

@@ -43,7 +43,7 @@ class ModuleRulesTest {
         seesOnly("codecs", "api");
         seesOnly("verifier", "api");
         seesOnly("testkit", "api", "verifier", "reference", "engine", "cluster");
-        seesOnly("cluster", "api", "verifier", "engine");
+        seesOnly("cluster", "api", "verifier", "engine", "s3");
     }
 
     @Test
@@ -122,6 +122,7 @@ class ModuleRulesTest {
                         "NodeCache",
                         "NodeInput",
                         "ChunkCache",
+                        "BucketService",
                         "EagerCompilation",
                         "WarmUp",
                         "WarmUpRun",

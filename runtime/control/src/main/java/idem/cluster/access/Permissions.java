@@ -33,6 +33,7 @@ public final class Permissions {
     static Role neededFor(Service service) {
         return switch (service) {
             case PING, MEMBERSHIP, CLIENT, LOOKUPS, BLOBS -> Role.READER;
+            case BUCKETS -> Role.SUBMITTER;
             case RAFT, BULK_RAFT, HEALTH, FAULTS, GOSSIP, SPEED, COORDINATOR, HOST, INPUT, REVOCATIONS -> Role.NODE;
         };
     }

@@ -39,7 +39,9 @@ public final class RoleAuthorizer implements Authorizer {
             return objectionTo(
                     who, Permissions.neededFor(request), request.getClass().getSimpleName());
         }
-        return objectionTo(who, service == Service.PING ? Role.READER : Role.NODE, service.name());
+        return service == Service.PING || service == Service.BUCKETS
+                ? Optional.empty()
+                : objectionTo(who, Role.NODE, service.name());
     }
 
     private Optional<String> objectionTo(Principal who, Role needed, String kind) {

@@ -54,6 +54,7 @@ class PermissionsTest {
 
         assertThat(found).containsExactlyInAnyOrderEntriesOf(table("""
                 READER PING MEMBERSHIP CLIENT LOOKUPS BLOBS
+                SUBMITTER BUCKETS
                 NODE RAFT BULK_RAFT HEALTH FAULTS GOSSIP SPEED COORDINATOR HOST INPUT REVOCATIONS
                 """));
     }

@@ -3,15 +3,28 @@ package idem.engine.ports;
 import idem.verifier.stored.Tag;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names an immutable blob by its content.
  *
  * @param sha256 in lower-case hex
  * @param holders the disks that were asked to keep it, of which a majority had synced it; repair may have moved it since
+ * @param source null, unless it is a chunk of input that stays in a bucket; it then has no holders
  */
 public record BlobRef(
-        @Tag(1) String sha256, @Tag(2) int size, @Tag(3) List<Integer> holders) {
+        @Tag(1) String sha256,
+        @Tag(2) int size,
+        @Tag(3) List<Integer> holders,
+        @Tag(4) @Nullable BucketRange source) {
+    public BlobRef(String sha256, int size, List<Integer> holders) {
+        this(sha256, size, holders, null);
+    }
+
+    public boolean isInBucket() {
+        return source != null;
+    }
+
     public BlobRef alsoOn(List<Integer> moreHolders) {
         return new BlobRef(
                 sha256,

@@ -1,5 +1,7 @@
 package idem.cluster.client;
 
+import idem.cluster.bucket.BucketClient;
+import idem.cluster.bucket.BucketInput;
 import idem.cluster.ledger.Checks;
 import idem.cluster.ledger.Deletions;
 import idem.cluster.ledger.InputHashes;
@@ -23,6 +25,7 @@ import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
 import idem.engine.trace.RunTrace;
+import idem.verifier.input.RandomAccessInput;
 import idem.verifier.input.RunInput;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
@@ -33,11 +36,13 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -415,6 +420,14 @@ public final class ClusterClient implements AutoCloseable {
     /** Returns a reader of what a run has logged: of one object with its children and tasks, or of all if that is empty. */
     public LogReader logOf(String identity, String object) {
         return new LogReader(calls, identity, object);
+    }
+
+    /** See {@link BucketInput#at}. */
+    public Optional<RandomAccessInput> inputInBucket(String place, Consumer<String> onRefusal) {
+        var nodes = new AtomicReference<>(awaitMembers(1).nodes());
+        var servers = new BucketClient(
+                transport, () -> Objects.requireNonNull(nodes.get()), () -> nodes.set(status().nodes()), patience);
+        return BucketInput.at(place, servers, onRefusal);
     }
 
     public AccessClient access() {

@@ -106,6 +106,7 @@ final class InputUpload {
     /** Lists the chunks that have been stored so far. */
     synchronized List<BlobRef> stored() {
         return chunks().flatMap(chunk -> Stream.ofNullable(chunk.stored))
+                .filter(chunk -> !chunk.isInBucket())
                 .distinct()
                 .toList();
     }
@@ -121,7 +122,7 @@ final class InputUpload {
         threads.shutdownNow();
     }
 
-    /** An earlier run's result stays in the chunks that the cluster has. */
+    /** An earlier run's result stays in the chunks that the cluster has, and an object that nodes read stays in its bucket. */
     private static List<Chunk> cut(FileContent file) {
         List<Chunk> chunks = new ArrayList<>();
         for (long start = 0; start < file.size() || chunks.isEmpty(); start += chunks.getLast().size) {

@@ -64,7 +64,7 @@ final class WiringUpload implements FileContent {
                 names, handedOver(stored), ranges, stored.getOrDefault(NAME, List.of()), only(apart.keySet(), stored)));
     }
 
-    /** Has a run's state name the {@code stored} files, and their {@link #list}. */
+    /** Has a run's state name the {@code stored} files, and their {@link #list}. What stays in a bucket is not the store's to keep. */
     RunState nameIn(RunState state, BlobRef list, SortedMap<String, List<BlobRef>> stored) {
         return state.withInput(chunksOf(handedOver, stored).toList())
                 .withWiringInput(Stream.concat(
@@ -96,7 +96,10 @@ final class WiringUpload implements FileContent {
     }
 
     private static Stream<BlobRef> chunksOf(Set<String> files, SortedMap<String, List<BlobRef>> stored) {
-        return only(files, stored).values().stream().flatMap(List::stream).distinct();
+        return only(files, stored).values().stream()
+                .flatMap(List::stream)
+                .filter(chunk -> !chunk.isInBucket())
+                .distinct();
     }
 
     private static SortedMap<String, List<BlobRef>> only(Set<String> files, SortedMap<String, List<BlobRef>> stored) {

@@ -1,6 +1,9 @@
 package idem.cluster.input;
 
 import idem.api.spi.InputReader;
+import idem.cluster.bucket.BucketService;
+import idem.cluster.bucket.NodeBuckets;
+import idem.cluster.bucket.UnreadableObjectException;
 import idem.cluster.store.Disk;
 import idem.cluster.transport.Transport;
 import idem.engine.frames.ContinuationContext;
@@ -29,25 +32,31 @@ import java.util.function.Supplier;
  * Reads input for all of a node's runs. A read may be deep in a library's or the JDK's frames, which can't be suspended. So one
  * that lacks its chunk blocks its thread, and another thread takes the core meanwhile. It is thread-safe.
  */
-public final class NodeInput implements AutoCloseable {
+public final class NodeInput implements BucketService.Chunks, AutoCloseable {
     private static final long POLL_NS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long LONG_WAIT_NS = TimeUnit.SECONDS.toNanos(5);
 
     /** A split may straddle two chunks, so only a third shows that a file is being read from end to end. */
     private static final int CHUNKS_BEFORE_READING_AHEAD = 2;
 
-    private record Wait(String file, long sinceNs) {}
+    private record Wait(String file, boolean isForBucket, long sinceNs) {}
 
     private final ChunkCache cache;
     private final ChunkPeers peers;
+    private final NodeBuckets buckets;
     private final Consumer<Runnable> blocking;
     private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
     private final Map<Thread, Wait> waits = new ConcurrentHashMap<>();
 
     /** Takes what runs a worker's wait in such a way that its core is used meanwhile. */
     public NodeInput(
-            ChunkCache cache, Transport transport, Supplier<List<Disk>> liveDisks, Consumer<Runnable> blocking) {
+            ChunkCache cache,
+            NodeBuckets buckets,
+            Transport transport,
+            Supplier<List<Disk>> liveDisks,
+            Consumer<Runnable> blocking) {
         this.cache = cache;
+        this.buckets = buckets;
         this.blocking = blocking;
         peers = new ChunkPeers(transport, liveDisks, cache);
     }
@@ -62,13 +71,26 @@ public final class NodeInput implements AutoCloseable {
     public Optional<String> longWait() {
         return waits.values().stream()
                 .filter(wait -> System.nanoTime() - wait.sinceNs() > LONG_WAIT_NS)
-                .map(wait ->
-                        "a part of its input " + wait.file() + " is on no node that answers; start those that are down")
+                .map(wait -> "a part of its input " + wait.file()
+                        + (wait.isForBucket()
+                                ? " has not come from S3; check the bucket's server"
+                                : " is on no node that answers; start those that are down"))
                 .findAny();
     }
 
     public Map<String, Long> counters() {
         return Map.of("input_bytes_fetched", cache.fetchedBytes(), "input_bytes_from_peers", peers.fetchedBytes());
+    }
+
+    /** Takes a chunk that is in a bucket. Each node reads those for itself. */
+    @Override
+    public CompletableFuture<FileContent> load(BlobRef chunk) {
+        return cache.get(chunk, () -> buckets.read(chunk));
+    }
+
+    @Override
+    public void drop(BlobRef chunk, FileContent unreadable) {
+        cache.drop(chunk.sha256(), unreadable);
     }
 
     @Override
@@ -106,7 +128,9 @@ public final class NodeInput implements AutoCloseable {
         }
 
         private CompletableFuture<FileContent> load(BlobRef chunk) {
-            return cache.get(chunk, () -> peers.fetch(chunk).orElseGet(() -> fromHolders(chunk)));
+            return chunk.isInBucket()
+                    ? NodeInput.this.load(chunk)
+                    : cache.get(chunk, () -> peers.fetch(chunk).orElseGet(() -> fromHolders(chunk)));
         }
 
         private byte[] fromHolders(BlobRef chunk) {
@@ -140,7 +164,7 @@ public final class NodeInput implements AutoCloseable {
                         content.read(position, into, offset, length);
                         break;
                     } catch (UnreadableInputError evictedOrDamaged) {
-                        cache.drop(chunk.sha256(), content);
+                        drop(chunk, content);
                     }
                 }
                 // A read of a file's very beginning may be only for its header.
@@ -159,10 +183,11 @@ public final class NodeInput implements AutoCloseable {
             }
 
             private FileContent contentOf(BlobRef chunk) {
+                long sinceNs = System.nanoTime();
                 while (true) {
                     CompletableFuture<FileContent> load = load(chunk);
                     if (!load.isDone()) {
-                        blocking.accept(() -> await(load));
+                        blocking.accept(() -> await(load, new Wait(file, chunk.isInBucket(), sinceNs)));
                     }
                     try {
                         return load.join();
@@ -170,6 +195,11 @@ public final class NodeInput implements AutoCloseable {
                         switch (e.getCause()) {
                             // It was being fetched for a run that has stopped, which may be another.
                             case CancellationException _ -> requireWanted();
+                            case UnreadableObjectException unread
+                            when unread.isFinalFor(chunk) -> throw new UnreadableInputError(file, unread);
+                            // The server may recover, or the same bytes were being sought elsewhere, for another run.
+                            case UnreadableObjectException _ -> requireWanted();
+                            case BlobGoneException _ when chunk.isInBucket() -> requireWanted();
                             case BlobGoneException gone ->
                                 throw new UnreadableInputError(
                                         file,
@@ -183,10 +213,10 @@ public final class NodeInput implements AutoCloseable {
                 }
             }
 
-            private void await(CompletableFuture<?> load) {
+            private void await(CompletableFuture<?> load, Wait wait) {
                 Thread thread = Thread.currentThread();
                 var _ = load.whenComplete((_, _) -> LockSupport.unpark(thread));
-                waits.put(thread, new Wait(file, System.nanoTime()));
+                waits.put(thread, wait);
                 try {
                     while (!load.isDone()) {
                         requireWanted();

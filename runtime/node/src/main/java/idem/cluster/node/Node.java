@@ -1,6 +1,10 @@
 package idem.cluster.node;
 
+import idem.cluster.bucket.BucketClient;
+import idem.cluster.bucket.BucketService;
+import idem.cluster.bucket.NodeBuckets;
 import idem.cluster.cache.NodeCache;
+import idem.cluster.client.ClusterClient;
 import idem.cluster.consensus.VoterDisk;
 import idem.cluster.consensus.ratis.PartnerFile;
 import idem.cluster.consensus.ratis.ReconfigurationMarkerFile;
@@ -88,7 +92,9 @@ public final class Node implements AutoCloseable {
     private final WarmUp warmUp;
     private final CheckQueue checks;
     private final NodeLogs logs;
+    private final NodeBuckets buckets = new NodeBuckets(System.getenv());
     private final NodeInput input;
+    private final BucketService bucketService;
     private final NodeCache remembered;
 
     private final CompletableFuture<ClusterGeneration> laterGeneration = new CompletableFuture<>();
@@ -198,9 +204,17 @@ public final class Node implements AutoCloseable {
                 System::currentTimeMillis);
         input = new NodeInput(
                 data.openInputCache(Runtime.getRuntime().maxMemory() / 32),
+                buckets,
                 transport,
                 member.membership().directory()::live,
                 workers::block);
+        bucketService = new BucketService(
+                transport,
+                buckets,
+                input,
+                settings.data().resolve("bucket-hashes"),
+                settings.cores(),
+                Runtime.getRuntime().maxMemory());
         remembered = new NodeCache(
                 settings.data().resolve("remembered"),
                 () -> member.membership().directory().records(),
@@ -285,6 +299,7 @@ public final class Node implements AutoCloseable {
         fixedWork.close();
 
         workers.close();
+        bucketService.close();
         input.close();
         remembered.close();
         data.close();
@@ -475,7 +490,9 @@ public final class Node implements AutoCloseable {
 
         @Override
         public CompletableFuture<Reply> rewire(Request.Rewire request, BlobClient blobs) {
-            return rewiring.start(request, blobs);
+            var servers = new BucketClient(
+                    transport, () -> member.membership().directory().records(), () -> {}, ClusterClient.USUAL_PATIENCE);
+            return rewiring.start(request, new RewireProcess.Sources(blobs, buckets, servers));
         }
 
         @Override

@@ -22,7 +22,9 @@ public enum Service {
     /** Between the nodes that read the same chunks of input. */
     INPUT(Lane.BULK),
     /** A node tells the other end of a connection its {@link Revocations}. */
-    REVOCATIONS(Lane.CONTROL);
+    REVOCATIONS(Lane.CONTROL),
+    /** What a submitter asks a server about input in S3. */
+    BUCKETS(Lane.BULK);
 
     private final Lane lane;
 

@@ -4,8 +4,10 @@ import idem.api.InvalidInputException;
 import idem.cli.archive.DownloadedInput;
 import idem.cli.archive.ObjectStore;
 import idem.cli.command.CommandException;
+import idem.cli.command.Errors;
 import idem.cli.command.Setup;
 import idem.cli.manifest.InputHasher;
+import idem.cli.report.ProgressLine;
 import idem.cli.report.RefusalReport;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.HashCache;
@@ -260,6 +262,24 @@ public final class ProgramOptions {
         }
     }
 
+    public boolean hasInputInBucket() {
+        return input != null && ObjectStore.isS3(input.toString());
+    }
+
+    /** Has the nodes read the input's bucket if they may, and otherwise does as {@link #use}. It must come first. */
+    public synchronized void leaveInputInBucket(ClusterClient client, HashCache cache) {
+        String place = String.valueOf(input);
+        try (var _ = new ProgressLine(stderr(), () -> "the nodes are hashing the input")) {
+            listed = client.inputInBucket(
+                            place,
+                            why -> Errors.warn(stderr(), why + ", so this command reads it and sends it to them"))
+                    .orElse(null);
+        }
+        if (listed == null) {
+            use(cache);
+        }
+    }
+
     public PrintWriter stderr() {
         return command.commandLine().getErr();
     }
@@ -340,7 +360,7 @@ public final class ProgramOptions {
     private RandomAccessInput input() {
         if (input != null) {
             String place = input.toString();
-            return ObjectStore.isS3(place)
+            return hasInputInBucket()
                     ? Setup.attempt(() -> new DownloadedInput(ObjectStore.at(place)))
                     : new FolderInput(input);
         }

@@ -127,13 +127,19 @@ public final class SubmitCommand extends Subcommand {
     private int checkAndSubmit() throws IOException, InterruptedException {
         RunOptions booking = options.booking();
         HashCache hashes = new HashCache(cluster.folder().resolve("input-hashes"));
-        program.use(hashes);
+        if (!program.hasInputInBucket()) {
+            program.use(hashes);
+        }
         timings.reached("the options are read");
         var _ = program.passedCode().thenRun(() -> timings.reached("the code is checked"));
         boolean mayRepeatSettings = program.hasSeveralSettings()
                 && (twinOf != null || !booking.key().isEmpty());
-        if (inputFrom.isGiven() || mayRepeatSettings) {
+        if (inputFrom.isGiven() || mayRepeatSettings || program.hasInputInBucket()) {
             try (ClusterClient client = cluster.connect(ClusterClient.USUAL_PATIENCE)) {
+                if (program.hasInputInBucket()) {
+                    cluster.require(Role.SUBMITTER);
+                    program.leaveInputInBucket(client, hashes);
+                }
                 if (inputFrom.isGiven()) {
                     program.addResults(client, inputFrom.results(client, new SubmissionLog(cluster.folder())));
                 }

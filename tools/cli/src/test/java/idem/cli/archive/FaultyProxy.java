@@ -16,21 +16,33 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Stands before an HTTP server. It answers each request first with 503, then with a reset, and a GET then with all but its last byte. It loses the first answer to the end of an upload, and every answer to a conditional write. */
-final class FaultyProxy implements AutoCloseable {
+public final class FaultyProxy implements AutoCloseable {
     private static final Pattern LENGTH = Pattern.compile("(?i)\ncontent-length: (\\d+)");
 
     private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
     private final Map<String, Integer> attempts = new ConcurrentHashMap<>();
     private final AtomicInteger brokenOff = new AtomicInteger();
+    private final AtomicInteger reads = new AtomicInteger();
     private final Address server;
+    private volatile boolean refusesReads;
 
-    FaultyProxy(Address server) throws IOException {
+    public FaultyProxy(Address server) throws IOException {
         this.server = server;
         Thread.startVirtualThread(this::serveNext);
     }
 
-    String url() {
+    public String url() {
         return "http://127.0.0.1:" + listener.getLocalPort();
+    }
+
+    /** Counts the requests for an object's bytes that it has passed on. */
+    public int reads() {
+        return reads.get();
+    }
+
+    /** Has it answer all of those with 503. */
+    public void refuseReads(boolean refuses) {
+        refusesReads = refuses;
     }
 
     int brokenOff() {
@@ -62,11 +74,13 @@ final class FaultyProxy implements AutoCloseable {
         String request = head.lines()
                 .filter(line -> line.endsWith("HTTP/1.1") || line.startsWith("Range"))
                 .collect(Collectors.joining());
-        int attempt = attempts.merge(request, 1, Integer::sum);
+        boolean isRead = request.contains("Range");
+        int attempt = isRead && refusesReads ? 1 : attempts.merge(request, 1, Integer::sum);
         if (attempt <= 2) {
             return (attempt == 1 ? "HTTP/1.1 503 Slow Down\r\nConnection: close\r\nContent-Length: 0\r\n\r\n" : "")
                     .getBytes(StandardCharsets.UTF_8);
         }
+        reads.addAndGet(isRead ? 1 : 0);
         try (var upstream = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
             upstream.getOutputStream().write(head.replace("keep-alive", "close").getBytes(StandardCharsets.UTF_8));
             upstream.getOutputStream().write(body);

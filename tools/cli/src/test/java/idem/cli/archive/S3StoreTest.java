@@ -7,6 +7,7 @@ import idem.cluster.transport.Sha256;
 import idem.s3.Bucket;
 import idem.verifier.input.FileContent;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -26,6 +27,11 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
 
 @Timeout(240)
 class S3StoreTest {
@@ -140,6 +146,34 @@ class S3StoreTest {
             assertThatThrownBy(() -> Transfers.download(listed, store, file))
                     .hasMessageContaining("s3://runs/stale/claims.csv is not the version that the server listed");
         }
+    }
+
+    @Test
+    void aPinnedObjectIsReadByItsVersionOnceItHasBeenReplaced() throws IOException {
+        try (S3Client s3 = S3Client.builder()
+                .endpointOverride(URI.create("http://" + minio.address()))
+                .forcePathStyle(true)
+                .region(Region.US_EAST_1)
+                .credentialsProvider(
+                        StaticCredentialsProvider.create(AwsBasicCredentials.create(Minio.KEY, Minio.SECRET)))
+                .build()) {
+            s3.createBucket(request -> request.bucket("versioned"));
+            s3.putBucketVersioning(request -> request.bucket("versioned")
+                    .versioningConfiguration(versions -> versions.status(BucketVersioningStatus.ENABLED)));
+        }
+        var bucket = new Bucket("versioned", minio.environment());
+        var _ = bucket.put("claims", new byte[] {1, 2, 3}, true);
+        Bucket.Entry listed = bucket.list("").getFirst();
+        String version = bucket.versionIdOf(listed).orElseThrow();
+
+        var _ = bucket.put("claims", new byte[] {4, 5, 6}, true);
+
+        assertThat(bucket.versionIdOf(listed)).isEmpty();
+        assertThat(bucket.readPinned("claims", listed.version(), "", 1, 2)).isEmpty();
+        assertThat(bucket.readPinned("claims", listed.version(), version, 1, 2)).contains(new byte[] {2, 3});
+        bucket.delete("claims");
+        assertThat(bucket.readPinned("claims", listed.version(), "", 1, 2)).isEmpty();
+        assertThat(bucket.readPinned("claims", listed.version(), version, 1, 2)).contains(new byte[] {2, 3});
     }
 
     @Test

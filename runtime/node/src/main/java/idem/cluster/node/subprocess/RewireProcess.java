@@ -1,5 +1,8 @@
 package idem.cluster.node.subprocess;
 
+import idem.cluster.bucket.BucketClient;
+import idem.cluster.bucket.NodeBuckets;
+import idem.cluster.bucket.UnreadableObjectException;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.store.BlobClient;
@@ -7,6 +10,7 @@ import idem.cluster.transport.DistinctLog;
 import idem.engine.ports.BlobGoneException;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -26,12 +30,15 @@ public final class RewireProcess implements AutoCloseable {
     /** A process that never ends would otherwise hold up its run, and every later one, for good. */
     private static final Duration MOST_TIME = Duration.ofHours(2);
 
+    /** Where a wiring's blobs and input are, and who knows the hashes of objects in buckets. */
+    public record Sources(BlobClient blobs, NodeBuckets buckets, BucketClient servers) {}
+
     private final DistinctLog log = new DistinctLog();
     private final Lock turn = new ReentrantLock(true);
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
     /** The future fails if the cluster can't store the plan for now. Cancelling it ends the process. */
-    public CompletableFuture<Reply> start(Request.Rewire request, BlobClient blobs) {
+    public CompletableFuture<Reply> start(Request.Rewire request, Sources sources) {
         var reply = new CompletableFuture<Reply>();
         var _ = CompletableFuture.anyOf(closed, reply).thenRun(() -> reply.cancel(false));
         var _ = reply.thenAccept(answer -> {
@@ -42,11 +49,13 @@ public final class RewireProcess implements AutoCloseable {
         Thread.ofPlatform().name("rewire").daemon().start(() -> {
             turn.lock();
             try {
-                tryUntilDone(request, blobs, reply);
+                tryUntilDone(request, sources, reply);
             } catch (RuntimeException | OutOfMemoryError e) {
                 if (e.getCause() instanceof BlobGoneException gone) {
                     reply.complete(
                             new Reply.Refused("part of its program or input is lost (" + gone.getMessage() + ")"));
+                } else if (e instanceof UnreadableObjectException unread && !unread.mayPass()) {
+                    reply.complete(new Reply.Refused(String.valueOf(unread.getMessage())));
                 } else {
                     reply.completeExceptionally(e);
                 }
@@ -81,14 +90,14 @@ public final class RewireProcess implements AutoCloseable {
     }
 
     /** A process that was killed says nothing against the program, so another is tried. */
-    private static void tryUntilDone(Request.Rewire request, BlobClient blobs, CompletableFuture<Reply> reply) {
+    private static void tryUntilDone(Request.Rewire request, Sources sources, CompletableFuture<Reply> reply) {
         for (int tries = 1; !reply.isDone(); tries++) {
             try {
                 Process process = CheckProcess.start(Rewirer.class, List.of());
                 var _ = reply.copy()
                         .orTimeout(MOST_TIME.toSeconds(), TimeUnit.SECONDS)
                         .whenComplete((_, _) -> process.destroyForcibly());
-                reply.complete(serve(process, request, blobs));
+                reply.complete(serve(process, request, sources));
             } catch (IOException e) {
                 if (tries == MOST_TRIES) {
                     reply.complete(new Reply.Refused("a node's process for its wiring failed " + MOST_TRIES + " times ("
@@ -98,14 +107,19 @@ public final class RewireProcess implements AutoCloseable {
         }
     }
 
-    public static Reply serve(Process process, Request.Rewire request, BlobClient blobs) throws IOException {
+    public static Reply serve(Process process, Request.Rewire request, Sources sources) throws IOException {
         byte[] answer = Rewirer.REQUESTS.encode(request);
         while (true) {
             Rewirer.send(process.getOutputStream(), answer);
             switch (nextCallOf(process)) {
-                case Rewirer.Call.Fetch(BlobRef blob) -> answer = await(blobs.get(blob), process);
+                case Rewirer.Call.Fetch(BlobRef blob)
+                when blob.isInBucket() -> answer = sources.buckets().read(blob);
+                case Rewirer.Call.HashObject(List<BlobRef> chunks) ->
+                    answer = sources.servers().sha256Of(chunks).getBytes(StandardCharsets.US_ASCII);
+                case Rewirer.Call.Fetch(BlobRef blob) ->
+                    answer = await(sources.blobs().get(blob), process);
                 case Rewirer.Call.Store(byte[] content) ->
-                    answer = Rewirer.BLOBS.encode(await(blobs.putDurable(content), process));
+                    answer = Rewirer.BLOBS.encode(await(sources.blobs().putDurable(content), process));
                 case Rewirer.Call.End(Reply reply) -> {
                     return reply;
                 }

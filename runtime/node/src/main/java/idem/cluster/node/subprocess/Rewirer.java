@@ -1,6 +1,7 @@
 package idem.cluster.node.subprocess;
 
 import idem.api.InvalidInputException;
+import idem.cluster.input.ChunkedFile;
 import idem.cluster.input.WiringFiles;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.ProgramDigest;
@@ -17,6 +18,7 @@ import idem.engine.wire.RecordCodec;
 import idem.verifier.BadProgramException;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
+import idem.verifier.input.FileContent;
 import idem.verifier.input.UnreadableInputError;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.Originals;
@@ -27,6 +29,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -36,7 +39,7 @@ import java.util.stream.Stream;
  * stores blobs for it. Each message has its length before it, in four bytes.
  *
  * <pre>
- * standard input:  the request | an answer to each call: a blob's bytes, or its reference
+ * standard input:  the request | an answer to each call: a blob's bytes, its reference, or a hash
  * standard output: calls, of which the last is End
  * </pre>
  */
@@ -50,6 +53,9 @@ public final class Rewirer {
 
     sealed interface Call {
         record Fetch(BlobRef blob) implements Call {}
+
+        /** Asks for the hash of the object in a bucket that has these chunks, which a server may remember. */
+        record HashObject(List<BlobRef> chunks) implements Call {}
 
         record Store(byte[] content) implements Call {}
 
@@ -118,7 +124,7 @@ public final class Rewirer {
             // The first check may have read class files that this one did not, and that a third build's will need.
             return new Reply.Rewired(cutAndStore(program, files, sent, request), ProgramDigest.UNKNOWN);
         }
-        return claim.objectionTo(program, files)
+        return claim.objectionTo(program, files, this::sha256Of)
                 .or(() -> files.objectionTo(program.input(), this::fetch))
                 .<Reply>map(Reply.Refused::new)
                 .orElseGet(() -> new Reply.Rewired(
@@ -146,6 +152,14 @@ public final class Rewirer {
                 submission.shards(),
                 submission.line(),
                 fingerprints == null ? null : store(fingerprints));
+    }
+
+    private String sha256Of(FileContent file) {
+        String ofObject =
+                file instanceof ChunkedFile stored && stored.chunks().getFirst().isInBucket()
+                        ? new String(call(new Call.HashObject(stored.chunks())), StandardCharsets.US_ASCII)
+                        : "";
+        return ofObject.isEmpty() ? file.sha256() : ofObject;
     }
 
     private byte[] fetch(BlobRef blob) {

@@ -1,0 +1,77 @@
+package idem.cluster.bucket;
+
+import idem.api.InvalidInputException;
+import idem.cluster.client.ClusterException;
+import idem.cluster.input.ChunkedFile;
+import idem.cluster.input.FetchedChunks;
+import idem.verifier.input.FileContent;
+import idem.verifier.input.RandomAccessInput;
+import idem.verifier.input.UnreadableInputError;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+
+/** The objects under a prefix, as the nodes have hashed them. They stay in their bucket, and only what the wiring reads is fetched, through a node. */
+public final class BucketInput implements RandomAccessInput {
+    private static final int OBJECTS_AT_ONCE = 256;
+
+    private final Map<String, FileContent> byName = new TreeMap<>();
+
+    private BucketInput(BucketClient client, Place folder) {
+        List<BucketRequest.Hash> objects = client.list(folder);
+        if (objects.isEmpty()) {
+            throw new ClusterException(
+                    "there is nothing under " + folder + "; give --input the prefix of the input's files");
+        }
+        var fetched = new FetchedChunks(client::fetch);
+        objects.stream()
+                .gather(Gatherers.mapConcurrent(
+                        OBJECTS_AT_ONCE,
+                        object -> Map.entry(
+                                object.place().key().substring(folder.key().length()), client.pin(object))))
+                .forEachOrdered(file -> byName.put(file.getKey(), contentOf(file.getKey(), file.getValue(), fetched)));
+        if (!client.list(folder).equals(objects)) {
+            throw new ClusterException(folder + " changed while it was read; try again once it is written");
+        }
+    }
+
+    /**
+     * Has the nodes hash what is under {@code s3://BUCKET/PREFIX}, or returns nothing if they may not read it.
+     *
+     * @param onRefusal hears why not, if they may read other places
+     */
+    public static Optional<RandomAccessInput> at(String place, BucketClient client, Consumer<String> onRefusal) {
+        return Place.folder(place).flatMap(folder -> {
+            Optional<BucketAnswer.NotAllowed> refusal = client.objectionTo(folder);
+            refusal.filter(BucketAnswer.NotAllowed::allowsOthers).ifPresent(answer -> onRefusal.accept(answer.why()));
+            return refusal.isPresent() ? Optional.empty() : Optional.of(new BucketInput(client, folder));
+        });
+    }
+
+    @Override
+    public List<String> files() {
+        return List.copyOf(byName.keySet());
+    }
+
+    @Override
+    public FileContent open(String file) {
+        FileContent content = byName.get(file);
+        if (content == null) {
+            throw new InvalidInputException(file, "no such file in the input");
+        }
+        return content;
+    }
+
+    private static FileContent contentOf(String name, BucketClient.Pinned object, FetchedChunks fetched) {
+        return new ChunkedFile(object.sha256(), object.chunks(), (chunk, position, into, offset, length) -> {
+            try {
+                fetched.read(object.chunks().get(chunk), position, into, offset, length);
+            } catch (ClusterException e) {
+                throw new UnreadableInputError(name, e);
+            }
+        });
+    }
+}

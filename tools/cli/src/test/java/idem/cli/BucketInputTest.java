@@ -1,0 +1,215 @@
+package idem.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import idem.cli.archive.FaultyProxy;
+import idem.cli.archive.Minio;
+import idem.cli.manifest.InputHasher;
+import idem.cluster.client.ClusterClient;
+import idem.cluster.input.ChunkedFile;
+import idem.cluster.store.DurableFiles;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
+import idem.cluster.transport.Sha256;
+import idem.engine.ports.BlobRef;
+import idem.engine.ports.BucketRange;
+import idem.engine.ports.ChunkedBlob;
+import idem.s3.Bucket;
+import idem.verifier.ProgramSource;
+import idem.verifier.Verifier;
+import idem.verifier.input.FileContent;
+import idem.verifier.input.RandomAccessInput;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nodes read their input from a bucket, whose server fails most requests. Only they have its keys, since clients run in this JVM. */
+@Timeout(400)
+class BucketInputTest {
+    private final List<Process> nodes = new ArrayList<>();
+
+    @TempDir
+    Path root;
+
+    private Minio minio;
+    private FaultyProxy proxy;
+    private Bucket bucket;
+    private Path jar;
+
+    @BeforeEach
+    void startTheServer() throws IOException {
+        minio = Minio.start(Files.createDirectory(root.resolve("server")));
+        proxy = new FaultyProxy(minio.address());
+        bucket = new Bucket("runs", minio.environment());
+        jar = root.resolve("scan.jar");
+        Jars.pack(Path.of("target/test-classes"), "idem/samples/Scan", jar);
+    }
+
+    @AfterEach
+    void stopAll() throws IOException {
+        nodes.forEach(node -> node.destroyForcibly().onExit().join());
+        if (minio != null) {
+            proxy.close();
+            minio.close();
+        }
+    }
+
+    @Test
+    void aSubmittersRunOutlastsAKilledNodeAndAnOutageAndLeavesNoCopy() throws Exception {
+        byte[] large = put("in/large", 2 * ChunkedBlob.CHUNK_BYTES + 7);
+        put("in/year=2027/part 0+1", 100_000);
+        put("in/empty", 0);
+        found(3);
+        Object[] submit = {"submit", jar, "--input=s3://runs/in", "--key=tonight", "--detach"};
+
+        as("ann", 0, "submit", "hello", "--input=s3://runs/in");
+        int reads = proxy.reads();
+        proxy.refuseReads(true);
+        assertThat(as("ann", 0, submit)).isEqualToIgnoringWhitespace("2");
+        while (!as("ann", 0, "status", 2).contains("has not come from S3")) {
+            Thread.sleep(500);
+        }
+        assertThat(proxy.reads()).as("the hashes were remembered").isEqualTo(reads);
+        nodes.getLast().destroyForcibly();
+        // A node tries a request for six seconds.
+        Thread.sleep(2_000);
+        proxy.refuseReads(false);
+        as("ann", 0, "wait", 2, "--out", root.resolve("out"));
+
+        Invocation verified = Invocation.of("verify", jar, "--input", root.resolve("in"), "--out", root.resolve("out"));
+        assertThat(verified.out()).as(verified.toString()).contains("identical");
+        assertThat(root.resolve("out.manifest")).content().contains(Sha256.of(large));
+        assertThat(new DurableFiles(root.resolve("data0/blobs")).hashes())
+                .isNotEmpty()
+                .doesNotContain(Sha256.of(Arrays.copyOf(large, ChunkedBlob.CHUNK_BYTES)));
+        nodes.forEach(node -> node.destroyForcibly().onExit().join());
+        try (Stream<Path> files = Files.walk(root)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                boolean hasAKey =
+                        Stream.of(Minio.KEY, Minio.SECRET).anyMatch(Files.readString(file, ISO_8859_1)::contains);
+                assertThat(hasAKey && !file.startsWith(root.resolve("server")))
+                        .as(file.toString())
+                        .isFalse();
+            }
+        }
+    }
+
+    @Test
+    void aRunReadsOnlyTheBytesThatWereHashedAndOnlyWhereItMay() throws Exception {
+        put("in/claims", 1_000);
+        byte[] secret = put("inner/salaries", 500);
+        found(1);
+        as("ann", 0, "submit", jar, "--input=s3://runs/in", "--key=tonight");
+
+        try (ClusterClient client = connect("owner")) {
+            RandomAccessInput hashed =
+                    client.inputInBucket("s3://runs/in", _ -> {}).orElseThrow();
+            put("in/claims", 1_001);
+            assertThat(failureOf(client, hashed)).contains("s3://runs/in/claims has been changed or deleted");
+
+            String tag = bucket.find("inner/salaries").orElseThrow().version();
+            for (String key : List.of("inner/salaries", "in/../inner/salaries")) {
+                var chunk = new BlobRef(
+                        Sha256.of(secret), secret.length, List.of(), new BucketRange("runs", key, tag, "", 0));
+                assertThat(failureOf(client, inputOf(chunk))).contains("s3://runs/" + key + " is not among the places");
+            }
+            var huge = new BlobRef(
+                    Sha256.of(secret), Integer.MAX_VALUE, List.of(), new BucketRange("runs", "in/claims", tag, "", 0));
+            assertThat(failureOf(client, inputOf(huge))).contains("can't have a chunk");
+        }
+        assertThat(as("ann", 2, "submit", jar, "--input=s3://runs/in", "--key=tonight"))
+                .contains("has another input");
+        assertThat(as("ann", 1, "submit", jar, "--input=s3://runs/inner"))
+                .contains("s3://runs/inner/ is not among the places", "needs the variable");
+        try (ClusterClient reader = connect("rita")) {
+            assertThatThrownBy(() -> reader.inputInBucket("s3://runs/in", _ -> {}))
+                    .hasMessageContaining("no node has answered");
+        }
+        assertThat(root.resolve("log0")).content().contains("refused a request (BUCKETS)");
+    }
+
+    private String failureOf(ClusterClient client, RandomAccessInput input) throws IOException {
+        long run = client.submit(
+                "scan",
+                Verifier.check(ProgramSource.ofJar(jar), input),
+                Files.readAllBytes(jar),
+                InputHasher.hash(input));
+        return as("owner", 1, "wait", run);
+    }
+
+    private static RandomAccessInput inputOf(BlobRef chunk) {
+        var file = new ChunkedFile(chunk.sha256(), List.of(chunk), (_, _, _, _, _) -> {
+            throw new AssertionError("the wiring reads nothing");
+        });
+        return new RandomAccessInput() {
+            @Override
+            public List<String> files() {
+                return List.of("file");
+            }
+
+            @Override
+            public FileContent open(String name) {
+                return file;
+            }
+        };
+    }
+
+    /** Also keeps a copy under the root. */
+    private byte[] put(String key, int size) throws IOException {
+        byte[] bytes = new byte[size];
+        new Random(size).nextBytes(bytes);
+        var _ = bucket.put(key, bytes, true);
+        Files.createDirectories(root.resolve(key).getParent());
+        Files.write(root.resolve(key), bytes);
+        return bytes;
+    }
+
+    private void found(int count) throws IOException {
+        as("owner", 0, "cluster", "init", "--tls", "--nodes", count);
+        as("owner", 0, "cluster", "issue", "--role=submitter", "--out", root, "ann");
+        as("owner", 0, "cluster", "issue", "--role=reader", "--out", root, "rita");
+        Map<String, String> environment = minio.environment();
+        environment.putAll(Map.of("AWS_ENDPOINT_URL", proxy.url(), "IDEM_INPUT_PLACES", "s3://other, s3://runs/in"));
+        var prelude = new StringBuilder("export");
+        environment.forEach((name, value) -> prelude.append(" %s='%s'".formatted(name, value)));
+        for (Address address : ClusterConfig.load(root.resolve("owner")).founders()) {
+            nodes.add(NodeProcess.start(
+                    prelude.toString(),
+                    root.resolve("log" + nodes.size()),
+                    "--cluster=" + root.resolve("owner"),
+                    "--address=" + address,
+                    "--data=" + root.resolve("data" + nodes.size()),
+                    "--cores=1",
+                    "--found"));
+        }
+        try (ClusterClient client = ClusterClient.connect(ClusterConfig.load(root.resolve("owner")))) {
+            client.awaitMembers(count);
+        }
+    }
+
+    private ClusterClient connect(String folder) throws IOException {
+        return ClusterClient.connect(
+                ClusterConfig.load(root.resolve(folder)), Duration.ofSeconds(folder.equals("rita") ? 5 : 60));
+    }
+
+    private String as(String folder, int exitCode, Object... words) {
+        Invocation call = Invocation.of(Stream.concat(Stream.of(words), Stream.of("--cluster", root.resolve(folder)))
+                .toArray());
+        assertThat(call.exitCode()).as("%s: %s", List.of(words), call).isEqualTo(exitCode);
+        return call.out() + call.err();
+    }
+}
