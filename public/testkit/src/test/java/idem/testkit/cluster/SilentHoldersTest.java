@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -34,13 +35,16 @@ class SilentHoldersTest {
     void aResultWithFewerLiveCopiesThanASaveNeedsIsCopiedAtOnce() {
         List<BlobRef> results = savedResults();
         List<Server> away = holdersAmong(scene.followers(), results).limit(2).toList();
-        List<Server> left =
-                scene.voters().stream().filter(voter -> !away.contains(voter)).toList();
-        assertThat(copiesOn(left, results)).isLessThan(3L * results.size());
+        BooleanSupplier areOnThreeLiveVoters = () -> results.stream()
+                .allMatch(result -> scene.voters().stream()
+                                .filter(voter -> !away.contains(voter) && voter.disk.hasDurable(result.sha256()))
+                                .count()
+                        >= 3);
+        assertThat(areOnThreeLiveVoters.getAsBoolean()).isFalse();
 
         cutOffUntilSuspected(away);
 
-        scene.await("the repair", 3, () -> copiesOn(left, results) == 3L * results.size());
+        scene.await("the repair", 3, areOnThreeLiveVoters);
     }
 
     @Test
