@@ -21,9 +21,6 @@ public final class BlobClient implements AutoCloseable {
     /** A disk that takes longer to say whether it has a blob is taken not to. */
     private static final Duration HOLD_TIMEOUT = Duration.ofSeconds(3);
 
-    /** A disk reads its copy back before it says that it has one, unless it has done so this lately. */
-    private static final Duration READ_WITHIN = Duration.ofMinutes(10);
-
     /** From here on, sending every copy over one link would take longer than having the disks pass them on. */
     private static final long LEAST_RELAYED_BYTES = 64 << 20;
 
@@ -50,9 +47,15 @@ public final class BlobClient implements AutoCloseable {
 
     private final Disks disks;
     private final Operations operations;
+    private final Duration holdTimeout;
     private final AsyncSemaphore puts = new AsyncSemaphore(BYTES_AT_ONCE);
 
     public BlobClient(Transport transport, DiskDirectory directory) {
+        this(transport, directory, HOLD_TIMEOUT);
+    }
+
+    BlobClient(Transport transport, DiskDirectory directory, Duration holdTimeout) {
+        this.holdTimeout = holdTimeout;
         disks = new Disks(transport, directory, transport.loop());
         operations = new Operations(transport.loop());
     }
@@ -127,18 +130,7 @@ public final class BlobClient implements AutoCloseable {
     }
 
     private CompletableFuture<BlobRef> findCopies(String sha256, int size) {
-        var blob = new BlobRef(sha256, size, List.of());
-        CompletableFuture<BlobRef> found = CompletableFuture.completedFuture(blob);
-        for (Disk disk : disks.policy()
-                .target(new RetentionClass.Durable())
-                .additions(List.of(), disks.ringFor(blob.sha256()))) {
-            CompletableFuture<List<String>> held = disks.loop()
-                    .limit(new Holders(disks).ask(disk, List.of(blob), READ_WITHIN), HOLD_TIMEOUT)
-                    .exceptionally(_ -> List.of());
-            found = found.thenCombine(
-                    held, (known, hashes) -> hashes.isEmpty() ? known : known.alsoOn(List.of(disk.id())));
-        }
-        return found;
+        return CopySearch.start(disks, new BlobRef(sha256, size, List.of()), holdTimeout);
     }
 
     private Optional<Stored> ifOnQuorum(BlobRef found) {
