@@ -44,6 +44,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 
 ## The engine
 - [remembered-tasks](remembered-tasks.md): what a task's key must cover, where replies are kept, and what reuse saves.
+- [what-ifs](what-ifs.md): saying what an edit changed, the fuzzer of edits, large arguments and replies, and what remembering costs.
 - [skipping-objects](skipping-objects.md): what a smaller plan may leave out, how tapes stand in for it, and what an edit then costs.
 - [untangling-shard](untangling-shard.md): the six classes behind `Shard`, and one list of what a checkpoint holds.
 - [untangling-hosts](untangling-hosts.md): the parts of `Coordinator`, `RunHost` and `ShardRunner`, and the orderings between threads that they keep.
@@ -73,8 +74,9 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [one-rating](one-rating.md): how a fixed piece of work finds slow nodes, for all runs.
 - [one-rating-reviewed](one-rating-reviewed.md): what an independent review of the rating tried, what held, and why slow nodes were missed.
 - [what-the-leader-does](what-the-leader-does.md): what the leader's core goes on, and why the coordinators stay there.
-- [handing-over-a-shard](handing-over-a-shard.md): a design for moves that replay nothing.
-- [a-local-gate](a-local-gate.md): why a loss withholds results for so long, and a design that asks only witnesses.
+- [handing-over-a-shard](handing-over-a-shard.md): moves that replay nothing, and where the code departs from their design.
+- [a-local-gate](a-local-gate.md): why a loss withheld results for so long, one round of answers, and a design that asks only witnesses.
+- [one-slow-path](one-slow-path.md): why one sick node delayed every detour, and what a fetch after a cut waits for.
 - [one-scheduler](one-scheduler.md): order, trials, suspension, weights and allotments as built, and a design that keeps programs out of the voter's heap.
 - [stragglers](stragglers.md): how a node that was always slow is told from heavy shards, and why it gets none.
 - [workers-and-zones](workers-and-zones.md): checkpoints that outlive every worker, seats spread over zones, and when a node is forgotten.

@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.host.HostSettings;
 import idem.engine.protocol.Direction;
+import idem.engine.protocol.StandbyAssignment;
+import idem.engine.run.Owner;
+import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.shard.Tuning;
 import idem.engine.wire.PacketKind;
 import idem.verifier.outcome.History;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** A calm simulation, in which a test strikes at the moments that it chooses. */
 final class Script {
@@ -95,6 +100,39 @@ final class Script {
                 subject.outcome().histories().stream().map(History::name).toList();
         assertThat(names).contains(object);
         return cluster.layout.loadedOn(0).shardOf(names.indexOf(object));
+    }
+
+    /** Returns a node that has none of these objects, and is not the leader. */
+    Node nodeWithout(String... objects) {
+        List<Machine> taken = Stream.of(objects).map(this::machineOf).toList();
+        return cluster.running().stream()
+                .filter(node -> !taken.contains(node.machine) && node != leader().node)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Has the leader give an object's shard to a node, with no preparation. */
+    void move(String object, Node target, RunCommand.Cause cause) {
+        int epoch = state().execution().epoch();
+        var move = new RunCommand.Move(shardOf(object), target.number, cause);
+        var _ = leader().propose(new RunCommand.Reassign(epoch, List.of(move)));
+        runUntil(() -> state().execution().isCurrent(move.shard(), epoch + 1));
+    }
+
+    /** Tells a shard what a coordinator would, in steps that are {@code gapNs} apart, and leaves the rest to the one that there is. */
+    void orderHandover(int shard, Node successor, long gapNs) {
+        Owner owner = state().execution().shards().get(shard).owner();
+        Node node = cluster.nodes.get(owner.node());
+        var named = new Direction.Successors(List.of(new StandbyAssignment(shard, successor.number)), true);
+        var seal = new Direction.Seal(shard, owner.incarnation(), successor.number);
+        for (int step = 0; step < 12; step++) {
+            Direction direction = step % 4 == 0 ? named : seal;
+            node.post(step * gapNs, () -> node.host.receive(node.number, direction.toPacket()));
+        }
+    }
+
+    Leader leader() {
+        return Objects.requireNonNull(cluster.log.leader());
     }
 
     /** Sums a counter over every node that there has been. */

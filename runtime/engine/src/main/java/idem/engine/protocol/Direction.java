@@ -61,6 +61,9 @@ public sealed interface Direction {
     /** Names successors for some of the host's shards, which are either about to move or should be guarded against a loss. */
     record Successors(List<StandbyAssignment> successions, boolean moving) implements Direction {}
 
+    /** Has a shard stop for good, and send its last image to its successor, if it can just now. */
+    record Seal(int shard, int incarnation, int successor) implements Direction {}
+
     /** From a shard, or the coordinator, to the shard's successor. */
     record Prefetch(StandbyState offer) implements Direction {}
 
@@ -107,9 +110,6 @@ public sealed interface Direction {
 
     /** The results that a shard was told to withhold may get another answer now. */
     record OfferAgain(int shard, int incarnation) implements Direction {}
-
-    /** Asks for a report, which must give this number. */
-    record Poll(long number) implements Direction {}
 
     /** Too few machines still hold these chunks of a shard's results, which were therefore not recorded. */
     record StoreAgain(int shard, int incarnation, List<BlobRef> blobs) implements Direction {}

@@ -107,6 +107,10 @@ public sealed interface RunCommand {
         }
     }
 
+    /** Ends a run's probe, if it is running one, and starts the plan that follows. */
+    @Tag(31)
+    record Probed(@Tag(1) boolean isSame) implements RunCommand {}
+
     /** Starts a run again with its whole plan, if it has a smaller one. Its results stay. */
     @Tag(30)
     record RunWhole(@Tag(1) String why) implements RunCommand {
@@ -144,7 +148,10 @@ public sealed interface RunCommand {
 
     /** Why a shard gets a new owner, from the mildest to the gravest. */
     enum Cause {
-        /** Their first placement, or a better one. */
+        /** The shard has stopped for good, and its new owner has its last image, so nothing is replayed. */
+        @Tag(4)
+        HANDOVER,
+        /** Their first placement, or a move that starts from a checkpoint. */
         @Tag(1)
         PLACEMENT,
         @Tag(2)

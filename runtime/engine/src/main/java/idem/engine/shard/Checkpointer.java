@@ -37,6 +37,9 @@ final class Checkpointer {
     /** The part of the last image of either kind that queues may account for. */
     private long imagedQueueBytes;
 
+    /** What it had been sent by then. A hub may compute little, and yet take seconds to be sent the rest again. */
+    private long imagedInflowBytes;
+
     Checkpointer(ShardParts parts, Slices slices, Pinner pinner, ReplayCheck replays) {
         this.parts = parts;
         this.slices = slices;
@@ -44,7 +47,7 @@ final class Checkpointer {
         this.replays = replays;
         shardImage = new ShardImage(parts);
         checkpoints = new Checkpoints(parts.index, parts.world, parts.driver, parts.links);
-        interims = new PreCopier(parts.index, parts.incarnation, parts.world, checkpoints);
+        interims = new PreCopier(parts.index, parts.incarnation, parts.world, parts.driver, checkpoints);
     }
 
     void start(byte[] initialImage) {
@@ -66,21 +69,31 @@ final class Checkpointer {
 
     /** Takes the epoch's checkpoint if that is due, and otherwise an interim one if a successor needs it. */
     void takeIfDue(Direction.Standing standing, boolean isCheckpointDue, long calledNs) {
-        parts.tasks.setMoving(interims.isMoving());
+
         int epoch = standing.epoch();
         if (isCheckpointDue) {
             checkpoint(standing.checkpointEpoch());
             interims.checkpointed(calledNs);
         } else if (interims.isDue(
                 slices.enteredNs(),
-                replayNs(),
-                parts.tasks.redoneNs(),
+                replayNs() + RESENDING_NS_PER_BYTE * (inflow.everBytes() - imagedInflowBytes),
                 parts.links.logBytes() + queueGrowthBytes(),
                 slices.steps(),
                 parts.hasAwakeObjects())) {
-            takeInterim(epoch);
+            var _ = takeInterim(epoch);
         }
         interims.offerIfOwed(epoch, slices.enteredNs());
+    }
+
+    /**
+     * Sends the successor the shard's last image, unless that would be too large, and says whether it has. The image has every
+     * task's result, so the successor computes nothing again that anybody may have seen.
+     */
+    boolean handOver(int epoch) {
+        parts.tasks.setMoving(true);
+        boolean sent = interims.mayFit(stateBytes, parts.links.logBytes() + queueGrowthBytes()) && takeInterim(epoch);
+        parts.tasks.setMoving(false);
+        return sent;
     }
 
     void sealIfReady() {
@@ -136,6 +149,7 @@ final class Checkpointer {
 
     private void observeImage(long tookNs, long bytes) {
         interims.observe(tookNs, bytes);
+        imagedInflowBytes = inflow.everBytes();
         imagedQueueBytes = Math.min(bytes, parts.channelTable.queuedBytes());
     }
 
@@ -196,7 +210,7 @@ final class Checkpointer {
     }
 
     /** It needs no pins: homes forget nothing until the next commit, and then it is no longer used. */
-    private void takeInterim(int epoch) {
+    private boolean takeInterim(int epoch) {
         long startNs = slices.beginSnapshot();
         parts.assembler.flush();
         parts.links.flush();
@@ -205,6 +219,7 @@ final class Checkpointer {
         observeImage(snapshotNs, image.newBytes());
         long bytes = interims.send(image, parts.links.logs(), epoch, slices.enteredNs(), replayNs(), slices.steps());
         parts.driver.offered(bytes, snapshotNs);
+        return bytes > 0;
     }
 
     private long replayNs() {
