@@ -23,3 +23,5 @@ By arithmetic, a cut of a tenth of the nodes touches 27% of the layers, and leav
 **What it costs.** After a real loss, the copies beyond the quorum come 15 s later, and so does `settled`.
 
 **A wrong guess.** The first test gave the repair of a layer 5 s from the cut, and failed. The leader took 5.5 s to suspect a node that had just come back from another cut, and the copy followed within half a second. The test now counts from the suspicion.
+
+**An existing test changed.** `DurabilityTest` made surplus copies with pauses of 5 s, which now make none. Its pauses last 20 s, and it asserts the same.

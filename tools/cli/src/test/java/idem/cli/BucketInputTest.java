@@ -133,8 +133,9 @@ class BucketInputTest {
         }
         assertThat(as("ann", 2, "submit", jar, "--input=s3://runs/in", "--key=tonight"))
                 .contains("has another input");
-        assertThat(as("ann", 1, "submit", jar, "--input=s3://runs/inner"))
+        assertThat(as("ann", 2, "submit", jar, "--input=s3://runs/inner"))
                 .contains("s3://runs/inner/ is not among the places", "needs the variable");
+        assertThat(as("ann", 2, "submit", jar, "--input=s3://runs/in/none")).contains("has nothing under it");
         try (ClusterClient reader = connect("rita")) {
             assertThatThrownBy(() -> reader.inputInBucket("s3://runs/in", _ -> {}))
                     .hasMessageContaining("no node has answered");

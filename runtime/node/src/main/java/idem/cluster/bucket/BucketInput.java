@@ -23,8 +23,8 @@ public final class BucketInput implements RandomAccessInput {
     private BucketInput(BucketClient client, Place folder) {
         List<BucketRequest.Hash> objects = client.list(folder);
         if (objects.isEmpty()) {
-            throw new ClusterException(
-                    "there is nothing under " + folder + "; give --input the prefix of the input's files");
+            throw new InvalidInputException(
+                    folder.toString(), "has nothing under it; give --input the prefix of the input's files");
         }
         var fetched = new FetchedChunks(client::fetch);
         objects.stream()
@@ -34,7 +34,8 @@ public final class BucketInput implements RandomAccessInput {
                                 object.place().key().substring(folder.key().length()), client.pin(object))))
                 .forEachOrdered(file -> byName.put(file.getKey(), contentOf(file.getKey(), file.getValue(), fetched)));
         if (!client.list(folder).equals(objects)) {
-            throw new ClusterException(folder + " changed while it was read; try again once it is written");
+            throw new InvalidInputException(
+                    folder.toString(), "changed while it was read; try again once it is written");
         }
     }
 

@@ -3,7 +3,9 @@ package idem.cluster.store;
 import idem.engine.ports.BlobRef;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -17,14 +19,14 @@ final class CopySearch {
 
     private final Disks disks;
     private final BlobRef blob;
-    private final List<Integer> awaited;
+    private final Set<Integer> awaited;
     private final List<Integer> holders = new ArrayList<>();
     private final CompletableFuture<BlobRef> found = new CompletableFuture<>();
 
     private CopySearch(Disks disks, BlobRef blob, List<Disk> asked) {
         this.disks = disks;
         this.blob = blob;
-        awaited = new ArrayList<>(asked.stream().map(Disk::id).toList());
+        awaited = new HashSet<>(asked.stream().map(Disk::id).toList());
     }
 
     /** Yields the blob with the holders that were found. Only the loop may call it. */
@@ -42,7 +44,7 @@ final class CopySearch {
         return search.found;
     }
 
-    private void hear(Integer disk, boolean hasCopy) {
+    private void hear(int disk, boolean hasCopy) {
         awaited.remove(disk);
         if (hasCopy) {
             holders.add(disk);
