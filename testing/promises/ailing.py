@@ -37,3 +37,8 @@ def judge(events: list[Event]) -> Iterator[tuple[bool, str, str]]:
     """Yields whether a promise held, its number, and what to say if it did not."""
     for e in (e for e in events if e["op"] == "was_sick" and e["ran_seconds"] > MOST_SHARE * e["seconds"]):
         yield False, UNTOLD, f"node {e['node']} ran for {e['ran_seconds']:.0f} of the {e['seconds']:.0f} s in which it was to be sick"
+    for e in (e for e in events if e["op"] == "status" and e["rc"] == 0):
+        nodes = e["json"].get("nodes", [])
+        if slow := sum(node["health"] == "slow" for node in nodes):
+            within_cap = slow <= max(6, len(nodes) / 16) and (len(nodes) < 3 or 3 * slow <= len(nodes))
+            yield within_cap, "D130", f"{slow} of {len(nodes)} nodes are slow at {e['t0']:.1f} s"

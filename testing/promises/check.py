@@ -8,6 +8,7 @@ STATE_GONE = r"every copy of the (program|state that the wiring made from its in
 INPUTS_GONE = "warning: the hashes of the run's input were not found, so the manifest lacks them"
 HARM_TO_CHECKPOINTS = "lost_checkpoints|lost_state|.*_disk|power_cut|damaged_file|lost_machine|restore|lost_majority|drain|remove"
 HARM_TO_CHECKPOINTS += "|lost_workers|lost_zone|preemption"
+SPREADS_WITHIN_SECONDS = 5
 
 
 def accepted_as(submission):
@@ -130,9 +131,11 @@ def check(events):
         if name and job_of(name) == "Racing":
             need(False, "P4", f"{run} is of a program that must be refused")
         saved_in_all += len({result for s in seen for result in s.saved})
-        # A new group ends the runs that were running, may not know how others ended, and orders results as it finds them.
+        # A new group may lack what it takes to start a run again, may not know how others ended, and orders results as it finds them.
         renewal = next((g for g in of("new_group") if any(s.event["t0"] < g["t1"] for s in seen)), None)
         renewed = lambda s: renewal and s.event["t1"] > renewal["t0"]
+        # After so long, any voter that survives knows of the run, and one of them has its program and input.
+        must_go_on = any(f["kind"] == "lost_majority" and s.event["t1"] + SPREADS_WITHIN_SECONDS < f["t0"] for f in of("fault") for s in seen)
         if halts(name):  # Such a run may be called failed, as long as it has every result.
             seen = [s._replace(phase="finished") if s.phase == "failed" and not renewed(s) else s for s in seen]
         for s in seen:
@@ -166,6 +169,8 @@ def check(events):
             elif not doom(name) and not renewed(s):
                 promise = "P3" if "OUT OF TURN" in error else "D24" if re.search("out of (memory|stack)", error) else "U1"
                 need(s.phase != "failed", promise, f"{run} ({name}) failed: {error}")
+            elif not doom(name) and not halts(name) and must_go_on:
+                need(s.phase != "failed", "D128", f"{run} ({name}) failed in a recovery: {error}")
             need(s.phase != "cancelled" or any(e["args"] == [str(s.number)] and e["t0"] < s.event["t1"] for e in of("cancel")),
                  "D4", f"{run} was cancelled, and nobody had asked")
         listings = [s for s in seen if s.listed is not None and not renewed(s)]

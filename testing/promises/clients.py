@@ -1,6 +1,6 @@
 """The jobs, their answers on the reference, and the clients that submit, watch, read and cancel them, all at once."""
 import concurrent.futures, contextlib, glob, os, random, re, threading
-import collecting
+import collecting, reusing
 from lab import HERE, sh
 from session import Session
 
@@ -68,8 +68,12 @@ def draw_collections(rng, scale):
     return {**collecting.draw_jobs(rng, scale), ONCE: draw_jobs(rng, scale)[ONCE]}
 
 
+def draw_edits(rng, scale):
+    return {**reusing.draw_jobs(rng, scale), ONCE: draw_jobs(rng, scale)[ONCE]}
+
+
 WORKLOADS = {"fresh": draw_fresh_jobs, "streams": draw_streams, "usual": draw_jobs, "large": draw_large_jobs, "examples": draw_examples,
-             "special": draw_special_jobs, "collections": draw_collections}
+             "special": draw_special_jobs, "collections": draw_collections, "edits": draw_edits}
 # These run to their end on the reference. A cluster is also given their doom, and must fail them having saved nothing else.
 DOOMS = {"Serving-memory": ["--set=doom=1"], "Serving-stack": ["--set=doom=2"], ENDLESS: ["--set=doom=3"]}
 PUBLISHING = """package probe;

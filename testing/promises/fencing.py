@@ -50,13 +50,15 @@ class Fencing:
         for watcher in watchers:
             watcher.join()
         self.lab.note("fence", t0=fenced, old=old, leaders=[self.lab.address(node) for node in old])
+        self.lab.note("refusable", t0=began, places=[None, *old])
+        rejoined = self.lab.now()
         self.lab.heal(cut)
         time.sleep(15)
+        self.lab.note("refusable", t0=rejoined, places=[None, *self.members])
         self.healed()
         self.lab.note("recovered", done=self.recover())
         for note in "new_group", "amnesia":
             self.lab.note(note, t0=t0)
-        self.lab.note("refusable", t0=began)
         self.expect("D109", "a confirmation after the sides have met", "retention", "off", "--confirm")
         for case, run in ("held before the fence", held_before), ("held after the fence", held_after):
             self.expect("D108", f"deleting the run that was {case}", "delete", run, rc=1, says=["held|hold"])

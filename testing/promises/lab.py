@@ -413,7 +413,7 @@ class Lab:
                 run.pop(bulky, None)
         if op == "trace":
             path = answer.get("critical_path")
-            answer = {"traced": [result["name"] for result in answer.get("traced", [])],
+            answer = {"traced": [result["name"] for result in answer.get("traced", [])], "setbacks": answer.get("setbacks", []),
                       "unexplained_seconds": path and path["to_seconds"] - path["from_seconds"] - sum(path["seconds_by_kind"].values())}
         if out:
             fields.update(files=hashes(output), manifest=manifest_digest(output + ".manifest", self.aliases),

@@ -1,8 +1,10 @@
-"""A scenario for the queue and for keys. `Scenarios` mixes it in, and check_queue.py judges what only it records."""
+"""Scenarios for the queue and for keys. `Scenarios` mixes them in, and check_queue.py judges what only they record."""
 import functools, os, random, subprocess, time
 from typing import Any
+from records import UNTOLD, listed_runs
 
 SCHEDULERS, TRIES, BACKLOG = 6, 8, 16
+PRIORITIES = -1, -1, -1, 0, 0, 5
 
 
 class Queueing:
@@ -37,6 +39,23 @@ class Queueing:
             self.restart(rng, nodes)
             self.healed()
         self.at_random(minutes, ["kill", "pause", "partition"], 1, 20)
+
+    def suspended_runs(self: Any, minutes: float) -> None:
+        """Clients of three priorities follow more runs than there is room for, while nodes and links fail."""
+        def follow(name: str, priority: int) -> None:
+            rng = random.Random(f"{self.seed} {name}")
+            while not self.over.wait(rng.uniform(0, 15)):
+                job = rng.choice([job for job in self.clients.jobs if job != "Counting-once"])
+                self.clients.submit(job, f"--priority={priority}", out=True, limit=900, client=name)
+
+        self.clients.watch_closely("status")
+        followers = [self.lab.in_background(functools.partial(follow, f"follower{i}", priority)) for i, priority in enumerate(PRIORITIES)]
+        self.pace = 0.5
+        self.at_random(minutes, ["kill"] * 3 + ["pause", "partition", "resets"], 1, 25)
+        for follower in followers:
+            follower.join()
+        suspended = any(run["suspensions"] and run["results"] and run["phase"] == "queued" for run in listed_runs(list(self.lab.events)))
+        self.observe(UNTOLD, "whether any run was seen suspended after it had saved something", suspended, True)
 
     def interrupted_queue(self: Any, minutes: float) -> None:
         """As `recovered_queue`, but the first recovery is killed as soon as a survivor has left the old group, and so has no live queue."""

@@ -6,6 +6,7 @@ from ailing import Ailing
 from archiving import Archiving
 from bundled import Bundled
 from clients import ENDLESS, UNDETERMINED
+from continuing import Continuing
 from dealing import Dealing
 from deleting import Deleting
 from expecting import Expecting
@@ -25,8 +26,8 @@ from upgrading import Upgrading
 KINDS_OF_FILE = "index", "log_*", "identity*", "mark*", "vote*", "raft-meta*"
 
 
-class Scenarios(Faults, Access, Ailing, Archiving, Bundled, Dealing, Deleting, Expecting, Fencing, Keeping, Leftovers, Operating,
-                Programming, Queueing, Recomputing, Renting, Reusing, Upgrading):
+class Scenarios(Faults, Access, Ailing, Archiving, Bundled, Continuing, Dealing, Deleting, Expecting, Fencing, Keeping, Leftovers,
+                Operating, Programming, Queueing, Recomputing, Renting, Reusing, Upgrading):
     def voters(self):
         return self.having(lambda n: n["role"] != "worker")
 
@@ -738,4 +739,5 @@ SCENARIOS = {"storm": (5, None, {}), "back_to_back": (5, None, {}), "grow": (7, 
              **{name: (7, None, {}) for name in ("dealt_outages", "dealt_at_gatherings", "dealt_to_disks", "dealt_at_moves", "lost_group")},
              "rolling_upgrade": (5, None, {}), "roles": (3, None, {}), "brief_silences": (11, None, {}), "swelling_tasks": (1, None, {}),
              "fenced_apart": (5, None, dict(archived=True)), "remembered": (3, None, {}), "reused_runs": (3, None, {}),
+             "skipped_objects": (4, None, {}), "suspended_runs": (3, None, {}), "three_voters": (3, None, {}), "handed_over": (5, None, {}),
              "chunks": (6, None, {}), **{name: (9, SERVERS, dict(node_options=node_options)) for name in ("lost_zone", "preempted")}}

@@ -7,6 +7,7 @@ RICH_JOBS = "Counting|Passing|Circling|Fisheries|Orchards|catloss|tangle"
 jobs = lambda pattern: lambda e: e["op"] == "submit" and "receipt" in e["json"] and re.search(pattern, e["job"])
 faults = lambda pattern: lambda e: e["op"] == "fault" and re.fullmatch(pattern, e["kind"])
 scenarios = lambda pattern: lambda e: e["op"] == "options" and re.fullmatch(pattern, e["scenario"])
+listing = lambda test: lambda e: e["op"] == "status" and any(map(test, e["json"].get("runs", [])))
 
 # Rows that are other rows in some circumstance: the events that are that circumstance, the rows, and words of the breach.
 DERIVED = {
@@ -19,7 +20,7 @@ DERIVED = {
     "U9": (jobs("Passing"), f"{WRONG}|U1", "Passing"),
     "U10": (scenarios("delays|sick_machines"), f"{WRONG}|{STOPPED}", ""),
     "U11": (lambda e: e["op"] == "copies" and e["on_voters"] >= 3, "D9", ""),
-    "D7": (scenarios("long_outages|.*_and_restarted|one_stays_down|quick_restarts|new_and_wiped|removed_beside_dead"), f"{STOPPED}|U4", ""),
+    "D7": (scenarios("long_outages|three_voters|.*_and_restarted|one_stays_down|quick_restarts|new_and_wiped|removed_beside_dead"), f"{STOPPED}|U4", ""),
     "D8": (faults("kill_all|power_cut"), STOPPED, ""),
     "D10": (faults("remove|drain"), "D10", ""),
     "D12": (lambda e: e["op"] == "submit" and e["rc"] == "killed" and " is run " in e["err"], "U1", "have not ended"),
@@ -36,7 +37,7 @@ DERIVED = {
     "D33": (faults("lost_machine"), f"{LOST}|{STOPPED}", ""),
     "D38": (faults("bare_majority|scaled_down"), f"{WRONG}|{LOST}|{STOPPED}|D10", ""),
     "D40": (lambda e: e["op"] == "submit" and "key" in e, "D2|D3", ""),
-    "D41": (scenarios("queued_runs|backlog"), f"{WRONG}|{STOPPED}|U3", ""),
+    "D41": (scenarios("queued_runs|backlog|suspended_runs"), f"{WRONG}|{STOPPED}|U3", ""),
     "D42": (lambda e: e["op"] == "submit" and e["job"] == "Serving-memory", "D24", "failed: "),
     "D43": (scenarios("recovered.*|restored.*|interrupted_recovery"), "D17|D4", ""),
     "D49": (jobs("Streaming"), f"{WRONG}|{LOST}|U1|D38", ""),
@@ -59,6 +60,11 @@ DERIVED = {
     "D117": (jobs("Ledgers"), f"{WRONG}|U1|D24", "Ledgers"),
     "D120": (lambda e: e["op"] == "submit" and e["json"].get("reuse"), f"{WRONG}|{STOPPED}|D13", ""),
     "D121": (scenarios("sick_machines"), f"{WRONG}|{STOPPED}|U10", ""),
+    "D122": (listing(lambda run: run.get("suspensions")), f"{WRONG}|{LOST}|U1", ""),
+    "D123": (lambda e: e["op"] == "submit" and (e["json"].get("reuse") or {}).get("skipping", {}).get("skipped"), f"{WRONG}|{STOPPED}|D13", ""),
+    "D125": (scenarios("handed_over|dealt_at_moves"), f"{WRONG}|{LOST}|{STOPPED}", ""),
+    "D127": (scenarios("three_voters"), f"{WRONG}|{LOST}", ""),
+    "D128": (faults("lost_majority"), f"{WRONG}|U1", ""),
     "L1": (scenarios("founder_rolled_back"), f"{LOST}|D1|D3", ""),
     "L2": (scenarios("two_old_disks"), f"{LOST}|D1|D3", ""),
     "L4": (scenarios(".*_and_restarted"), f"{STOPPED}|U4", ""),

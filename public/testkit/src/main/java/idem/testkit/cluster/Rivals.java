@@ -122,17 +122,25 @@ final class Rivals {
             world.coverage.count(run.state().committedEpoch() > 0 ? "requeues with a checkpoint" : "requeues");
         } else if (change.from().queued() && run.isAdmitted()) {
             world.coverage.count("admissions");
-            if (change.to().terms() != QueueTicket.Terms.REGULAR) {
+            if (change.to().terms() == QueueTicket.Terms.REGULAR) {
+                requireItsTurn(run, ledger);
+            } else {
                 world.coverage.count("admissions out of turn");
-                return;
             }
-            int priority = run.origin().booking().priority();
-            ledger.running().stream()
-                    .filter(other -> other.isQueued() && !other.ticket().isHungry())
-                    .filter(other ->
-                            other.id() < run.id() && other.origin().booking().priority() >= priority)
-                    .forEach(other -> world.breach(Promise.PROGRESS)
-                            .accept("run " + run.id() + " left the queue before run " + other.id()));
+        } else if (change.from().terms() == QueueTicket.Terms.TRIAL
+                && change.to().terms() == QueueTicket.Terms.REGULAR) {
+            world.coverage.count("runs that stayed after a trial");
+            requireItsTurn(run, ledger);
         }
+    }
+
+    private void requireItsTurn(RunRecord run, Ledger ledger) {
+        int priority = run.origin().booking().priority();
+        ledger.running().stream()
+                .filter(other -> other.isQueued() && !other.ticket().isHungry())
+                .filter(other ->
+                        other.id() < run.id() && other.origin().booking().priority() >= priority)
+                .forEach(other -> world.breach(Promise.PROGRESS)
+                        .accept("run " + run.id() + " left the queue before run " + other.id()));
     }
 }

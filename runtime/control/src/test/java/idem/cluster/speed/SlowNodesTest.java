@@ -304,6 +304,19 @@ class SlowNodesTest {
         assertThat(pass(0.1)).containsExactly(3);
     }
 
+    @Test
+    void aLeaderThatWasNeverToldTheVerdictFindsTheNodeAgain() {
+        start(4);
+        report(3, SLOW);
+        assertThat(pass(1)).containsExactly(3);
+
+        leader = newLeader(Set.of());
+        leader.follow(firstNodes(4), Set.of());
+        Map.copyOf(timings).forEach(this::report);
+
+        assertThat(pass(1)).containsExactly(3);
+    }
+
     private SlowNodes newLeader(Set<Integer> slowBefore) {
         return new SlowNodes(slowBefore, (node, retest) -> {
             asked.add(Map.entry(node, retest));

@@ -76,6 +76,13 @@ class SchedulerTest {
     }
 
     @Test
+    void norDoesAHigherPriorityStartOnAFullHeapOrAnUnknownOne() {
+        assertThat(started(room(new Load(61, 0)), running(1), queued(2).priority(9)))
+                .isEmpty();
+        assertThat(started(UNMEASURED, running(1), queued(2).priority(9))).isEmpty();
+    }
+
+    @Test
     void runsOfAKnownLengthThatFillTheCoresGoInTurnThoughTheNodesSeemIdleJustNow() {
         assertThat(reasons(IDLE, running(1).needing(MINUTE), queued(2).needing(MINUTE), queued(3)))
                 .containsExactly(new QueueReason(Kind.CORES, 1), new QueueReason(Kind.BEHIND, 2));
