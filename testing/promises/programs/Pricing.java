@@ -4,13 +4,13 @@ import idem.api.*;
 import java.util.*;
 
 /**
- * A graph in which an edit reaches few objects. Many costly sources feed a few desks. With {@code cyclic} each also bids
+ * A graph in which an edit reaches few objects. Costly sources feed desks, two each. With {@code cyclic} each also bids
  * at one hub, whose reply it uses. A small edit of a source leaves the hub's replies alone, and a large one changes them
  * half way, after results have been saved.
  */
 public final class Pricing implements Program {
     private static final int SOURCES = 48;
-    private static final int DESKS = 6;
+    private static final int DESKS = 24;
     private static final int ROUNDS = 12;
 
     interface Job {
@@ -58,7 +58,7 @@ public final class Pricing implements Program {
         @Override
         public void add(long key, long value) {
             trail = Kit.mix(trail + key + value);
-            if (++served % (3 * senders) == 0) {
+            if (++served % (ROUNDS / 2 * senders) == 0) {
                 results.publish(name + "-" + served, trail + "\n");
             }
         }
