@@ -147,6 +147,26 @@ class JavaClientTest {
         assertThat(orphan.err()).contains("warning: nothing is reused");
     }
 
+    @Test
+    void tasksAreRememberedUnasked() throws Exception {
+        Path jar = folder.resolve("what-if.jar");
+        Jars.pack(Path.of("target/test-classes"), "idem/samples/WhatIf", jar);
+        Run base = idem.submit(Submission.ofJar(jar).set("last", "1"));
+        var _ = base.await();
+
+        assertThat(Invocation.of(
+                                "submit",
+                                "--cluster",
+                                fixture.cluster().folder(),
+                                jar,
+                                "--set=last=1",
+                                "--reuse",
+                                base.identity())
+                        .out())
+                .containsPattern("tasks reused from run " + base.number() + ": [1-9],")
+                .contains("no object is skipped", "--remember");
+    }
+
     private static List<Path> rememberedFiles(Run run) throws IOException {
         String name = Sha256.of(run.identity().getBytes(StandardCharsets.UTF_8));
         try (Stream<Path> nodes = Files.list(fixture.cluster().folder())) {
@@ -237,6 +257,25 @@ class JavaClientTest {
         beginWaiting(run, "third", cancelled);
         assertThat(run.cancel().phase()).isEqualTo(Phase.CANCELLED);
         assertThat(((IdemException) cancelled.get()).kind()).isEqualTo(Kind.RUN_CANCELLED);
+    }
+
+    @Test
+    void waitsShareOneProcessAndAnInterruptEndsOnlyItsOwn() throws Exception {
+        Run run = idem.submit(pricing.set("endless", "true"));
+        List<CompletableFuture<Throwable>> endings =
+                Stream.generate(CompletableFuture<Throwable>::new).limit(8).toList();
+        for (int wait = 1; wait < endings.size(); wait++) {
+            beginWaiting(run, "out-" + wait, endings.get(wait));
+        }
+
+        beginWaiting(run, "out-0", endings.getFirst()).interrupt();
+
+        assertThat(endings.getFirst().get()).isInstanceOf(InterruptedException.class);
+        run.cancel();
+        for (CompletableFuture<Throwable> ending : endings.subList(1, endings.size())) {
+            assertThat(((IdemException) ending.get()).kind()).isEqualTo(Kind.RUN_CANCELLED);
+        }
+        assertThat(Files.readAllLines(fixture.pids())).hasSize(1);
     }
 
     /** Returns once the wait has made its folder. */

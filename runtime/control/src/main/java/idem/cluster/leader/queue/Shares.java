@@ -54,8 +54,13 @@ final class Shares {
         Map<Long, Integer> weights = Weights.of(running);
         Map<Integer, Integer> disksByNode = live.stream().collect(Collectors.toMap(NodeRecord::node, NodeRecord::disk));
         Set<String> builds = live.stream().map(node -> node.who().build()).collect(Collectors.toSet());
+        // A run whose state would not fit its part of the heaps keeps them all.
+        long inTurn = running.stream()
+                .filter(claim -> claim.isOn(QueueTicket.Terms.REGULAR))
+                .count();
         List<Claim> confinable = running.stream()
                 .filter(claim -> mayBeConfined(watched.apply(claim.id()).run(), builds))
+                .filter(claim -> claim.heapPercent() * inTurn <= Scheduler.ROOMY_HEAP_PERCENT)
                 .toList();
         List<Claim> regular = confinable.stream()
                 .filter(claim ->
@@ -84,7 +89,13 @@ final class Shares {
         weights.forEach((run, weight) ->
                 shares.put(run, new RunShare(weight, nodesOfTrials.getOrDefault(run, allotments.of(run)))));
         Set<Integer> allottable = Set.copyOf(nodes);
+        // While more runs may be about to join, they share nodes, so that each is placed again only once.
+        boolean isFinal = allotments.isSteady(nowMs)
+                && confinable.stream()
+                        .noneMatch(claim -> claim.isOn(QueueTicket.Terms.TRIAL)
+                                && !claim.need().isShort());
         misplaced = tenants.stream()
+                .filter(_ -> isFinal)
                 .filter(run -> run.owners().stream()
                         .anyMatch(disk -> allottable.contains(disk)
                                 && !Objects.requireNonNull(shares.get(run.run()))
