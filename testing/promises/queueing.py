@@ -4,7 +4,7 @@ from typing import Any
 from records import UNTOLD, listed_runs
 
 SCHEDULERS, TRIES, BACKLOG = 6, 8, 16
-PRIORITIES = -1, -1, -1, 0, 0, 5
+PRIORITIES, GREEDY = (-1, -1, 0, 0, 5), "Serving-memory"
 
 
 class Queueing:
@@ -41,15 +41,16 @@ class Queueing:
         self.at_random(minutes, ["kill", "pause", "partition"], 1, 20)
 
     def suspended_runs(self: Any, minutes: float) -> None:
-        """Clients of three priorities follow more runs than there is room for, while nodes and links fail."""
-        def follow(name: str, priority: int) -> None:
+        """Clients of three priorities follow more runs than there is room for, while nodes and links fail. One is greedy for memory."""
+        def follow(name: str, priority: int, jobs: list[str]) -> None:
             rng = random.Random(f"{self.seed} {name}")
             while not self.over.wait(rng.uniform(0, 15)):
-                job = rng.choice([job for job in self.clients.jobs if job != "Counting-once"])
-                self.clients.submit(job, f"--priority={priority}", out=True, limit=900, client=name)
+                self.clients.submit(rng.choice(jobs), f"--priority={priority}", out=True, limit=900, client=name)
 
         self.clients.watch_closely("status")
-        followers = [self.lab.in_background(functools.partial(follow, f"follower{i}", priority)) for i, priority in enumerate(PRIORITIES)]
+        sound = [job for job in self.clients.jobs if job not in ("Counting-once", GREEDY)]
+        followers = [self.lab.in_background(functools.partial(follow, f"follower{i}", priority, sound)) for i, priority in enumerate(PRIORITIES)]
+        followers.append(self.lab.in_background(functools.partial(follow, "greedy", max(PRIORITIES), [GREEDY])))
         self.pace = 0.5
         self.at_random(minutes, ["kill"] * 3 + ["pause", "partition", "resets"], 1, 25)
         for follower in followers:

@@ -38,7 +38,7 @@ class Reusing:
                 answer = self.clients.submit(job, *words, out=True, client=f"reuser-{jobs[0]}")
                 reports.append((job, answer["json"].get("reuse") or {}))
                 if answer["rc"] == 0:
-                    words = [f"--reuse={answer['json']['identity']}"]
+                    words = ["--remember", f"--reuse={answer['json']['identity']}"]
 
         clients = [self.lab.in_background(lambda jobs=jobs: follow(jobs)) for jobs in chains]
         self.pace = 0.5
