@@ -6,6 +6,7 @@ import static idem.cluster.leader.queue.Scheduler.CLEARING_MS;
 import static idem.cluster.leader.queue.Scheduler.SETTLE_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.leader.queue.Claim.Sign;
 import idem.cluster.leader.queue.Scheduler.Leave;
 import idem.cluster.leader.queue.Scheduler.Plan;
@@ -216,6 +217,14 @@ class SchedulerTest {
                 .isEmpty();
         assertThat(plan(FULL, running(1), queued(2).with(STOPPED).needing(MINUTE))
                         .leaving())
+                .isEmpty();
+    }
+
+    @Test
+    @OpenBug(name = "trial-loses-its-place", symptom = "the runs that start")
+    void aLaterRunDoesNotStartInItsTurnAheadOfOneOnTrial() {
+        assertThat(started(IDLE, running(1), running(2).on(Terms.TRIAL), queued(3)))
+                .as("the runs that start")
                 .isEmpty();
     }
 
