@@ -13,13 +13,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * A file that gets its name only once it is whole and synced, wherever the process ends. Until then it has one that begins with a dot.
@@ -33,6 +34,9 @@ public final class DraftFile implements AutoCloseable {
     private static final int PIECE_BYTES = 1 << 20;
 
     private static final int MOST_UNWRITTEN_BYTES = 4 << 10;
+
+    /** The drafts that this process has locked. It must not open one again, since closing any descriptor of a file drops the lock. */
+    private static final Set<Path> RESUMED = ConcurrentHashMap.newKeySet();
 
     private final Path path;
     private final ByteArrayOutputStream unwritten = new ByteArrayOutputStream();
@@ -54,21 +58,20 @@ public final class DraftFile implements AutoCloseable {
 
     /** Opens a draft that stays until it has been given its name, with whatever an earlier process wrote under the same key. */
     public static DraftFile resumable(Path folder, String key) throws IOException {
-        Path path = folder.resolve(PREFIX + key + SUFFIX);
-        FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE, NOFOLLOW_LINKS);
-        if (!tryLock(channel)) {
-            channel.close();
-            throw new FileSystemException(path.toString(), null, "another process is fetching it");
+        Path path = folder.toRealPath().resolve(PREFIX + key + SUFFIX);
+        if (!RESUMED.add(path)) {
+            throw new FileSystemException(path.toString(), null, "another command is fetching it");
         }
-        return new DraftFile(path, channel, true);
-    }
-
-    /** The holder may be another command in this process. */
-    private static boolean tryLock(FileChannel channel) throws IOException {
         try {
-            return channel.tryLock() != null;
-        } catch (OverlappingFileLockException _) {
-            return false;
+            FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE, NOFOLLOW_LINKS);
+            if (channel.tryLock() == null) {
+                channel.close();
+                throw new FileSystemException(path.toString(), null, "another process is fetching it");
+            }
+            return new DraftFile(path, channel, true);
+        } catch (IOException | RuntimeException e) {
+            RESUMED.remove(path);
+            throw e;
         }
     }
 
@@ -153,7 +156,11 @@ public final class DraftFile implements AutoCloseable {
                 Files.deleteIfExists(path);
             }
         } finally {
-            channel.close();
+            try {
+                channel.close();
+            } finally {
+                RESUMED.remove(path);
+            }
         }
     }
 

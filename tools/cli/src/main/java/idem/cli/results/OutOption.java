@@ -10,6 +10,7 @@ import idem.engine.run.SavedResult;
 import idem.verifier.program.WiredPublisher;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -24,6 +25,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -100,7 +102,7 @@ public final class OutOption {
         Path file = fileOf(name);
         try (var draft = DraftFile.in(local())) {
             draft.write(content);
-            place(draft, name);
+            placeUnlessThere(draft, name, () -> Sha256.of(content));
         } catch (IOException e) {
             throw naming(file, e);
         }
@@ -131,7 +133,7 @@ public final class OutOption {
         try (var draft = DraftFile.resumable(
                 local(), Sha256.of((result.sha256() + result.name()).getBytes(StandardCharsets.UTF_8)))) {
             rest.into(draft);
-            place(draft, result.name());
+            placeUnlessThere(draft, result.name(), result::sha256);
         } catch (IOException e) {
             throw naming(file, e);
         }
@@ -206,6 +208,22 @@ public final class OutOption {
         Files.createDirectories(local().resolve(name.substring(0, name.lastIndexOf('/') + 1)));
         draft.name(local().resolve(name));
         written.add(name);
+    }
+
+    /** Another command may be fetching the same run into this folder, and have come first. */
+    private void placeUnlessThere(DraftFile draft, String name, Supplier<String> sha256) throws IOException {
+        try {
+            place(draft, name);
+        } catch (FileAlreadyExistsException taken) {
+            Path file = local().resolve(name);
+            // The real path has the spelling of the file that is there, which may differ in its capitals.
+            if (!Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)
+                    || !file.toRealPath().endsWith(name)
+                    || !Sha256.of(file).equals(sha256.get())) {
+                throw taken;
+            }
+            written.add(name);
+        }
     }
 
     private static IOException naming(Path file, IOException trouble) {

@@ -73,6 +73,27 @@ class OutOptionTest {
     }
 
     @Test
+    void twoCommandsMayFetchOneRunIntoOneFolder() throws IOException {
+        var other = CommandLine.populateCommand(new OutOption(), "--out", results.toString());
+        other.prepare();
+
+        for (OutOption each : List.of(other, out)) {
+            each.write("eu.csv", new byte[] {'1'});
+            each.finish();
+            assertThat(each.has("eu.csv")).isTrue();
+        }
+        assertThat(results.resolve("eu.csv")).hasContent("1");
+        assertThat(results.toFile().list()).containsExactly("eu.csv");
+    }
+
+    @Test
+    void aLinkToTheSameBytesIsNoResult() throws IOException {
+        Files.createSymbolicLink(results.resolve("eu.csv"), Files.write(folder.resolve("mine"), new byte[1]));
+
+        assertThatThrownBy(() -> out.write("eu.csv", new byte[1])).hasMessageContaining("eu.csv");
+    }
+
+    @Test
     void noNameLeadsOutOfTheFolder() {
         Path outside = folder.resolve("my.txt");
         for (String name : List.of("../my.txt", outside.toString(), ".profile", "")) {
