@@ -10,7 +10,7 @@ Sixty-four one-core machines with a ninth of `night` give each the work that one
 
 ## The first fleet
 These were one-core VMs with AVX-512 and TLS, round trips of 2 ms plus up to 3 ms, and an eight-core client. The harness's scalar sample took 1.5 to 4.6 ns on them, and 2.6 on the median machine. Each run had new nodes and a new cluster's folder, and ran `night --seed 1 --every 9`.
-The build was `759f1aef`, which has the mended rating and nothing else of the plan. Each row is one run, in this order.
+The build was `759f1aef`, which has the mended rating and nothing else of the plan. Each row is one run, in this order. All that finished gave the same bytes, which the plain loop confirmed.
 
 | run | build | total | first result | longest wait | end known after | idle |
 | --- | --- | --- | --- | --- | --- | --- |
