@@ -35,6 +35,22 @@ All of that, with the server, shared four cores of a machine whose load was abou
 
 The scan was not profiled. Beyond a download, each byte is hashed, written to the cache with a checksum, read back and summed, on the server's own cores. A part of two chunks also never triggers reading ahead.
 
+## An independent review
+
+It used MinIO on loopback, three nodes, and a node with certificates.
+
+**It found one stale answer.** Hashes were remembered by name, size and ETag, and an ETag is usually an MD5. After an object was replaced by the other half of a published pair with one MD5, `--key` and `--reuse` gave the old result.
+A plain submission failed, and its advice to submit again never helped. The same memory held a dead version's ID after the same bytes were written again and the old version was deleted, so a replacement failed a run although the bucket kept versions.
+The listing's time of writing is now remembered too, which costs no request. It is in the answer and not in the file's name, since a node that checks a plan knows no time, and would otherwise hash every object again.
+Two such writes within one tick of the server's clock still look alike. Only reading every byte at every submission would close that.
+
+These held:
+- The receipt, results and manifest were a folder's, but for the run's identity, with empty objects, odd and non-ASCII names, nested folders, a folder's marker, sizes at a chunk's edge, gzip, Parquet, `SHA256SUMS` and `--set`. So was the receipt of 1,100 objects with `--input-from`. A wrong `SHA256SUMS` was refused.
+- After an edit of the same size, `--key` was refused and `verify` named the file. `--reuse` of a `--remember` run gave the reference's receipt after that edit, and after a deletion and an addition.
+- An object that was replaced or deleted during a run failed it by name, or, with versions, left the reference's receipt.
+- A node and the server were killed together, and the server was paused in another run. Both gave the reference's receipt.
+- A sibling prefix, a path with `..` and a reader's certificate were refused. Neither key was in any data folder, log, status, manifest or archive.
+
 ## What is left
 1. **A node does the only wiring.** The client still wires, and reads what the wiring reads, one chunk at a time and through a node. For CSV that is every byte, at every submission. `FirstWirings` already has a node wire from `WiringFiles`.
    The client must send that list for all objects, with no plan, and `Rewirer` must derive `handedOver` itself. `Candidate` and `Origin` take a `CheckedProgram` today, which is the larger part of the change. Gzip files need unpacking there too.

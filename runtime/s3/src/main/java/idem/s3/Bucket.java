@@ -6,6 +6,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,8 +44,12 @@ public final class Bucket {
     /** An object. Its {@code version} is its ETag, which changes with its bytes but need not be a hash of them, or empty if it has none. */
     public record Entry(String key, long size, String version) {}
 
-    /** Some of a listing, and the token of what follows, which is empty at its end. */
-    public record Page(List<Entry> entries, String next) {}
+    /**
+     * Some of a listing, and the token of what follows, which is empty at its end.
+     *
+     * @param writtenMs when each key was last written, if the server says so
+     */
+    public record Page(List<Entry> entries, Map<String, Long> writtenMs, String next) {}
 
     /** A part that the server has taken. */
     public record Part(int number, String tag, byte[] sha256) {}
@@ -73,6 +78,7 @@ public final class Bucket {
     /** Lists as many of those as the server gives at once. The first page has an empty token. */
     public Page page(String prefix, String token) throws IOException {
         List<Entry> entries = new ArrayList<>();
+        Map<String, Long> writtenMs = new HashMap<>();
         var request = ListObjectsV2Request.builder()
                 .bucket(name)
                 .prefix(prefix)
@@ -85,13 +91,16 @@ public final class Bucket {
                         + ", as S3 does not; check AWS_ENDPOINT_URL");
             }
             entries.add(new Entry(object.key(), object.size(), versionOf(object.eTag())));
+            if (object.lastModified() != null) {
+                writtenMs.put(object.key(), object.lastModified().toEpochMilli());
+            }
         }
         String next = Objects.requireNonNullElse(page.nextContinuationToken(), "");
         if (page.isTruncated() && next.isEmpty()) {
             throw new BucketException(
                     "the server lists only a part of " + nameOf(prefix) + ", as S3 does not; check AWS_ENDPOINT_URL");
         }
-        return new Page(entries, page.isTruncated() ? next : "");
+        return new Page(entries, writtenMs, page.isTruncated() ? next : "");
     }
 
     /** Also finds nothing if there is no such bucket. */

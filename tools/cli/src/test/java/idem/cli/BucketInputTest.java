@@ -143,6 +143,24 @@ class BucketInputTest {
         assertThat(root.resolve("log0")).content().contains("refused a request (BUCKETS)");
     }
 
+    @Test
+    void otherBytesWithTheSameETagAreAnotherInput() throws Exception {
+        String oneMd5 = "TEXTCOLLBYfGiJUETHQ4h%scKSMd5zYpgqf1YRDhkmxHkhPWptrkoyz28wnI9V0aHeAuaKnak";
+        var _ = bucket.put("in/claims", oneMd5.formatted("A").getBytes(ISO_8859_1), false);
+        Bucket.Entry before = bucket.find("in/claims").orElseThrow();
+        found(1);
+        as("ann", 0, "submit", jar, "--input=s3://runs/in", "--key=tonight");
+
+        byte[] edited = oneMd5.formatted("E").getBytes(ISO_8859_1);
+        var _ = bucket.put("in/claims", edited, true);
+        assertThat(bucket.find("in/claims")).contains(before);
+
+        assertThat(as("ann", 2, "submit", jar, "--input=s3://runs/in", "--key=tonight"))
+                .contains("has another input");
+        as("ann", 0, "submit", jar, "--input=s3://runs/in", "--out", root.resolve("out"));
+        assertThat(root.resolve("out.manifest")).content().contains(Sha256.of(edited));
+    }
+
     private String failureOf(ClusterClient client, RandomAccessInput input) throws IOException {
         long run = client.submit(
                 "scan",

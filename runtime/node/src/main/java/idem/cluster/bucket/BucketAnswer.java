@@ -10,8 +10,8 @@ sealed interface BucketAnswer {
     /** A page, and the token of the next, which is empty after the last. */
     record Listed(List<BucketRequest.Hash> objects, String next) implements BucketAnswer {}
 
-    /** The hashes of one version, whose ID is empty if the bucket keeps none. */
-    record Hashed(String version, String sha256, List<String> chunkHashes) implements BucketAnswer {}
+    /** The hashes of one version, whose ID is empty if the bucket keeps none, and the time that it was listed with. */
+    record Hashed(String version, long writtenMs, String sha256, List<String> chunkHashes) implements BucketAnswer {}
 
     record Piece(byte[] bytes) implements BucketAnswer {}
 

@@ -10,8 +10,18 @@ sealed interface BucketRequest {
     /** Lists a page of a folder. The first has an empty token. */
     record ListFolder(Place folder, String token) implements BucketRequest {}
 
-    /** Hashes an object that has this size and ETag, unless the node remembers it. */
-    record Hash(Place place, long size, String tag) implements BucketRequest {}
+    /**
+     * Hashes an object that has this size and ETag, unless the node remembers it.
+     *
+     * @param writtenMs tells apart two writes with one ETag, which is often only an MD5
+     */
+    record Hash(Place place, long size, String tag, long writtenMs) implements BucketRequest {
+        static final long ANY_TIME = 0;
+
+        Hash(Place place, long size, String tag) {
+            this(place, size, tag, ANY_TIME);
+        }
+    }
 
     /** Reads one piece of a chunk, once the node has checked all of that against its hash. */
     record Read(BlobRef chunk, int offset) implements BucketRequest {}

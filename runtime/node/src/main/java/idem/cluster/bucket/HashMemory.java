@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * is damaged counts as missing. It is thread-safe, and blocks on the disk.
  *
  * <pre>
- * the SHA-256, in hex, of the request and the answer | the answer
+ * the SHA-256, in hex, of the request without its time, and the answer | the answer
  * </pre>
  */
 final class HashMemory {
@@ -42,7 +42,7 @@ final class HashMemory {
             byte[] file = Files.readAllBytes(pathOf(object));
             byte[] answer = Arrays.copyOfRange(file, Math.min(SEAL_BYTES, file.length), file.length);
             return Arrays.equals(Arrays.copyOf(file, SEAL_BYTES), seal(object, answer))
-                    ? Optional.of(BucketAnswer.CODEC.decode(answer))
+                    ? Optional.of(BucketAnswer.CODEC.decode(answer)).filter(known -> isOfTheSameWrite(known, object))
                     : Optional.empty();
         } catch (IOException absent) {
             return Optional.empty();
@@ -74,10 +74,20 @@ final class HashMemory {
     }
 
     private Path pathOf(BucketRequest.Hash object) {
-        return folder.resolve(Sha256.of(BucketRequest.CODEC.encode(object)));
+        return folder.resolve(Sha256.of(nameOf(object)));
+    }
+
+    private static boolean isOfTheSameWrite(BucketAnswer known, BucketRequest.Hash object) {
+        return known instanceof BucketAnswer.Hashed hashed
+                && (object.writtenMs() == BucketRequest.Hash.ANY_TIME || object.writtenMs() == hashed.writtenMs());
+    }
+
+    /** It leaves out the time, which a node that checks a plan does not know. */
+    private static byte[] nameOf(BucketRequest.Hash object) {
+        return BucketRequest.CODEC.encode(new BucketRequest.Hash(object.place(), object.size(), object.tag()));
     }
 
     private static byte[] seal(BucketRequest.Hash object, byte[] answer) {
-        return Sha256.ofAll(List.of(BucketRequest.CODEC.encode(object), answer)).getBytes(US_ASCII);
+        return Sha256.ofAll(List.of(nameOf(object), answer)).getBytes(US_ASCII);
     }
 }

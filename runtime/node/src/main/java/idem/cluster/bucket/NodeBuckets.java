@@ -79,7 +79,10 @@ public final class NodeBuckets {
                 page.entries().stream()
                         .filter(entry -> !entry.key().endsWith("/"))
                         .map(entry -> new BucketRequest.Hash(
-                                new Place(folder.bucket(), entry.key()), entry.size(), entry.version()))
+                                new Place(folder.bucket(), entry.key()),
+                                entry.size(),
+                                entry.version(),
+                                page.writtenMs().getOrDefault(entry.key(), BucketRequest.Hash.ANY_TIME)))
                         .toList(),
                 page.next());
     }

@@ -30,7 +30,7 @@ record ObjectHasher(NodeBuckets buckets, int chunksAtOnce) {
         } catch (UncheckedIOException e) {
             throw Objects.requireNonNull(e.getCause());
         }
-        return new BucketAnswer.Hashed(version, Sha256.of(whole), chunkHashes);
+        return new BucketAnswer.Hashed(version, object.writtenMs(), Sha256.of(whole), chunkHashes);
     }
 
     /** An empty object has one chunk, as an uploaded file does. */

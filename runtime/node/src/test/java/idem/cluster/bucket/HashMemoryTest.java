@@ -12,8 +12,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class HashMemoryTest {
     private static final Place PLACE = new Place("runs", "in/claims");
-    private static final BucketRequest.Hash OBJECT = new BucketRequest.Hash(PLACE, 10, "tag");
-    private static final BucketAnswer.Hashed HASHED = new BucketAnswer.Hashed("v1", "whole", List.of("chunk"));
+    private static final BucketRequest.Hash OBJECT = new BucketRequest.Hash(PLACE, 10, "tag", 1_000);
+    private static final BucketAnswer.Hashed HASHED = new BucketAnswer.Hashed("v1", 1_000, "whole", List.of("chunk"));
 
     @TempDir
     Path folder;
@@ -24,6 +24,8 @@ class HashMemoryTest {
 
         var memory = new HashMemory(folder, 10);
         assertThat(memory.find(OBJECT)).contains(HASHED);
+        assertThat(memory.find(new BucketRequest.Hash(PLACE, 10, "tag"))).contains(HASHED);
+        assertThat(memory.find(new BucketRequest.Hash(PLACE, 10, "tag", 1_001))).isEmpty();
         assertThat(memory.find(new BucketRequest.Hash(PLACE, 10, "other"))).isEmpty();
         assertThat(memory.find(new BucketRequest.Hash(PLACE, 11, "tag"))).isEmpty();
         assertThat(memory.find(new BucketRequest.Hash(new Place("theirs", PLACE.key()), 10, "tag")))
