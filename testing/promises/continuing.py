@@ -46,7 +46,7 @@ class Continuing:
             self.lab.reboot(0, 1)
             self.restart(random.Random(self.seed), [0, 1])
             self.await_listening([0, 1])
-            self.lab.ask("cluster recover", *self.as_destroyed([2]), client="operator", must="D127", why="two of three disks were up")
+            self.expect("D127", "a recovery with two of three disks", "cluster recover", *self.as_destroyed([2]), json=dict(new_group=False))
             waiting.join()
         self.lab.start(2)
         self.healed()

@@ -4,8 +4,8 @@ import idem.api.*;
 import java.util.*;
 
 /**
- * A graph in which an edit reaches few objects. Costly sources feed desks, two each. With {@code cyclic} each also bids
- * at one hub, whose reply it uses. A small edit of a source leaves the hub's replies alone, and a large one changes them
+ * A graph in which an edit reaches few objects. Costly sources feed desks, two each. With {@code cyclic} each bids
+ * at one hub instead, and uses its reply. A small edit of a source leaves the hub's replies alone, and a large one changes them
  * half way, after results have been saved.
  */
 public final class Pricing implements Program {
@@ -25,7 +25,7 @@ public final class Pricing implements Program {
         Future<Long> bid(long amount);
     }
 
-    record Source(int place, long seed, int work, long rise, Desk desk, List<Hub> hubs) implements Job {
+    record Source(int place, long seed, int work, long rise, List<Desk> desks, List<Hub> hubs) implements Job {
         @Override
         public void run() {
             long x = seed;
@@ -35,10 +35,12 @@ public final class Pricing implements Program {
                 for (Hub hub : hubs) {
                     x += hub.bid(amount).get();
                 }
-                desk.add(1000L * round + place, x + amount);
-                desk.mark(1000L * (round + 1));
+                for (Desk desk : desks) {
+                    desk.add(1000L * round + place, x + amount);
+                    desk.mark(1000L * (round + 1));
+                }
             }
-            desk.close();
+            desks.forEach(Desk::close);
         }
     }
 
@@ -97,7 +99,7 @@ public final class Pricing implements Program {
         int inserted = Kit.setting(w, "inserted");
         List<Hub> hubs = Kit.setting(w, "cyclic") == 1 ? List.of(w.declare("hub", Hub.class)) : List.of();
         List<Desk> desks = new ArrayList<>();
-        for (int i = 0; i < DESKS; i++) {
+        for (int i = 0; i < DESKS && hubs.isEmpty(); i++) {
             String name = "desk-" + i;
             int senders = SOURCES / DESKS + (i == 0 ? inserted : 0);
             desks.add(w.create(name, Desk.class, new Totals(name, senders, w.publisher(name + "-*"))));
@@ -106,7 +108,7 @@ public final class Pricing implements Program {
         // An inserted source comes first, so the ids of all the others shift.
         for (int i = -inserted; i < SOURCES; i++) {
             long rise = i == Kit.setting(w, "edited") ? Kit.setting(w, "rise") : 0;
-            Desk desk = desks.get(Math.max(0, i) % DESKS);
+            List<Desk> desk = hubs.isEmpty() ? List.of(desks.get(Math.max(0, i) % DESKS)) : List.of();
             Job source = w.create("source" + i, Job.class, new Source(i + 1, Kit.setting(w, "seed") + i, Kit.setting(w, "work"), rise, desk, hubs));
             bidders.add(w.sender(source));
             source.run();
