@@ -1,6 +1,7 @@
 package idem.engine.skipping;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,8 @@ import java.util.stream.IntStream;
 
 /** Matches the objects of a new wiring with its base's by their names, and says which have changed. Ids are the new ones, unless said. */
 final class Comparison {
+    private static final int[] NOBODY = {};
+
     final Fingerprints now;
     final Fingerprints base;
     final int[] idOfBase;
@@ -47,27 +50,58 @@ final class Comparison {
         return profiles.get(idInBase[id]);
     }
 
-    /** Lists those that it replied to in the base, as far as they are left. */
-    IntStream callersOf(int id) {
-        return Arrays.stream(profileOf(id).callers())
-                .map(caller -> idOfBase[caller])
-                .filter(caller -> caller != Skips.GONE);
+    /** Lists those that any object replied to in the base, as far as they are left. */
+    int[] callersOf(int id) {
+        return isNew(id) || profileOf(id).callers().length == 0
+                ? NOBODY
+                : Arrays.stream(profileOf(id).callers())
+                        .map(caller -> idOfBase[caller])
+                        .filter(caller -> caller != Skips.GONE)
+                        .toArray();
     }
 
     boolean hasSameSenders(int id) {
-        return Arrays.equals(
-                now.of(id).senders(),
-                Arrays.stream(base.of(idInBase[id]).senders())
-                        .map(sender -> idOfBase[sender])
-                        .toArray());
+        int[] old = base.of(idInBase[id]).senders().clone();
+        Arrays.setAll(old, place -> idOfBase[old[place]]);
+        return Arrays.equals(now.of(id).senders(), old);
+    }
+
+    /** Lists the objects, other than new ones, that hold references to others than they did. */
+    BitSet withOtherReceivers() {
+        var found = new BitSet();
+        for (int id = 0; id < size(); id++) {
+            for (int sender : now.of(id).senders()) {
+                if (!isNew(sender) && (isNew(id) || placeInBase(sender, id) < 0)) {
+                    found.set(sender);
+                }
+            }
+        }
+        for (int old = 0; old < idOfBase.length; old++) {
+            for (int sender : base.of(old).senders()) {
+                int id = idOfBase[sender];
+                if (id != Skips.GONE
+                        && (idOfBase[old] == Skips.GONE
+                                || Arrays.binarySearch(now.of(idOfBase[old]).senders(), id) < 0)) {
+                    found.set(id);
+                }
+            }
+        }
+        return found;
+    }
+
+    /** Says whether words that an object sends mean what the same words did in the base. They may name files and senders. */
+    boolean meansTheSame(int id) {
+        return !profileOf(id).sawIds()
+                && now.kindOf(id).files().equals(base.kindOf(idInBase[id]).files());
     }
 
     /** Says whether the history of an object that does just what it did in the base has another hash. */
     boolean hasShiftedHistory(int id) {
         Profile profile = profileOf(id);
-        return (profile.metFutures() && idsHaveShifted)
-                || (profile.calledItself() && hasShifted(id))
-                || Arrays.stream(now.of(id).senders()).anyMatch(this::hasShifted);
+        return idsHaveShifted
+                && (profile.metFutures()
+                        || (profile.calledItself() && hasShifted(id))
+                        || Arrays.stream(now.of(id).senders()).anyMatch(this::hasShifted));
     }
 
     /** Says whether the base has a tape of any object, whose requests it can still read. */
@@ -96,11 +130,13 @@ final class Comparison {
         } else if (idsHaveShifted && (kind.readsIds() || profileOf(id).sawIds())) {
             return Optional.of("it looks at ids, and those have shifted");
         }
-        return kind.files().keySet().stream()
-                .filter(file ->
-                        !Objects.equals(kind.files().get(file), old.files().get(file)))
-                .findFirst()
-                .map(file -> "its file " + file + " has other bytes");
+        return kind.files().equals(old.files())
+                ? Optional.empty()
+                : kind.files().keySet().stream()
+                        .filter(file -> !Objects.equals(
+                                kind.files().get(file), old.files().get(file)))
+                        .findFirst()
+                        .map(file -> "its file " + file + " has other bytes");
     }
 
     private boolean hasShifted(int id) {
