@@ -83,6 +83,9 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [partial-commits](partial-commits.md): committing the survivors' checkpoints while machines keep going, and why that is safe.
 - [confirming-to-the-holders](confirming-to-the-holders.md): a result is reported only once its holders know that it is saved, so a recovery need not guess.
 - [store-for-terabytes](store-for-terabytes.md): a design, partly built, for blobs as lists of chunks and for one list of each run's results.
+- [input-stays-in-s3](input-stays-in-s3.md): how nodes hash, pin and read objects, who may name them, and what is left.
+- [repair-waits-for-a-silence](repair-waits-for-a-silence.md): which copies can wait 15 s for a silent holder, and which can't.
+- [asking-slow-disks](asking-slow-disks.md): why a run was accepted late beside sick machines.
 - [results-in-pieces](results-in-pieces.md): a result's chunks are recorded as they fill, so it may outgrow any heap.
 - [an-old-cluster](an-old-cluster.md): what 100,000 results cost, and why they are still in the voters' heaps.
 
@@ -166,7 +169,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [running-ahead](running-ahead.md): assessments that waited a period in memory and in checkpoints, and what the model and the runtime each did about it.
 - [lone-marks](lone-marks.md): marks without blocks, and why an idle object still costs several times its target.
 - [quiet-senders](quiet-senders.md): one channel for all of a sender's marks to a shard, and merges that keep quiet senders in an array.
-- [shallow-troughs](shallow-troughs.md): why the books' checkpoints stored a whole period of claims, and what else a checkpoint holds.
+- [shallow-troughs](shallow-troughs.md): a rule for when books checkpoint that gained nothing at full size, and what a checkpoint holds.
 - [a-million-at-the-start](a-million-at-the-start.md): the client's link and cores, an idle object's bytes, and warming up local clusters.
 - [network-jit-and-heap](network-jit-and-heap.md): what TLS, fewer writes, the JIT's thresholds and the young generation's size gain or cost.
 - [the-whole-process](the-whole-process.md): every thread of `flood` and `million-short`, what their clocks wait for, and the remedies for pauses and cold code.

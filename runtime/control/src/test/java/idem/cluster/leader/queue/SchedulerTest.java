@@ -6,6 +6,7 @@ import static idem.cluster.leader.queue.Scheduler.CLEARING_MS;
 import static idem.cluster.leader.queue.Scheduler.SETTLE_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
 import idem.cluster.leader.queue.Claim.Sign;
 import idem.cluster.leader.queue.Scheduler.Leave;
 import idem.cluster.leader.queue.Scheduler.Plan;
@@ -76,6 +77,13 @@ class SchedulerTest {
     }
 
     @Test
+    void norDoesAHigherPriorityStartOnAFullHeapOrAnUnknownOne() {
+        assertThat(started(room(new Load(61, 0)), running(1), queued(2).priority(9)))
+                .isEmpty();
+        assertThat(started(UNMEASURED, running(1), queued(2).priority(9))).isEmpty();
+    }
+
+    @Test
     void runsOfAKnownLengthThatFillTheCoresGoInTurnThoughTheNodesSeemIdleJustNow() {
         assertThat(reasons(IDLE, running(1).needing(MINUTE), queued(2).needing(MINUTE), queued(3)))
                 .containsExactly(new QueueReason(Kind.CORES, 1), new QueueReason(Kind.BEHIND, 2));
@@ -107,10 +115,11 @@ class SchedulerTest {
         var busy = new Load(1, 100);
         var need = new Need(3200, 1, 60_000, true);
         Claims[] runs = LongStream.rangeClosed(1, 6)
-                .mapToObj(id -> (id == 1 ? running(id) : queued(id)).needing(need))
+                .mapToObj(id -> (id == 1 ? running(id) : queued(id).trials(id < 5 ? 1 : 0)).needing(need))
                 .toArray(Claims[]::new);
 
-        assertThat(started(new Room(32, 32, busy, busy, false), runs)).containsOnlyKeys(2L, 3L, 4L);
+        assertThat(started(new Room(32, 32, busy, busy, false), runs))
+                .isEqualTo(Map.of(2L, Terms.REGULAR, 3L, Terms.REGULAR, 4L, Terms.REGULAR));
     }
 
     @Test
@@ -208,6 +217,14 @@ class SchedulerTest {
                 .isEmpty();
         assertThat(plan(FULL, running(1), queued(2).with(STOPPED).needing(MINUTE))
                         .leaving())
+                .isEmpty();
+    }
+
+    @Test
+    @OpenBug(name = "trial-loses-its-place", symptom = "the runs that start")
+    void aLaterRunDoesNotStartInItsTurnAheadOfOneOnTrial() {
+        assertThat(started(IDLE, running(1), running(2).on(Terms.TRIAL), queued(3)))
+                .as("the runs that start")
                 .isEmpty();
     }
 
