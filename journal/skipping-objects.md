@@ -60,6 +60,8 @@ An inserted deal changes its zones, which hold references to it, and so reached 
 Guessing it, and checking on the way, would have let unproven values reach publishers, so every result would have had to be withheld. Comparing histories needs no tape, but their hash is not made to resist differences that cancel.
 A probe is instead an exact run of the senders alone, compared word for word. It costs a second start. With the receivers' tapes, 63 objects ran after one insertion, and without most of them 997.
 
+At first a probe had to save a second, unless the whole run took less than that. So a run of two seconds got none, where a shorter and a longer one did. We take that to be why an insertion into `deals-small` once skipped only 66 objects on an overloaded machine. A fifth of the run is now enough too.
+
 ## Measurements
 
 One node on four cores, beside a load of 60 to 150 from other work, so times are pessimistic and core-seconds vary by a fifth. Old and new were not alternated on a quiet machine. Receipts were compared

@@ -29,6 +29,9 @@ public final class SkipPlanner {
     /** A guess may fail at the last reply, and all that has run is then lost. */
     private static final double MOST_AT_STAKE = 0.1;
 
+    /** A probe that saves this part of a short run is worth its second start. */
+    private static final double LEAST_PROBED_AWAY = 0.2;
+
     /** A smaller plan records nothing. So a run that was to record its objects runs whole, unless that costs much more. */
     private static final double MOST_RUNNING = 0.8;
 
@@ -132,7 +135,7 @@ public final class SkipPlanner {
     private boolean isWorthProbing(Probe probe, Cut otherwise) {
         long savedNs = costNs(otherwise.running()) - costNs(probe.ifSame().running()) - costNs(probe.running());
         return probe.ifSame().running().cardinality() < otherwise.running().cardinality()
-                && (objectsNs <= TRIFLE_NS || savedNs > TRIFLE_NS);
+                && (objectsNs <= TRIFLE_NS || savedNs > Math.min(TRIFLE_NS, LEAST_PROBED_AWAY * objectsNs));
     }
 
     private SkipReport report(int skipped, String whyNot) {
