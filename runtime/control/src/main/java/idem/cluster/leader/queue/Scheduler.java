@@ -172,11 +172,12 @@ final class Scheduler {
                 .count();
         double cores = trials.stream().mapToDouble(this::coresOnTrial).sum() + coresOnTrial(run);
         Load load = room.roughLoad();
+        int weighed = run.heapPercent() <= NEGLIGIBLE_HEAP_PERCENT ? 0 : run.heapPercent();
         // A short run's state is known, so it need not wait to hear how much garbage the heaps hold.
         boolean hasHeap = run.need().isShort()
                 ? run.heapPercent() <= NEGLIGIBLE_HEAP_PERCENT
                         || heapPercentOfRunning() + run.heapPercent() <= TRIAL_HEAP_PERCENT
-                : load != null && !room.isRecovering() && load.heapPercent() <= TRIAL_HEAP_PERCENT;
+                : load != null && !room.isRecovering() && load.heapPercent() + weighed <= TRIAL_HEAP_PERCENT;
         if (hasHeap && ofProgram < run.trials() && (trials.isEmpty() || cores <= TRIAL_LOAD * room.cores())) {
             start(run, Terms.TRIAL);
         }

@@ -181,6 +181,19 @@ class SchedulerTest {
     }
 
     @Test
+    void aRunThatIsKnownNotToFitGetsMemoryByASuspensionAndNoTrial() {
+        var large = new Need(400, 40, 60_000, true);
+
+        Plan plan = plan(
+                room(new Load(40, 100)),
+                running(1).needing(large),
+                queued(2).priority(5).needing(large).trials(1));
+
+        assertThat(plan.changes()).isEmpty();
+        assertThat(plan.leaving()).isEqualTo(Map.of(1L, Leave.AT_ONCE));
+    }
+
+    @Test
     void aStarvingRunGetsCoresAndMemoryFromAHigherPriority() {
         Claims high = running(1).priority(9).needing(MINUTE);
         Claims starving = queued(3).is(Sign.STARVING);
