@@ -67,6 +67,9 @@ Now that a suspension loses no work, that trial is the one rule. Its price is th
 On 16 real nodes, runs that came seconds apart were each given a trial on all nodes, and the first two were placed again twice. Runs now overlap until none has come or gone for 3 s, and one that is probably long gets no trial if it need not wait.
 That also removed a special case, in which a young run was started again without a checkpoint.
 
+**A node may stop the wrong run.** `MemoryGuardTest.aGreedyRunFailsAlone` once timed out, and one of 18 repeats showed why: the full heap stopped the harmless run, so the greedy one was sent back with no probation. Both were then taken to need 35%, and it waited for good behind a run that never ends.
+Such a run is now tried alone after 30 s. Giving every evicted run a probation at once would suspend the others for each innocent one. Only the leader that saw the eviction knows of it, so after an election that run still waits for its turn.
+
 **Open: a run on trial loses its place.** An independent review saw later runs of the same submitter start in their turn during a trial, after which that run was suspended and waited 100 s behind them.
 `Scheduler.plan` leaves a trial out of the order until it is overdue. A trial that is not known to be short should keep its place there, and become regular when its turn comes.
 

@@ -45,6 +45,9 @@ final class Scheduler {
     /** The time that nodes get to collect what a run has left. */
     static final long CLEARING_MS = 3000;
 
+    /** A run that had to make room for another waits so long for its turn, before it is tried alone. */
+    static final long EVICTED_MS = 30_000;
+
     static final double BUSY = 0.75;
 
     /** So many of a submitter's runs share busy cores while nobody knows when one of them will end. */
@@ -148,13 +151,21 @@ final class Scheduler {
     /** A run like one that has finished probably fits, so it waits for its turn, unless it has been stopped twice. */
     private boolean isDueProbation(Claim run) {
         return run.isQueued()
-                && run.isOn(Terms.PROBATION)
+                && (run.isOn(Terms.PROBATION) || mayHaveFilledTheHeap(run))
                 && (!run.need().isWhole() || run.ticket().requeues() > 1)
                 && run.sinceMs() >= CLEARING_MS
                 && running.stream()
                         .noneMatch(other -> other.priority() > run.priority()
                                 || other.is(Sign.PROTECTED)
                                 || other.isOn(Terms.PROBATION));
+    }
+
+    /** A node may stop the wrong run. The one that then made room may fit no heap, and would wait for as long as the other lasts. */
+    private boolean mayHaveFilledTheHeap(Claim run) {
+        return run.is(Sign.EVICTED)
+                && run.sinceMs() >= EVICTED_MS
+                && !run.need().isWhole()
+                && running.stream().noneMatch(other -> other.program().equals(run.program()));
     }
 
     private void offerTrial(Claim run) {

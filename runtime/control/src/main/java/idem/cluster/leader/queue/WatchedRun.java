@@ -49,6 +49,7 @@ final class WatchedRun {
     private OptionalInt fullestHeapPercent = OptionalInt.empty();
 
     private boolean wasStarving;
+    private boolean wasEvicted;
 
     /** Why a node stopped this attempt, or empty. */
     private String lackOfMemory = "";
@@ -93,6 +94,8 @@ final class WatchedRun {
         }
         if (next.tag() != run.tag() || next.isQueued() != run.isQueued()) {
             sinceMs = nowMs;
+            wasEvicted =
+                    next.isQueued() && next.ticket().requeues() > run.ticket().requeues();
             atStart = next.state().execution();
             usage = RunUsage.NONE;
             lackOfMemory = "";
@@ -153,6 +156,9 @@ final class WatchedRun {
             if (isProtected(forMs)) {
                 signs.add(Sign.PROTECTED);
             }
+        }
+        if (wasEvicted) {
+            signs.add(Sign.EVICTED);
         }
         if (isStarving) {
             signs.add(Sign.STARVING);

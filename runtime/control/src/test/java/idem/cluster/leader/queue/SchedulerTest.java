@@ -234,6 +234,23 @@ class SchedulerTest {
     }
 
     @Test
+    void aRunThatMadeRoomForAnotherProgramIsTriedAloneAfterAWhile() {
+        Claims wronglyStopped = running(1).with(Claims.SHARED.withHungerOfAtLeast(35));
+        Claims evicted =
+                queued(2).with(Claims.SHARED.requeued().withHungerOfAtLeast(35)).is(Sign.EVICTED);
+
+        assertThat(plan(IDLE, wronglyStopped, evicted.since(Scheduler.EVICTED_MS - 1))
+                        .leaving())
+                .isEmpty();
+        assertThat(plan(IDLE, wronglyStopped, evicted.since(Scheduler.EVICTED_MS))
+                        .leaving())
+                .containsOnlyKeys(1L);
+        assertThat(started(IDLE, evicted)).containsExactly(Map.entry(2L, Terms.PROBATION));
+        assertThat(plan(IDLE, wronglyStopped, evicted.of("program 1")).leaving())
+                .isEmpty();
+    }
+
+    @Test
     @OpenBug(name = "trial-loses-its-place", symptom = "the runs that start")
     void aLaterRunDoesNotStartInItsTurnAheadOfOneOnTrial() {
         assertThat(started(IDLE, running(1), running(2).on(Terms.TRIAL), queued(3)))
