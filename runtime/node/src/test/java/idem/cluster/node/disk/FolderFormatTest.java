@@ -42,7 +42,9 @@ class FolderFormatTest {
                 "10 10.mirror 11",
                 "10.mirror 11 11.mirror",
                 "11 11.mirror 12",
-                "11.mirror 12 12.mirror"
+                "11.mirror 12 12.mirror",
+                "12 12.mirror 13",
+                "12.mirror 13 13.mirror"
             })
     void aChangeOfMarksThatWasCutOffIsFinished(String marks) throws IOException {
         folderMarked(marks);
@@ -50,7 +52,7 @@ class FolderFormatTest {
 
         new DataFolder(root, CONFIG).close();
 
-        assertThat(marks()).containsExactly("format-12", "format-12.mirror");
+        assertThat(marks()).containsExactly("format-13", "format-13.mirror");
         assertThat(Importer.isUnfinished(root)).isFalse();
     }
 
@@ -102,10 +104,10 @@ class FolderFormatTest {
 
     @Test
     void aFolderThatALaterBuildBeganToTakeOverIsRefused() throws IOException {
-        folderMarked("12 12.mirror 13");
+        folderMarked("13 13.mirror 14");
 
-        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("in format 13");
-        assertThat(marks()).containsExactly("format-12", "format-12.mirror", "format-13");
+        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("in format 14");
+        assertThat(marks()).containsExactly("format-13", "format-13.mirror", "format-14");
     }
 
     @Test
