@@ -6,6 +6,7 @@ import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import idem.verifier.outcome.Outcome;
 import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,9 @@ record SavedForGood(Storage storage) implements Checker {
             }
             content.writeBytes(bytes);
         }
-        return Storage.sha256(content.toByteArray()).equals(result.sha256());
+        int start = result.slice() == null ? 0 : result.slice().offset();
+        int end = result.isPacked() ? start + (int) result.size() : content.size();
+        return Storage.sha256(Arrays.copyOfRange(content.toByteArray(), start, end))
+                .equals(result.sha256());
     }
 }

@@ -1,5 +1,6 @@
 package idem.testkit.cluster;
 
+import idem.testkit.simulation.Clerks;
 import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,7 +15,7 @@ import idem.testkit.simulation.Scribes;
 import idem.testkit.simulation.Subject;
 import org.junit.jupiter.api.Test;
 
-/** Random schedules of faults on whole nodes, while results are written in pieces. */
+/** Random schedules of faults on whole nodes, while results are written in pieces, or packed together. */
 class ChunkedResultsTest {
     private static final int SCHEDULES = Integer.getInteger("idem.schedules", 40);
 
@@ -31,7 +32,19 @@ class ChunkedResultsTest {
         assertThat(campaign.coverage().of("records of chunks")).isGreaterThan(SCHEDULES);
     }
 
-    /** With {@code -Didem.chunks=20000}, disks also rest between surveys for longer than the least time. */
+    @Test
+void soDoesEveryScheduleWithResultsInPacks() {
+Subject subject = Clerks.workload().subject();
+
+Campaign campaign = Campaign.run(
+seed -> ClusterSimulation.run(subject, 0, seed), Integer.getInteger("idem.skip", 0), SCHEDULES / 2, 3);
+
+assertThat(campaign.failures())
+.as(() -> campaign.describeFailure(seed -> "seed " + seed))
+.isEmpty();
+}
+
+/** With {@code -Didem.chunks=20000}, disks also rest between surveys for longer than the least time. */
     @Test
     void aResultOfManyChunksOutlivesItsWriterAndIsRepaired() {
         int chunks = Integer.getInteger("idem.chunks", 2_000);

@@ -30,7 +30,18 @@ public final class IndexFollower implements AutoCloseable {
     private final Consumer<String> onDeleted;
     private volatile @Nullable News latest;
     private @Nullable News copied;
-    private boolean closed;
+    private Lag lag = Lag.SMALL;
+private boolean closed;
+
+    /** How far the index may still be behind after an answer. */
+    private enum Lag {
+        /** The leader sent nothing, and nothing is left to read or to tell. */
+        NONE,
+        SMALL,
+        /** The leader sent so much that it may well have more, which is asked for without the least gap, and without a
+ * report: that lists by name each result that was confirmed ahead of the index's position. */
+        LARGE
+    }
 
     private record News(Leader leader, long version, long lastRun, int node, int nodes) {}
 
@@ -77,19 +88,21 @@ public final class IndexFollower implements AutoCloseable {
 
     private void ask() {
         News news = Objects.requireNonNull(latest);
-        var _ = loop.offload(() -> index.request(news.node()))
+        boolean reports = lag != Lag.LARGE;
+var _ = loop.offload(() -> reports ? index.request(news.node()) : index.requestWithoutReport(news.node()))
                 .thenCompose(request -> calls.send(news.leader().address(), request, Timeouts.SLOW_ANSWER))
-                .thenCompose(reply -> loop.offload(() -> addsNothing(reply, news)))
+                .thenCompose(reply -> loop.offload(() -> add(reply, news, reports)))
                 .whenCompleteAsync(
-                        (upToDate, _) -> {
-                            copied = Boolean.TRUE.equals(upToDate) ? news : null;
-                            loop.after(LEAST_GAP, this::look);
+                        (left, _) -> {
+lag = Objects.requireNonNullElse(left, Lag.SMALL);
+                            copied = lag == Lag.NONE ? news : null;
+                            loop.after(lag == Lag.LARGE ? Duration.ZERO : LEAST_GAP, this::look);
                         },
                         loop);
     }
 
-    /** Adds whatever the leader has sent, and says whether that was nothing, and nothing is left to read or to tell. */
-    private synchronized boolean addsNothing(Reply reply, News news) {
+    /** Adds whatever the leader has sent. */
+    private synchronized Lag add(Reply reply, News news, boolean reported) {
         try {
             if (!closed
                     && reply
@@ -100,16 +113,23 @@ public final class IndexFollower implements AutoCloseable {
                 }
                 index.add(updates);
                 index.keepLastRun(news.lastRun());
-                if (updates.isEmpty()) {
+                if (updates.isEmpty() && reported) {
                     index.settle(knowsAll);
                 }
                 boolean rewrites = index.needsCompacting();
                 index.compact().forEach(onDeleted);
-                return updates.isEmpty() && !rewrites && !index.isUnreadable() && deleted.include(index.tombstones());
+                if (updates.isEmpty() && reported && !rewrites && !index.isUnreadable() && deleted.include(index.tombstones())) {
+                    return Lag.NONE;
+                }
+                int results = updates.stream()
+                        .mapToInt(
+                                update -> update.to().results() - update.from().results())
+                        .sum();
+                return results >= IndexUpdate.MOST_RESULTS ? Lag.LARGE : Lag.SMALL;
             }
         } catch (IOException | OutOfMemoryError e) {
             log.report("this disk's index of results is behind: " + e.getMessage());
         }
-        return false;
+        return Lag.SMALL;
     }
 }

@@ -5,21 +5,29 @@ import idem.cluster.ledger.KnownRun;
 import idem.cluster.ledger.Lifecycle;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunOptions;
+import idem.engine.ports.BlobRef;
+import idem.engine.run.Fingerprints;
 import idem.engine.run.SavedResult;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** What one disk knows of one run. It is thread-safe. */
 final class Knowledge {
-    /** The latest {@link SavedResult#cutDigest} of each confirmed result, by its name. */
-    private final Map<String, Integer> results = new HashMap<>();
+    /**
+     * Stand for the names of the confirmed results, which stay on the disk. If two names ever had one fingerprint, this disk would
+     * count a result too few, and so would claim less than it knows.
+     */
+    private Fingerprints names = Fingerprints.NONE;
+
+    /** Stand for those names together with each {@link SavedResult#cutDigest} that they were confirmed with. */
+    private Fingerprints cuts = Fingerprints.NONE;
 
     private final Map<String, SavedResult> unconfirmedByName = new HashMap<>();
     private final Map<String, SavedResult> disputedByName = new HashMap<>();
@@ -37,8 +45,13 @@ final class Knowledge {
         number = Math.max(number, listing.number());
         lifecycle = lifecycle.merge(listing.lifecycle());
         booking = listing.origin() == null ? booking : listing.origin().booking();
+        var newNames = LongStream.builder();
+        var newCuts = LongStream.builder();
         for (SavedResult result : listing.confirmed()) {
-            if (results.put(result.name(), result.cutDigest()) == null && !inTurn) {
+            long name = Fingerprints.of(result.name());
+            newNames.add(name);
+            newCuts.add(name + result.cutDigest());
+            if (!inTurn && !names.contain(name)) {
                 outOfTurn.add(result.name());
             } else if (inTurn) {
                 outOfTurn.remove(result.name());
@@ -47,8 +60,10 @@ final class Knowledge {
             disputedByName.remove(result.name());
         }
 
+        names = names.plus(newNames.build());
+        cuts = cuts.plus(newCuts.build());
         listing.unconfirmed().stream()
-                .filter(result -> !results.containsKey(result.name()))
+                .filter(result -> !isConfirmed(result.name()))
                 .forEach(result -> unconfirmedByName.put(result.name(), result));
         RunListing.Stop stop = listing.stop();
         if (stop != null && stop.isConfirmed()) {
@@ -60,8 +75,9 @@ final class Knowledge {
 
     /** Of a name's hashes, one that has a copy here is kept. */
     synchronized void dispute(List<SavedResult> disputed, Predicate<SavedResult> hasCopy) {
+        names = names.minus(
+                Fingerprints.NONE.plus(disputed.stream().map(SavedResult::name).mapToLong(Fingerprints::of)));
         for (SavedResult result : disputed) {
-            results.remove(result.name());
             outOfTurn.remove(result.name());
             disputedByName.merge(result.name(), result, (one, other) -> hasCopy.test(one) ? one : other);
         }
@@ -69,7 +85,7 @@ final class Knowledge {
 
     /** Says whether its end is known, with every result up to it. */
     synchronized boolean hasEnd() {
-        return results.size() >= resultsAtStop;
+        return names.size() >= resultsAtStop;
     }
 
     /** Says whether a listing has only an end that is known already, as every new leader sends again. */
@@ -91,8 +107,15 @@ final class Knowledge {
 
     synchronized List<SavedResult> notYetConfirmed(List<SavedResult> saved) {
         return saved.stream()
-                .filter(result -> !Objects.equals(results.get(result.name()), result.cutDigest()))
+                .filter(result -> {
+                    long name = Fingerprints.of(result.name());
+                    return !names.contain(name) || !cuts.contain(name + result.cutDigest());
+                })
                 .toList();
+    }
+
+    synchronized boolean isConfirmed(String name) {
+        return names.contain(Fingerprints.of(name));
     }
 
     synchronized IndexProgress extent(Predicate<SavedResult> hasCopy) {
@@ -100,7 +123,7 @@ final class Knowledge {
         return new IndexProgress(
                 number,
                 lifecycle.serial(),
-                results.size(),
+                names.size(),
                 Set.copyOf(outOfTurn),
                 stopped,
                 stopped ? Set.of() : namesWithCopies(unconfirmedByName, hasCopy),
@@ -109,8 +132,11 @@ final class Knowledge {
     }
 
     private static Set<String> namesWithCopies(Map<String, SavedResult> byName, Predicate<SavedResult> hasCopy) {
+        // The results of a pack are here or gone together, and asking takes a call to the disk.
+        Map<List<BlobRef>, Boolean> answers = new HashMap<>();
         return byName.entrySet().stream()
-                .filter(result -> hasCopy.test(result.getValue()))
+                .filter(result ->
+                        answers.computeIfAbsent(result.getValue().chunks(), _ -> hasCopy.test(result.getValue())))
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
     }

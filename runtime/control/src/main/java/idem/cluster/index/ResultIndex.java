@@ -56,7 +56,7 @@ public final class ResultIndex implements ResultNames {
     private final Map<String, IndexUpdate.Position> positions = new ConcurrentHashMap<>();
     private final Set<String> hashes = ConcurrentHashMap.newKeySet();
 
-    /** The hashes under which results have been labelled and synced, until they are confirmed. */
+    /** What has been labelled and synced under each name, until that is confirmed. A pack goes by its first result. */
     private final Map<ResultLabel, String> labelled = new ConcurrentHashMap<>();
 
     /** What is known of each run, by its identity. Unlike a position, it does not go back when the ledger has. */
@@ -141,13 +141,18 @@ public final class ResultIndex implements ResultNames {
 
     @Override
     public void label(ResultLabel label, BlobRef blob) throws IOException {
-        List<SavedResult> result = List.of(new SavedResult(label.name(), blob));
-        RunListing listing = new RunListing(
-                label.run(), label.runIdentity(), null, null, List.of(), result, Lifecycle.of(label.serial()));
+        Knowledge known = knowledge.getOrDefault(label.runIdentity(), new Knowledge());
+        // A replay packs saved results anew. Naming such a pack would keep it for as long as the run.
+        List<SavedResult> results = label.resultsIn(blob).stream()
+                .filter(result -> !result.isPacked() || !known.isConfirmed(result.name()))
+                .toList();
+        var key = new ResultLabel(label.run(), label.runIdentity(), label.serial(), label.name());
+        String content = blob.sha256() + label.packed().hashCode();
         // A run that waits for space offers its results again and again.
-        if (!blob.sha256().equals(labelled.get(label))) {
-            keep(List.of(listing));
-            labelled.put(label, blob.sha256());
+        if (!results.isEmpty() && !content.equals(labelled.get(key))) {
+            keep(List.of(new RunListing(
+                    label.run(), label.runIdentity(), null, null, List.of(), results, Lifecycle.of(label.serial()))));
+            labelled.put(key, content);
         }
     }
 
@@ -293,8 +298,13 @@ public final class ResultIndex implements ResultNames {
         }
         IndexSummary summary = summary();
         return new Request.UpdateIndex(
-                node, positions(), summary.known(), summary.whole(), tombstones.withHoldsOn(standingRuns()));
-    }
+                node, positions(), summary.known(), summary.whole(), tombstones.withHoldsOn(standingRuns()), true);
+}
+
+/** Asks for the same, but says nothing of what the index knows beyond its positions. */
+Request.UpdateIndex requestWithoutReport(int node) {
+return new Request.UpdateIndex(node, positions(), Map.of(), true, Tombstones.NONE, false);
+}
 
     private List<KnownRun> standingRuns() {
         return knowledge.entrySet().stream()

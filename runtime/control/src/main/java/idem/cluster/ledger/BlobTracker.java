@@ -2,9 +2,8 @@ package idem.cluster.ledger;
 
 import idem.cluster.store.BlobTable;
 import idem.engine.ports.BlobRef;
-import idem.engine.run.SavedResult;
+import idem.engine.run.ResultList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,24 +66,19 @@ public final class BlobTracker {
 
         private void replace(@Nullable RunRecord old, @Nullable RunRecord next) {
             Map<BlobRef, Integer> changes = new LinkedHashMap<>();
-            Iterator<SavedResult> oldResults = resultsOf(old);
-            Iterator<SavedResult> nextResults = resultsOf(next);
-            while (oldResults.hasNext() || nextResults.hasNext()) {
-                SavedResult was = oldResults.hasNext() ? oldResults.next() : null;
-                SavedResult is = nextResults.hasNext() ? nextResults.next() : null;
-                if (!Objects.equals(was, is)) {
-                    count(was == null ? List.of() : was.chunks(), -1, changes);
-                    count(is == null ? List.of() : is.chunks(), 1, changes);
-                }
-            }
+            ResultList was = resultsOf(old);
+            ResultList is = resultsOf(next);
+            int shared = was.sharedWith(is);
+            count(was.subList(shared, was.size()).blobs().toList(), -1, changes);
+            count(is.subList(shared, is.size()).blobs().toList(), 1, changes);
             count(besideResults(old), -1, changes);
             count(besideResults(next), 1, changes);
             changes.values().removeIf(times -> times == 0);
             changes.forEach(this::name);
         }
 
-        private static Iterator<SavedResult> resultsOf(@Nullable RunRecord run) {
-            return (run == null ? List.<SavedResult>of() : run.state().results()).iterator();
+        private static ResultList resultsOf(@Nullable RunRecord run) {
+            return ResultList.of(run == null ? List.of() : run.state().results());
         }
 
         private static List<BlobRef> besideResults(@Nullable RunRecord run) {

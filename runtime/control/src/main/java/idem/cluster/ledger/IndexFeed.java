@@ -1,6 +1,7 @@
 package idem.cluster.ledger;
 
 import idem.cluster.ledger.IndexUpdate.Position;
+import idem.engine.run.ResultList;
 import idem.engine.run.SavedResult;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -8,11 +9,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** Works out what the disks' indexes lack. It goes through a run's results only when its record has changed. It is thread-safe. */
+/** Works out what the disks' indexes lack. It goes through only those of a run's results that have changed. It is thread-safe. */
 public final class IndexFeed {
     private static final int FACTOR = 31;
     private static final BigInteger INTS = BigInteger.TWO.pow(Integer.SIZE);
+
+    /** A digest is kept for each so many results, and the others are worked out from it. */
+    private static final int STRIDE = 128;
+
+    /** So many results in packs take about the room of one with a blob of its own, and far less time. */
+    private static final int PACKED_PER_ROOM = 4;
 
     private Map<String, Digests> byRun = Map.of();
 
@@ -23,17 +31,32 @@ public final class IndexFeed {
         int room = IndexUpdate.MOST_RESULTS;
         for (RunRecord run : ledger.runs()) {
             Digests old = byRun.get(run.identity());
-            Digests digests = old != null && old.areOf(run) ? old : new Digests(run);
+            Digests digests = old != null && old.areOf(run) ? old : new Digests(run, old);
             current.put(run.identity(), digests);
             Position known = held.getOrDefault(run.identity(), Position.START);
             if (room > 0 && !digests.endAt(known)) {
                 IndexUpdate update = digests.after(known, room);
                 updates.add(update);
-                room -= update.to().results() - update.from().results() + 1;
+                room -= Math.ceilDiv(update.to().results() - update.from().results(), digests.resultsPerRoom) + 1;
             }
         }
         byRun = current;
         return updates;
+    }
+
+    /** The digest of some results if it began from zero, and the part of it that their cuts make. */
+    private record Sums(int all, int cuts) {
+        Sums plus(List<SavedResult> more) {
+            int nextAll = all;
+            int nextCuts = cuts;
+            for (SavedResult result : more) {
+                nextAll = FACTOR * (FACTOR * nextAll + result.name().hashCode())
+                        + result.sha256().hashCode()
+                        + result.cutDigest();
+                nextCuts = FACTOR * FACTOR * nextCuts + result.cutDigest();
+            }
+            return new Sums(nextAll, nextCuts);
+        }
     }
 
     /** Gives the position after any number of a run's results. */
@@ -46,24 +69,27 @@ public final class IndexFeed {
         private final RunRecord run;
         private final RunListing whole;
 
-        /** The digests of the first so many results, if they began from zero. */
-        private final int[] sums;
+        private final ResultList results;
 
-        Digests(RunRecord run) {
+        /** The sums of the first results, at each multiple of the stride. */
+        private final List<Sums> strides = new ArrayList<>();
+
+        final int resultsPerRoom;
+
+        /** Takes over what it can from the digests of an {@code earlier} record of the run. */
+        Digests(RunRecord run, @Nullable Digests earlier) {
             this.run = run;
             whole = run.listing();
-            sums = new int[run.state().results().size() + 1];
-            int count = 0;
-            int cuts = 0;
-            for (SavedResult result : whole.results()) {
-                sums[count + 1] = FACTOR * (FACTOR * sums[count] + result.name().hashCode())
-                        + result.sha256().hashCode()
-                        + result.cutDigest();
-                cuts = FACTOR * FACTOR * cuts + result.cutDigest();
-                count++;
+            results = ResultList.of(whole.results());
+            int kept = earlier == null ? 0 : results.sharedWith(earlier.results) / STRIDE;
+            strides.addAll(earlier == null ? List.of(new Sums(0, 0)) : earlier.strides.subList(0, kept + 1));
+            for (int count = kept * STRIDE; count + STRIDE <= results.size(); count += STRIDE) {
+                strides.add(strides.getLast().plus(results.subList(count, count + STRIDE)));
             }
-            end = positionAt(count);
-            endWithoutCuts = new Position(count, end.digest() - cuts, end.stopped());
+            end = positionAt(results.size());
+            endWithoutCuts = new Position(
+                    results.size(), end.digest() - sumsAt(results.size()).cuts(), end.stopped());
+            resultsPerRoom = results.blobs().count() * PACKED_PER_ROOM < results.size() ? PACKED_PER_ROOM : 1;
         }
 
         boolean endAt(Position known) {
@@ -75,11 +101,11 @@ public final class IndexFeed {
             return run == other;
         }
 
-        IndexUpdate after(Position known, int mostResults) {
+        IndexUpdate after(Position known, int room) {
             boolean continues = known.results() <= end.results()
                     && known.digest() == positionAt(known.results()).digest();
             Position from = continues ? known : Position.START;
-            int count = Math.min(mostResults, end.results() - from.results());
+            int count = Math.min(room * resultsPerRoom, end.results() - from.results());
             RunListing part = whole.slice(from.results(), count);
             return new IndexUpdate(continues ? withoutOrigin(part) : part, from, positionAt(from.results() + count));
         }
@@ -95,7 +121,12 @@ public final class IndexFeed {
             int growth = BigInteger.valueOf(FACTOR)
                     .modPow(BigInteger.valueOf(2L * count), INTS)
                     .intValue();
-            return new Position(count, seed * growth + sums[count], whole.stop() != null && count == sums.length - 1);
+            return new Position(
+                    count, seed * growth + sumsAt(count).all(), whole.stop() != null && count == results.size());
+        }
+
+        private Sums sumsAt(int count) {
+            return strides.get(count / STRIDE).plus(results.subList(count - count % STRIDE, count));
         }
 
         private static RunListing withoutOrigin(RunListing run) {

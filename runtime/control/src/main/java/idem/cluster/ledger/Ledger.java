@@ -212,9 +212,7 @@ public record Ledger(
     }
 
     private Stream<BlobRef> namedBlobs() {
-        Stream<BlobRef> results = runs.stream()
-                .flatMap(run -> run.state().results().stream())
-                .flatMap(result -> result.chunks().stream());
+        Stream<BlobRef> results = runs.stream().flatMap(run -> run.state().resultBlobs());
         return Stream.concat(results, runs.stream().flatMap(RunRecord::blobs));
     }
 

@@ -2,6 +2,7 @@ package idem.cluster.ledger;
 
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
+import idem.engine.run.ResultList;
 import idem.engine.run.SavedResult;
 import idem.verifier.stored.Tag;
 import java.util.Comparator;
@@ -134,7 +135,9 @@ public record RunListing(
 
     /** Lists the confirmed results, and then the others. */
     public List<SavedResult> results() {
-        return Stream.concat(confirmed.stream(), unconfirmed.stream()).toList();
+        return unconfirmed.isEmpty()
+                ? confirmed
+                : Stream.concat(confirmed.stream(), unconfirmed.stream()).toList();
     }
 
     /** Lists the blobs of the confirmed results and of the outcome that have no holder. */
@@ -162,7 +165,8 @@ public record RunListing(
     /** Lists every blob that it names. */
     public Stream<BlobRef> blobs() {
         return Stream.of(
-                        results().stream().flatMap(result -> result.chunks().stream()),
+                        ResultList.of(confirmed).blobs(),
+                        ResultList.of(unconfirmed).blobs(),
                         Stream.ofNullable(stop == null ? null : stop.outcome),
                         Stream.ofNullable(origin).flatMap(Origin::blobs))
                 .flatMap(blobs -> blobs);
@@ -206,9 +210,8 @@ public record RunListing(
     /** Keeps {@code count} of the {@link #results} at most, starting at {@code first}. */
     public RunListing slice(int first, int count) {
         int skipped = Math.max(0, first - confirmed.size());
-        List<SavedResult> sure = confirmed.subList(Math.min(first, confirmed.size()), confirmed.size()).stream()
-                .limit(count)
-                .toList();
+        List<SavedResult> sure = confirmed.subList(
+                Math.min(first, confirmed.size()), Math.clamp((long) first + count, 0, confirmed.size()));
         return withResults(
                 sure,
                 unconfirmed.stream().skip(skipped).limit(count - sure.size()).toList());

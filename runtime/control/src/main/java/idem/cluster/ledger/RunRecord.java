@@ -82,9 +82,7 @@ public record RunRecord(
     /** Makes a stopped run. Its checkpoints are no use: its senders have trimmed their logs up to a later one. */
     static RunRecord restored(long id, RunListing listing) {
         Map<String, SavedResult> byName = new LinkedHashMap<>();
-        listing.results()
-                .forEach(result ->
-                        byName.merge(result.name(), result, (known, other) -> known.isMendedBy(other) ? other : known));
+        listing.results().forEach(result -> byName.merge(result.name(), result, SavedResult::orMended));
         RunListing.Stop stop = listing.wholeStop().orElse(new RunListing.Stop(Phase.FAILED, null, CUT_SHORT, 0));
         return new RunRecord(
                 id,
@@ -174,8 +172,10 @@ public record RunRecord(
     }
 
     public RunListing listing() {
-        Map<Boolean, List<SavedResult>> doubtful = state.results().stream()
-                .collect(Collectors.partitioningBy(result -> unconfirmed.contains(result.name())));
+        Map<Boolean, List<SavedResult>> doubtful = unconfirmed.isEmpty()
+                ? Map.of(false, state.results())
+                : state.results().stream()
+                        .collect(Collectors.partitioningBy(result -> unconfirmed.contains(result.name())));
         var stop = new RunListing.Stop(
                 isRepeat() ? Phase.FINISHED : state.phase(),
                 state.outcome(),

@@ -22,6 +22,11 @@ public interface Blobs {
         return putDurable(content);
     }
 
+    /** Does the same for a pack, which holds the bytes of several results. */
+    default CompletableFuture<BlobRef> putPack(List<PackedResult> results, byte[] content) {
+        return putDurable(content);
+    }
+
     /** Hears that too few of some blobs' holders say that they have them, so that the next puts can go elsewhere. */
     default void doubtHoldersOf(List<BlobRef> blobs) {}
 

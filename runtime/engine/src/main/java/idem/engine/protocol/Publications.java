@@ -1,11 +1,7 @@
 package idem.engine.protocol;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import idem.engine.run.Fingerprints;
 import idem.engine.run.SavedResult;
-import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.List;
 
 /**
@@ -17,9 +13,7 @@ public record Publications(long count, long digest) {
     public static final Publications NONE = new Publications(0, 0);
 
     public static Publications of(String name, String contentSha256) {
-        return new Publications(
-                1,
-                ByteBuffer.wrap(sha256((contentSha256 + name).getBytes(UTF_8))).getLong());
+        return new Publications(1, Fingerprints.of(contentSha256 + name));
     }
 
     public static Publications of(List<SavedResult> saved) {
@@ -28,13 +22,5 @@ public record Publications(long count, long digest) {
 
     public Publications plus(Publications other) {
         return new Publications(count + other.count, digest + other.digest);
-    }
-
-    private static byte[] sha256(byte[] bytes) {
-        try {
-            return MessageDigest.getInstance("SHA-256").digest(bytes);
-        } catch (NoSuchAlgorithmException e) {
-            throw new AssertionError("every JDK has SHA-256", e);
-        }
     }
 }

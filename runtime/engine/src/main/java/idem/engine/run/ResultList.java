@@ -1,82 +1,220 @@
 package idem.engine.run;
 
+import idem.engine.ports.BlobRef;
+import idem.engine.wire.MalformedException;
+import idem.engine.wire.Paged;
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.pcollections.HashTreePMap;
-import org.pcollections.PMap;
-import org.pcollections.PVector;
-import org.pcollections.TreePVector;
 
 /**
- * A running run's results, in the order saved and by name. It is immutable, and shares most of its memory with the list that it
- * was made from, so that saving a result takes logarithmic time.
+ * Results in order and by name. It is immutable, and shares its full pages with the list that it was made from. A result is an object only
+ * while somebody looks at it, so a pass over {@link #blobs} costs far less than one over the results.
  */
 public final class ResultList extends AbstractList<SavedResult> {
-    private static final ResultList EMPTY = new ResultList(TreePVector.empty(), HashTreePMap.empty());
+    private static final ResultList EMPTY = new ResultList(List.of(), Fingerprints.NONE);
+    private static final long PLACE_BITS = 0xFFFF_FFFFL;
 
-    private final PVector<SavedResult> results;
-    private final PMap<String, Integer> placesByName;
+    /** All but the last are full. */
+    private final List<ResultPage> pages;
 
-    private ResultList(PVector<SavedResult> results, PMap<String, Integer> placesByName) {
-        this.results = results;
-        this.placesByName = placesByName;
+    /** For each result, half of its name's fingerprint and then its place. It is made when first needed. */
+    private volatile @Nullable Fingerprints places;
+
+    private record Placed(int place, SavedResult result) {}
+
+/** How the codec writes any list of results. */
+    public static final class Binder implements Paged.Binder<SavedResult, ResultPage> {
+        @Override
+        public List<ResultPage> pagesOf(List<SavedResult> list) {
+            return of(list).pages;
+        }
+
+        @Override
+        public List<SavedResult> bind(List<ResultPage> pages) {
+            for (int at = 0; at < pages.size(); at++) {
+                ResultPage page = pages.get(at);
+                if (page.size() > ResultPage.RESULTS
+                        || page.size() < (at == pages.size() - 1 ? 1 : ResultPage.RESULTS)) {
+                    throw new MalformedException("a page has " + page.size() + " results");
+                }
+                page.check();
+            }
+            return new ResultList(pages, null);
+        }
     }
 
-    /** Takes no time, unless the list has just been read from a snapshot. */
-    static ResultList of(List<SavedResult> results) {
-        return results instanceof ResultList list ? list : EMPTY.adding(results);
+    private ResultList(List<ResultPage> pages, @Nullable Fingerprints places) {
+        this.pages = pages;
+        this.places = places;
     }
 
-    /** Finds those of some names that are among {@code results}. It takes a pass over them unless they are a running run's. */
+    /** Takes no time for a run's results, or for any list that has been decoded. */
+    public static ResultList of(List<SavedResult> results) {
+        if (results instanceof ResultList list) {
+            return list;
+        }
+        return results.isEmpty() ? EMPTY : new ResultList(pagesOf(results.stream()), null);
+    }
+
+    /** Finds those of some names that are among {@code results}. */
     public static List<SavedResult> find(Set<String> names, List<SavedResult> results) {
-        return results instanceof ResultList list
-                ? names.stream()
-                        .flatMap(name -> Stream.ofNullable(list.named(name)))
-                        .toList()
-                : results.reversed().stream()
-                        .filter(result -> names.contains(result.name()))
-                        .limit(names.size())
-                        .toList();
+        ResultList list = of(results);
+        return names.stream()
+                .flatMap(name -> Stream.ofNullable(list.named(name)))
+                .toList();
     }
 
-    @Nullable
-    SavedResult named(String name) {
-        Integer place = placesByName.get(name);
-        return place == null ? null : results.get(place);
+    public @Nullable SavedResult named(String name) {
+        Placed found = lookUp(name);
+return found == null ? null : found.result();
+    }
+
+    /** Lists the blobs that hold the results. A pack is listed once for each page that has some of it. */
+    public Stream<BlobRef> blobs() {
+        return pages.stream().flatMap(page -> page.blobs().stream());
+    }
+
+    /** Changes the references to the blobs, which must go on naming the same bytes. */
+    public ResultList withBlobs(UnaryOperator<BlobRef> change) {
+        return new ResultList(pages.stream().map(page -> page.withBlobs(change)).toList(), places);
+    }
+
+    /** Counts the results in the full pages with which both lists begin. That is quick if one was made from the other. */
+    public int sharedWith(ResultList other) {
+        int full = Math.min(size(), other.size()) / ResultPage.RESULTS;
+        int same = 0;
+        while (same < full && Objects.equals(pages.get(same), other.pages.get(same))) {
+            same++;
+        }
+        return same * ResultPage.RESULTS;
     }
 
     /** See {@link RunState#adding}. */
     ResultList adding(List<SavedResult> more) {
-        PVector<SavedResult> next = results;
-        PMap<String, Integer> places = placesByName;
+        Map<String, SavedResult> added = new LinkedHashMap<>();
+        Map<Integer, List<SavedResult>> mendedPages = new TreeMap<>();
         for (SavedResult result : more) {
-            Integer place = places.get(result.name());
-            if (place == null) {
-                places = places.plus(result.name(), next.size());
-                next = next.plus(result);
-            } else if (next.get(place).isMendedBy(result)) {
-                next = next.with(place, result);
+            Placed known = lookUp(result.name());
+if (known == null) {
+                added.merge(result.name(), result, SavedResult::orMended);
+            } else if (known.result().isMendedBy(result)) {
+int place = known.place();
+                List<SavedResult> page = mendedPages.computeIfAbsent(
+                        place / ResultPage.RESULTS, at -> pages.get(at).results());
+                page.set(
+                        place % ResultPage.RESULTS,
+                        page.get(place % ResultPage.RESULTS).orMended(result));
             }
         }
-        return new ResultList(next, places);
+        if (added.isEmpty() && mendedPages.isEmpty()) {
+            return this;
+        }
+        List<ResultPage> next = new ArrayList<>(pages);
+        mendedPages.forEach((at, results) -> next.set(at, ResultPage.of(results)));
+        List<SavedResult> open =
+                size() % ResultPage.RESULTS == 0 ? List.of() : next.removeLast().results();
+        next.addAll(pagesOf(Stream.concat(open.stream(), added.values().stream())));
+        return new ResultList(next, withPlaces(places(), added.keySet().iterator(), size(), added.size()));
     }
 
     @Override
     public SavedResult get(int place) {
-        return results.get(place);
-    }
-
-    @Override
-    public Iterator<SavedResult> iterator() {
-        return results.iterator();
+        return pages.get(Objects.checkIndex(place, size()) / ResultPage.RESULTS).get(place % ResultPage.RESULTS);
     }
 
     @Override
     public int size() {
-        return results.size();
+        return pages.isEmpty()
+                ? 0
+                : (pages.size() - 1) * ResultPage.RESULTS + pages.getLast().size();
+    }
+
+    @Override
+    public Iterator<SavedResult> iterator() {
+        return resultsFrom(0).iterator();
+    }
+
+    @Override
+    public Spliterator<SavedResult> spliterator() {
+        return Spliterators.spliterator(iterator(), size(), Spliterator.ORDERED | Spliterator.IMMUTABLE);
+    }
+
+    /** Shares the pages if it goes from the start of one to the end of the list. */
+    @Override
+    public ResultList subList(int from, int to) {
+        Objects.checkFromToIndex(from, to, size());
+        return from % ResultPage.RESULTS == 0 && to == size()
+                ? new ResultList(pages.subList(from / ResultPage.RESULTS, pages.size()), null)
+                : new ResultList(pagesOf(resultsFrom(from).limit(to - from)), null);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof ResultList list
+                ? size() == list.size()
+                        && IntStream.range(0, pages.size()).allMatch(at -> areEqual(pages.get(at), list.pages.get(at)))
+                : super.equals(other);
+    }
+
+    @Override
+    public int hashCode() {
+        return super.hashCode();
+    }
+
+    /** Equal results may be paged differently, once a change has made two references to a pack the same. */
+    private static boolean areEqual(ResultPage one, ResultPage other) {
+        return Objects.equals(one, other) || one.results().equals(other.results());
+    }
+
+    private static List<ResultPage> pagesOf(Stream<SavedResult> results) {
+        return results.gather(Gatherers.windowFixed(ResultPage.RESULTS))
+                .map(ResultPage::of)
+                .toList();
+    }
+
+    private Stream<SavedResult> resultsFrom(int first) {
+        return pages.subList(first / ResultPage.RESULTS, pages.size()).stream()
+                .flatMap(page -> page.results().stream())
+                .skip(first % ResultPage.RESULTS);
+    }
+
+private @Nullable Placed lookUp(String name) {
+long least = Fingerprints.of(name) & ~PLACE_BITS;
+for (long candidate : places().between(least, least | PLACE_BITS)) {
+SavedResult result = get((int) candidate);
+if (result.name().equals(name)) {
+return new Placed((int) candidate, result);
+}
+}
+return null;
+}
+
+    private Fingerprints places() {
+        Fingerprints known = places;
+        if (known == null) {
+            known = withPlaces(
+                    Fingerprints.NONE, stream().map(SavedResult::name).iterator(), 0, size());
+            places = known;
+        }
+        return known;
+    }
+
+    private static Fingerprints withPlaces(Fingerprints known, Iterator<String> names, int first, int count) {
+        return known.plus(IntStream.range(first, first + count)
+                .mapToLong(place -> (Fingerprints.of(names.next()) & ~PLACE_BITS) | place));
     }
 }

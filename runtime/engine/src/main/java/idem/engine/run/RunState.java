@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
@@ -51,6 +52,7 @@ public record RunState(
             + " is kept, but may be the wrong one of the two, so check it with `idem verify` before you use it";
 
     public RunState {
+        results = ResultList.of(results);
         skipping = Objects.requireNonNullElse(skipping, Skipping.NONE);
     }
 
@@ -240,7 +242,7 @@ public record RunState(
     /** Says whether a result or the outcome has no holder, which is how a recovery marks what it did not find. */
     public boolean lacksBytes() {
         return (outcome != null && outcome.holders().isEmpty())
-                || results.stream().anyMatch(SavedResult::isMissing);
+                || resultBlobs().anyMatch(blob -> blob.holders().isEmpty());
     }
 
     public RunState withResults(List<SavedResult> nextResults) {
@@ -257,8 +259,7 @@ public record RunState(
 
     /** Changes the references to the results, the outcome and the input, which must go on naming the same bytes. */
     public RunState withSavedBlobs(UnaryOperator<BlobRef> change) {
-        List<SavedResult> next =
-                results.stream().map(result -> result.withChunks(change)).toList();
+        List<SavedResult> next = ResultList.of(results).withBlobs(change);
         Map<String, BlobRef> open = new HashMap<>(openChunks);
         open.replaceAll((_, chunk) -> change.apply(chunk));
         return new RunState(
@@ -338,10 +339,14 @@ public record RunState(
                 : -1;
     }
 
+    /** See {@link ResultList#blobs}. */
+    public Stream<BlobRef> resultBlobs() {
+        return ResultList.of(results).blobs();
+    }
+
     /** Lists the blobs that must be kept and repaired, the most precious first. */
     public List<BlobRef> durableBlobs() {
-        List<BlobRef> blobs = new ArrayList<>();
-        results.forEach(result -> blobs.addAll(result.chunks()));
+        List<BlobRef> blobs = new ArrayList<>(resultBlobs().toList());
         if (outcome != null) {
             blobs.add(outcome);
         }
@@ -396,6 +401,7 @@ public record RunState(
         ResultList next = known.adding(command.results());
         // A replay may have cut a saved result in other places, and another result may share one of those chunks.
         List<BlobRef> nowSaved = command.results().stream()
+                .filter(_ -> !openChunks.isEmpty())
                 .flatMap(result -> Objects.requireNonNull(next.named(result.name())).chunks().stream())
                 .toList();
         return with(execution, next).withTrace(trace.with(command.traces())).withOpenChunks(List.of(), nowSaved);
@@ -482,7 +488,7 @@ public record RunState(
                 List.of(),
                 PlacementOrder.EMPTY,
                 execution.withoutShards(),
-                List.copyOf(results),
+                results,
                 trace,
                 finalOutcome,
                 why,

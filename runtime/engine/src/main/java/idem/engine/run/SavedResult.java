@@ -2,55 +2,82 @@ package idem.engine.run;
 
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.ChunkedBlob;
+import idem.engine.ports.PackedResult;
+import idem.engine.wire.Paged;
 import idem.verifier.stored.Tag;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A published result, each of whose chunks is synced on a quorum of machines. Most results are one chunk, and then the last two
- * fields take no room. Read them all through {@link #sha256} and {@link #chunks}.
+ * A published result, each of whose chunks is synced on a quorum of machines. It is one chunk, or several in a row, or a slice of one
+ * that it shares with other results, a <em>pack</em>. Read the fields through {@link #sha256} and {@link #chunks}.
+ *
+ * @param ownSha256 empty if it is that of the only chunk
  */
+@Paged(page = ResultPage.class, binder = ResultList.Binder.class)
 public record SavedResult(
         @Tag(1) String name,
         @Tag(2) BlobRef firstChunk,
         @Tag(3) List<BlobRef> laterChunks,
-        @Tag(4) String joinedSha256) {
+        @Tag(4) String ownSha256,
+        @Tag(5) @Nullable Slice slice) {
+    /** Where a result lies in its pack. */
+    public record Slice(@Tag(1) int offset, @Tag(2) int size) {}
+
     /** Makes a result of one chunk. */
     public SavedResult(String name, BlobRef blob) {
-        this(name, blob, List.of(), "");
+        this(name, blob, List.of(), "", null);
     }
 
     public static SavedResult of(String name, String sha256, List<BlobRef> chunks) {
         List<BlobRef> later = List.copyOf(chunks.subList(1, chunks.size()));
-        return new SavedResult(name, chunks.getFirst(), later, later.isEmpty() ? "" : sha256);
+        return new SavedResult(name, chunks.getFirst(), later, later.isEmpty() ? "" : sha256, null);
+    }
+
+    public static SavedResult of(PackedResult result, BlobRef pack) {
+        return new SavedResult(
+                result.name(), pack, List.of(), result.sha256(), new Slice(result.offset(), result.size()));
     }
 
     /** Returns the hash of all its bytes. */
     public String sha256() {
-        return laterChunks.isEmpty() ? firstChunk.sha256() : joinedSha256;
+        return laterChunks.isEmpty() && slice == null ? firstChunk.sha256() : ownSha256;
     }
 
     public long size() {
-        return firstChunk.size() + laterChunks.stream().mapToLong(BlobRef::size).sum();
+        return slice != null
+                ? slice.size()
+                : firstChunk.size()
+                        + laterChunks.stream().mapToLong(BlobRef::size).sum();
     }
 
-    /** Names its bytes, wherever they are. */
+    public boolean isPacked() {
+        return slice != null;
+    }
+
+    /** Returns it as it would be with no pack, for a place that keeps each result by itself. It then names no holder. */
+    public SavedResult unpacked() {
+        return slice == null ? this : new SavedResult(name, new BlobRef(ownSha256, slice.size(), List.of()));
+    }
+
+    /** Names its bytes and the chunks that hold them, wherever those are. */
     public ChunkedBlob content() {
         return ChunkedBlob.of(sha256(), chunks());
     }
 
-    /** Lists the blobs that hold its bytes, in order. */
+    /** Lists the blobs that hold its bytes, in order. If it {@link #isPacked}, that is its whole pack. */
     public List<BlobRef> chunks() {
         return laterChunks.isEmpty()
                 ? List.of(firstChunk)
                 : Stream.concat(Stream.of(firstChunk), laterChunks.stream()).toList();
     }
 
-    /** Returns a digest of how it is cut into chunks, which is 0 if it is in one. Indexes store it, so it never changes. */
+    /** Returns a digest of how it is cut or packed, which is 0 if it is one blob. Indexes store it, so it never changes. */
     public int cutDigest() {
-        return laterChunks.isEmpty()
+        return laterChunks.isEmpty() && slice == null
                 ? 0
                 : chunks().stream().map(BlobRef::sha256).toList().hashCode();
     }
@@ -65,20 +92,27 @@ public record SavedResult(
         return isMissing() && sha256().equals(other.sha256());
     }
 
+    /** Returns whichever of two records of a name is to be kept, of which this is the earlier. */
+    public SavedResult orMended(SavedResult other) {
+        return isMendedBy(other) ? other : this;
+    }
+
     /** Changes the references to its chunks, which must go on naming the same bytes. */
     public SavedResult withChunks(UnaryOperator<BlobRef> change) {
-        return of(name, sha256(), chunks().stream().map(change).toList());
+        return in(chunks().stream().map(change).toList());
     }
 
     /** Adds the holders from another record of the same {@link #content}. */
     public SavedResult alsoOn(SavedResult same) {
         List<BlobRef> own = chunks();
         List<BlobRef> others = same.chunks();
-        return of(
-                name,
-                sha256(),
-                IntStream.range(0, own.size())
-                        .mapToObj(i -> own.get(i).alsoOn(others.get(i).holders()))
-                        .toList());
+        return in(IntStream.range(0, own.size())
+                .mapToObj(i -> own.get(i).alsoOn(others.get(i).holders()))
+                .toList());
+    }
+
+    private SavedResult in(List<BlobRef> chunks) {
+        return new SavedResult(
+                name, chunks.getFirst(), List.copyOf(chunks.subList(1, chunks.size())), ownSha256, slice);
     }
 }

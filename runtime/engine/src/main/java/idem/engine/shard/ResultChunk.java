@@ -1,16 +1,19 @@
 package idem.engine.shard;
 
 import idem.engine.ports.BlobRef;
+import idem.engine.ports.PackedResult;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
 import idem.engine.wire.RecordCodec;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One blob of a result that is not yet saved. Its bytes are in memory, or in the store, or both. */
+/** One blob of a result that is not yet saved, or a pack of several. Its bytes are in memory, or in the store, or both. */
 final class ResultChunk {
     /** The run starts afresh if the bytes that only the store has can't be had for so long. */
     private static final long MOST_FETCH_NS = 300_000_000_000L;
@@ -19,6 +22,9 @@ final class ResultChunk {
 
     private final String result;
     private final boolean isWholeResult;
+
+    /** Empty unless it is a pack. */
+    private final List<PackedResult> packed = new ArrayList<>(0);
 
     /** Null if only the store has it. */
     private byte @Nullable [] content;
@@ -58,6 +64,25 @@ final class ResultChunk {
     /** It must have been stored. */
     BlobRef blob() {
         return Objects.requireNonNull(blob);
+    }
+
+    /** It must be in memory. */
+    byte[] content() {
+        return Objects.requireNonNull(content);
+    }
+
+    /** Makes it a pack, with this result among others. */
+    void holds(PackedResult another) {
+        packed.add(another);
+    }
+
+    boolean isInMemory() {
+        return content != null;
+    }
+
+    /** Says whether no put of it has ever begun. */
+    boolean isUnsent() {
+        return blob == null && storing == null;
     }
 
     int bytesInMemory() {
@@ -102,9 +127,13 @@ final class ResultChunk {
         if (isStored() || storing != null || content == null) {
             return;
         }
-        storing = isWholeResult
-                ? world.blobs().putResult(result, content)
-                : world.blobs().putDurable(content);
+        if (!packed.isEmpty()) {
+            storing = world.blobs().putPack(packed, content);
+        } else {
+            storing = isWholeResult
+                    ? world.blobs().putResult(result, content)
+                    : world.blobs().putDurable(content);
+        }
         var _ = storing.whenComplete((stored, failure) -> driver.post(() -> {
             if (stored == null) {
                 driver.fail("the result " + result + " could not be stored: " + failure.getMessage(), failure);

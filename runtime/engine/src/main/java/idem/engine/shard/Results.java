@@ -17,6 +17,7 @@ import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,7 +33,25 @@ import java.util.stream.Stream;
  * catching up. So past a bound, only the store keeps their bytes.
  */
 final class Results implements Services.ResultSink {
-    private static final int MOST_IN_FLIGHT = 64;
+    /** So many results are stored and reported at a time, in so many blobs at most. */
+    private static final int MOST_IN_FLIGHT = 2 * Packer.MOST_RESULTS;
+
+    private static final int MOST_BLOBS_IN_FLIGHT = 64;
+
+    /** A shard that has published no more than this packs nothing, so that runs with equal results share their blobs. */
+    private static final int FEW_RESULTS = 64;
+
+    /** A shard that keeps publishing lets results gather for so long after each pack, for each result that it has published. */
+    private static final long GATHERING_NS_PER_RESULT = 50_000;
+
+    private static final long LONGEST_GATHERING_NS = 200_000_000;
+
+    /** About what a result that waits takes of the heap, beside its bytes. */
+    private static final int RECORD_BYTES = 512;
+
+    /** The shard's objects wait while more than so many results do. */
+    private static final int MOST_OFFERED = 4 * MOST_IN_FLIGHT;
+
     private static final long LEAST_HELD_BYTES = 1 << 20;
     private static final int HELD_BYTES_PER_QUEUE_BYTE = 4;
 
@@ -58,9 +77,9 @@ final class Results implements Services.ResultSink {
     private final ChunkUploader uploader;
     private final OpenResults open;
     /** These come before all that are offered. */
-    private final Deque<Result> withheld = new ArrayDeque<>();
+    private final Deque<UnsavedResult> withheld = new ArrayDeque<>();
 
-    private final Deque<Result> offered = new ArrayDeque<>();
+    private final Deque<UnsavedResult> offered = new ArrayDeque<>();
     /** The objects whose patterns the coordinator has been sent. */
     private final Set<Long> toldPatterns = new HashSet<>();
 
@@ -71,16 +90,9 @@ final class Results implements Services.ResultSink {
     private long copiedBytes;
     private boolean reported;
     private long reportedNs;
+    private long packedNs;
     private long retryNs = RETRY_NS;
     private volatile long savedCount;
-
-    private record Result(String name, ResultContent content, Ordinal ordinal, ResultTrace trace) {
-        /** Leaves out what the uploader counts. */
-        int bytes() {
-            ResultChunk first = content.chunks().getFirst();
-            return first.isWholeResult() ? first.bytesInMemory() : 0;
-        }
-    }
 
     Results(int shard, int incarnation, ShardEnvironment world, Driver driver, Tracer tracer) {
         this.shard = shard;
@@ -106,7 +118,7 @@ final class Results implements Services.ResultSink {
 
     @Override
     public boolean isCrowded() {
-        return uploader.isCrowded();
+        return uploader.isCrowded() || offered.size() > MOST_OFFERED;
     }
 
     /** Publishes the objects' tapes, if they have any. The run must have ended. */
@@ -146,13 +158,14 @@ final class Results implements Services.ResultSink {
     }
 
     long backlogBytes() {
-        return offeredBytes + copiedBytes + uploader.queuedBytes();
+        long recordBytes = (long) RECORD_BYTES * Math.max(0, offered.size() - FEW_RESULTS);
+        return offeredBytes + recordBytes + copiedBytes + uploader.queuedBytes();
     }
 
     void saved(String last) {
         offerAgain();
         if (offered.stream().limit(MOST_IN_FLIGHT).anyMatch(result -> result.name.equals(last))) {
-            Result result;
+            UnsavedResult result;
             do {
                 result = takeFirst();
             } while (!result.name.equals(last));
@@ -163,16 +176,18 @@ final class Results implements Services.ResultSink {
     void withhold(Direction.Withheld answer) {
         long mostBytes = Math.max(
                 LEAST_HELD_BYTES, HELD_BYTES_PER_QUEUE_BYTE * world.tuning().queueBytes());
+        Set<String> alreadySaved = Set.copyOf(answer.alreadySaved());
+        Set<String> fresh = Set.copyOf(answer.names());
         while (!offered.isEmpty()) {
-            Result result = offered.getFirst();
-            if (answer.alreadySaved().contains(result.name)) {
+            UnsavedResult result = offered.getFirst();
+            if (alreadySaved.contains(result.name)) {
                 var _ = takeFirst();
-            } else if (answer.names().contains(result.name) && result.content.isStored()) {
+            } else if (fresh.contains(result.name) && result.content.isStored()) {
                 withheld.addLast(takeFirst());
-                if (withheldBytes + result.bytes() > mostBytes) {
+                if (withheldBytes + result.content.bytes() > mostBytes) {
                     result.content.chunks().forEach(ResultChunk::leaveToStore);
                 }
-                withheldBytes += result.bytes();
+                withheldBytes += result.content.bytes();
                 withholding = withholding.plus(new WithheldResults(1, answer.savedThen()));
             } else {
                 break;
@@ -213,20 +228,8 @@ final class Results implements Services.ResultSink {
         if (unsaved() == 0) {
             return;
         }
-        List<Result> stored = new ArrayList<>();
-        int seen = 0;
-        for (Result result : offered) {
-            if (!result.content.isStored()) {
-                store(result, seen == 0);
-                copiedBytes += (long) world.blobs().uploadsPerResult() * Math.min(result.bytes(), PIECE_BYTES);
-            } else if (stored.size() == seen) {
-                stored.add(result);
-            }
-            if (++seen == MOST_IN_FLIGHT) {
-                break;
-            }
-        }
         long nowNs = world.nanoClock().getAsLong();
+        List<UnsavedResult> stored = storeFirstResults(nowNs);
         boolean overdue = nowNs - reportedNs >= retryNs;
         if (!stored.isEmpty() && (!reported || overdue)) {
             if (reported) {
@@ -251,8 +254,7 @@ final class Results implements Services.ResultSink {
         out.writeInt(unsaved());
         Stream.concat(withheld.stream(), offered.stream()).forEach(result -> {
             out.writeString(result.name);
-            out.writeString(result.content.sha256());
-            ChunkUploader.writeChunks(result.content.chunks(), out);
+            Packer.write(result.name, result.content, out);
         });
         open.write(out);
     }
@@ -261,9 +263,10 @@ final class Results implements Services.ResultSink {
     void read(ImageReader in, Services services) {
         published = new Publications(in.readLong(), in.readLong());
         Map<String, ResultContent> contents = new LinkedHashMap<>();
+        Map<BlobRef, ResultChunk> packs = new HashMap<>();
         for (int left = in.readInt(); left > 0; left--) {
             String name = in.readString();
-            contents.put(name, new ResultContent(in.readString(), uploader.readChunks(name, in)));
+            contents.put(name, Packer.read(name, in, uploader, packs));
         }
         Map<String, Ordinal> ordinals = services.ordinalsOf(List.copyOf(contents.keySet()));
         contents.forEach((name, content) -> queue(name, content, ordinals.getOrDefault(name, OF_TAPE)));
@@ -273,20 +276,74 @@ final class Results implements Services.ResultSink {
 
     private void queue(String name, ResultContent content, Ordinal ordinal) {
         LOG.log(Level.DEBUG, () -> "shard " + shard + " has the result " + name);
-        var result = new Result(name, content, ordinal, tracer.published(name));
+        var result = new UnsavedResult(name, content, ordinal, tracer.published(name));
         offered.addLast(result);
-        offeredBytes += result.bytes();
+        offeredBytes += result.content.bytes();
     }
 
-    private Result takeFirst() {
-        Result result = offered.removeFirst();
-        offeredBytes -= result.bytes();
+    private UnsavedResult takeFirst() {
+        UnsavedResult result = offered.removeFirst();
+        offeredBytes -= result.content.bytes();
         reported = false;
         result.content.chunks().forEach(ResultChunk::stopFetching);
         return result;
     }
 
-    private void report(List<Result> results, long nowNs) {
+    /** Gets on with storing the results that are in flight, and returns those that are stored, up to the first that is not. */
+    private List<UnsavedResult> storeFirstResults(long nowNs) {
+        List<UnsavedResult> stored = new ArrayList<>();
+        var packer = new Packer();
+        ResultChunk lastBlob = null;
+        int seen = 0;
+        int blobs = 0;
+        for (UnsavedResult result : offered) {
+            ResultChunk blob = result.content.chunks().getFirst();
+            if (isToBePacked(result)) {
+                if (!packer.hasRoomFor(result)) {
+                    storePack(packer, nowNs);
+                    blobs++;
+                }
+                packer.add(result);
+            } else {
+                boolean isNewBlob = !blob.equals(lastBlob);
+                lastBlob = blob;
+                blobs += isNewBlob ? 1 : 0;
+                if (!result.content.isStored()) {
+                    if (isNewBlob) {
+                        store(result, seen == 0);
+                    }
+                    copiedBytes +=
+                            (long) world.blobs().uploadsPerResult() * Math.min(result.content.bytes(), PIECE_BYTES);
+                } else if (stored.size() == seen) {
+                    stored.add(result);
+                }
+            }
+            if (++seen == MOST_IN_FLIGHT || blobs == MOST_BLOBS_IN_FLIGHT) {
+                break;
+            }
+        }
+        // A pack that has room goes on gathering while earlier results are being saved.
+        boolean isNext = !offered.isEmpty() && packer.beginsWith(offered.getFirst());
+        if (isNext && (packedNs == 0 || nowNs - packedNs >= gatheringNs())) {
+            storePack(packer, nowNs);
+        }
+        return stored;
+    }
+
+    private boolean isToBePacked(UnsavedResult result) {
+        return published.count() > FEW_RESULTS && result.ordinal.object() != TAPES && Packer.takes(result.content);
+    }
+
+    private long gatheringNs() {
+        return Math.min(LONGEST_GATHERING_NS, GATHERING_NS_PER_RESULT * published.count());
+    }
+
+    private void storePack(Packer packer, long nowNs) {
+        packer.seal().store(world, driver);
+        packedNs = nowNs;
+    }
+
+    private void report(List<UnsavedResult> results, long nowNs) {
         List<SavedResult> stored = results.stream()
                 .map(result -> result.content.savedAs(result.name))
                 .toList();
@@ -315,12 +372,12 @@ final class Results implements Services.ResultSink {
     }
 
     /** Only the first result gets bytes back to store them again. If they are lost, only a run from the start can compute them. */
-    private void store(Result result, boolean isFirst) {
+    private void store(UnsavedResult result, boolean isFirst) {
         List<ResultChunk> next = result.content.chunks().stream()
                 .filter(chunk -> !chunk.isStored() && !chunk.awaitsKeeping())
                 .limit(ChunkUploader.WINDOW_CHUNKS)
                 .toList();
-        offeredBytes -= result.bytes();
+        offeredBytes -= result.content.bytes();
         for (ResultChunk chunk : next) {
             if (isFirst && chunk.needsFetching()) {
                 long nowNs = world.nanoClock().getAsLong();
@@ -331,6 +388,6 @@ final class Results implements Services.ResultSink {
             }
             chunk.store(world, driver);
         }
-        offeredBytes += result.bytes();
+        offeredBytes += result.content.bytes();
     }
 }

@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -54,7 +56,8 @@ public record RunTrace(
     /** Adds those that it doesn't have. */
     public RunTrace with(List<ResultTrace> offered) {
         List<ResultTrace> next = new ArrayList<>(results);
-        offered.stream().filter(trace -> !has(trace)).forEach(next::add);
+        Set<List<Object>> known = results.stream().map(RunTrace::keyOf).collect(Collectors.toSet());
+        offered.stream().filter(trace -> !known.contains(keyOf(trace))).forEach(next::add);
         next.sort(Comparator.comparingLong(ResultTrace::publishedUs));
         if (next.size() > MOST_RESULTS) {
             List<ResultTrace> older = next.subList(0, next.size() - MOST_RESULTS / 2);
@@ -92,9 +95,7 @@ public record RunTrace(
         return all.subList(Math.max(0, all.size() - MOST_EVENTS), all.size());
     }
 
-    private boolean has(ResultTrace trace) {
-        return results.stream()
-                .anyMatch(known -> known.publishedUs() == trace.publishedUs()
-                        && known.name().equals(trace.name()));
+    private static List<Object> keyOf(ResultTrace trace) {
+        return List.of(trace.publishedUs(), trace.name());
     }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * String, byte[]           length, bytes (UTF-8)
  * SharedBytes              the same; decoding leaves them where they are
  * int[], long[]            length, elements
- * List, Set                size, elements in iteration order
+ * List, Set                size, elements in iteration order; but see {@link Paged}
  * Map, SortedMap           size, then each key and value (a SortedMap is in natural order)
  * sealed interface         the kind's tag, or else its place in {@link #kindsOf}; then the record or enum
  * record without tags      its components in order

@@ -40,7 +40,9 @@ final class Shapes {
             Type raw = generic.getRawType();
             Type[] arguments = generic.getActualTypeArguments();
             if (raw.equals(List.class) || raw.equals(Set.class)) {
-                return new Elements(slot(arguments[0]), raw.equals(Set.class));
+                Shape plain = new Elements(slot(arguments[0]), raw.equals(Set.class));
+                Paged paged = arguments[0] instanceof Class<?> element ? element.getAnnotation(Paged.class) : null;
+                return paged != null && raw.equals(List.class) ? PagedShape.of(plain, paged) : plain;
             }
             if (raw.equals(Map.class) || raw.equals(SortedMap.class)) {
                 return new Entries(slot(arguments[0]), slot(arguments[1]), raw.equals(SortedMap.class));

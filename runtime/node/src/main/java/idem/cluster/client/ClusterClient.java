@@ -66,6 +66,7 @@ public final class ClusterClient implements AutoCloseable {
 
     private final Transport transport;
     private final Calls calls;
+    private final PackReader packs = new PackReader(this::fetch);
     private final LeaderClient line;
     private final BlobClient blobs;
     private final Transfers transfers;
@@ -265,6 +266,9 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Fetches a result that fits in the heap. */
     public byte[] fetch(SavedResult result) {
+        if (result.isPacked()) {
+            return packs.read(result);
+        }
         ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(result.size()));
         result.chunks().forEach(chunk -> content.put(fetch(chunk)));
         return content.array();

@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import idem.engine.wire.Paged;
 import idem.engine.wire.RecordCodec;
 import idem.verifier.stored.Tag;
 import java.io.IOException;
@@ -64,6 +65,9 @@ final class RecordShapes {
         if (plain.isEnum()) {
             Stream.of(plain.getFields()).filter(Field::isEnumConstant).forEach(one -> note(name, one, one.getName()));
         } else if (plain.isRecord()) {
+            if (plain.isAnnotationPresent(Paged.class)) {
+                describe(plain.getAnnotation(Paged.class).page());
+            }
             for (RecordComponent field : plain.getRecordComponents()) {
                 note(name, field, field.getName() + ": " + describe(field.getGenericType()));
                 if (field.getAnnotatedType().isAnnotationPresent(Nullable.class) && canBeEmpty(field.getType())) {

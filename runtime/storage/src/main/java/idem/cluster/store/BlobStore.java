@@ -8,6 +8,7 @@ import idem.cluster.transport.Transport;
 import idem.engine.checkpoint.Bundler;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
+import idem.engine.ports.PackedResult;
 import idem.engine.ports.Retention;
 import java.time.Duration;
 import java.util.List;
@@ -178,6 +179,15 @@ public final class BlobStore implements AutoCloseable {
         public CompletableFuture<BlobRef> putResult(String name, byte[] content) {
             return putAtOnce(
                     () -> Content.ofResult(Objects.requireNonNull(labelOf).apply(name), content));
+        }
+
+        @Override
+        public CompletableFuture<BlobRef> putPack(List<PackedResult> results, byte[] content) {
+            return putAtOnce(() -> Content.ofResult(
+                    Objects.requireNonNull(labelOf)
+                            .apply(results.getFirst().name())
+                            .ofPack(results),
+                    content));
         }
 
         @Override

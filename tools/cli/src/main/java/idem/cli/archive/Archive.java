@@ -55,7 +55,7 @@ public record Archive(ObjectStore store) {
                     result.name(),
                     result.sha256(),
                     unconfirmed,
-                    result.chunks().stream()
+                    result.unpacked().chunks().stream()
                             .map(chunk -> new Chunk(chunk.sha256(), chunk.size()))
                             .toList());
         }

@@ -140,7 +140,7 @@ public final class DashboardRoutes implements Function<String, Response> {
                 .findAny()
                 .map(result -> Response.download(
                         result.size(),
-                        client.fetch(result.firstChunk()),
+                        result.isPacked() ? client.fetch(result) : client.fetch(result.firstChunk()),
                         () -> result.laterChunks().stream().map(client::fetch).iterator()));
     }
 

@@ -3,6 +3,7 @@ package idem.cli.results;
 import idem.cli.report.ResultsReport;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
+import idem.cluster.client.PackReader;
 import idem.engine.ports.BlobGoneException;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
@@ -37,6 +38,7 @@ public final class Downloads implements AutoCloseable {
     private final Function<BlobRef, byte[]> source;
     private final Predicate<BlobRef> hasLiveHolder;
     private final boolean needsLeader;
+    private final PackReader packs = new PackReader(this::fetch);
     private final ExecutorService threads =
             Executors.newFixedThreadPool(AT_ONCE, Thread.ofPlatform().daemon().factory());
     private final Map<String, CompletableFuture<?>> started = new LinkedHashMap<>();
@@ -77,7 +79,7 @@ public final class Downloads implements AutoCloseable {
                 () -> {
                     try {
                         if (!out.has(result.name())) {
-                            ChunkCopier.copy(result, this::fetch, out);
+                            ChunkCopier.copy(result, this::fetch, packs, out);
                         }
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);

@@ -22,6 +22,7 @@ import idem.cli.report.ResultsReport;
 import idem.cli.report.StatusReport;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
+import idem.cluster.client.PackReader;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
@@ -210,11 +211,15 @@ public final class ResultsCommand extends Subcommand {
         Map<String, String> remarks = new HashMap<>();
         listing.unconfirmed().forEach(result -> remarks.put(result.name(), ResultsReport.UNCONFIRMED));
         found.disputed().forEach(result -> remarks.put(result.name(), ResultsReport.DISPUTED));
+        var packs = new PackReader(folders::readFound);
+        Map<BlobRef, Boolean> intact = new HashMap<>();
         for (SavedResult result : listing.results()) {
-            if (!result.chunks().stream().allMatch(chunk -> folders.read(chunk).isPresent())) {
+            if (!result.chunks().stream()
+                    .allMatch(chunk -> intact.computeIfAbsent(
+                            chunk, _ -> folders.read(chunk).isPresent()))) {
                 remarks.put(result.name(), ResultsReport.MISSING);
             } else if (out != null && !out.has(result.name())) {
-                ChunkCopier.copy(result, folders::readFound, out);
+                ChunkCopier.copy(result, folders::readFound, packs, out);
             }
         }
         if (out != null) {

@@ -79,20 +79,18 @@ public final class CopyCensus {
                 .map(NodeRecord::disk)
                 .collect(Collectors.toSet());
         List<BlobRef> unvouched = new ArrayList<>();
-        run.state().results().stream()
-                .flatMap(result -> result.chunks().stream())
-                .forEach(chunk -> {
-                    List<Integer> holders = table.holdersOf(chunk.sha256());
-                    Set<Integer> without = now.lacking.getOrDefault(chunk.sha256(), Set.of());
-                    if (holders.stream().filter(surveyed::contains).allMatch(without::contains)) {
-                        unvouched.add(new BlobRef(
-                                chunk.sha256(),
-                                chunk.size(),
-                                holders.stream()
-                                        .filter(disk -> !surveyed.contains(disk))
-                                        .toList()));
-                    }
-                });
+        run.state().resultBlobs().distinct().forEach(chunk -> {
+            List<Integer> holders = table.holdersOf(chunk.sha256());
+            Set<Integer> without = now.lacking.getOrDefault(chunk.sha256(), Set.of());
+            if (holders.stream().filter(surveyed::contains).allMatch(without::contains)) {
+                unvouched.add(new BlobRef(
+                        chunk.sha256(),
+                        chunk.size(),
+                        holders.stream()
+                                .filter(disk -> !surveyed.contains(disk))
+                                .toList()));
+            }
+        });
         return unvouched;
     }
 
@@ -150,6 +148,7 @@ public final class CopyCensus {
 
     private static List<String> namesAmong(Set<String> hashes, RunRecord run) {
         return hashes.isEmpty()
+                        || run.state().resultBlobs().map(BlobRef::sha256).noneMatch(hashes::contains)
                 ? List.of()
                 : run.state().results().stream()
                         .filter(result ->

@@ -155,6 +155,7 @@ public final class SaveConfirmer {
                     .toList();
             holderLists = results.stream()
                     .flatMap(result -> result.chunks().stream())
+                    .distinct()
                     .map(chunk -> ledger.locate(chunk).holders())
                     .collect(Collectors.toCollection(LinkedHashSet::new));
             holderLists.add(ledger.roster().disks().stream()

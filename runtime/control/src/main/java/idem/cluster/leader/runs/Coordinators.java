@@ -26,6 +26,7 @@ import idem.engine.ports.Member;
 import idem.engine.ports.TooFewCopiesException;
 import idem.engine.run.BlockedReason;
 import idem.engine.run.Progress;
+import idem.engine.run.ResultList;
 import idem.engine.run.RunCommand;
 import idem.engine.run.SavedResult;
 import java.util.HashMap;
@@ -447,9 +448,7 @@ public final class Coordinators {
         Supplier<CompletableFuture<Ledger>> commit = () -> term.commitLarge(new Entry.Advance(run, command));
         List<BlobRef> blobs = switch (command) {
             case RunCommand.Save save ->
-                save.results().stream()
-                        .flatMap(result -> result.chunks().stream())
-                        .toList();
+                ResultList.of(save.results()).blobs().distinct().toList();
             case RunCommand.Keep keep -> keep.chunks();
             case RunCommand.Finish finish ->
                 Stream.concat(Stream.of(finish.outcome()), Stream.ofNullable(finish.profiles()))

@@ -28,6 +28,7 @@ import idem.engine.ports.BlobRef;
 import idem.engine.ports.TooFewCopiesException;
 import idem.engine.run.Phase;
 import idem.engine.run.Progress;
+import idem.engine.run.ResultList;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
@@ -291,11 +292,10 @@ public final class RunHandler {
         if (run.isRunning() && results.size() <= watch.knownResults() && clock.millis() < watcher.untilMs()) {
             return false;
         }
-        List<SavedResult> news =
-                results.subList(Math.clamp(watch.knownResults(), 0, results.size()), results.size()).stream()
-                        .limit(IndexUpdate.MOST_RESULTS)
-                        .map(result -> result.withChunks(chunk -> tracker.locate(ledger, chunk)))
-                        .toList();
+        int first = Math.clamp(watch.knownResults(), 0, results.size());
+        List<SavedResult> news = ResultList.of(results)
+                .subList(first, Math.min(results.size(), first + IndexUpdate.MOST_RESULTS))
+                .withBlobs(chunk -> tracker.locate(ledger, chunk));
         var reply = new Reply.Watched(
                 watch.waitMillis() > 0 ? status(run, ledger, 0) : status(run, ledger), news, replicas.addresses());
         var _ = confirmations.of(run).thenRun(() -> watcher.reply().complete(reply));
