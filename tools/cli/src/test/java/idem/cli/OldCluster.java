@@ -27,7 +27,7 @@ import java.util.zip.ZipInputStream;
 
 /**
  * A local cluster that an earlier build left, as {@code scripts/freeze-old-cluster} made it, and what that build showed of its runs.
- * Formats 0 to 11 are from commits 1aa4a72, 05ca3aed, 42b8b8a4, b6d3a6d5, 47c79f92, b606e34e, 0fc815ae, 0922da71, 12a9e77c, 1bf49626, 505b6631 and ea37ee08.
+ * Formats 0 to 12 are from commits 1aa4a72, 05ca3aed, 42b8b8a4, b6d3a6d5, 47c79f92, b606e34e, 0fc815ae, 0922da71, 12a9e77c, 1bf49626, 505b6631, ea37ee08 and 34a3c641.
  */
 record OldCluster(Path folder, Path shown) {
     private static final int SEGMENT_HEADER_BYTES = 8;
