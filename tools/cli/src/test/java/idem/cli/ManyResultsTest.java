@@ -55,7 +55,7 @@ class ManyResultsTest extends ArchivedClusterFixture {
     }
 
     @Test
-    void aRecoveryFindsThemOnTheOneDiskThatIsLeftAndComputesALostPackAgain() throws Exception {
+    void aRecoveryFindsThemOnTheOneDiskThatIsLeftAndNamesThoseOfARottenPack() throws Exception {
         found(3, archive());
         SortedMap<String, String> expected = submit();
         List<String> packs = packs();
@@ -74,10 +74,9 @@ class ManyResultsTest extends ArchivedClusterFixture {
 
         start(2);
         List<?> founders = ClusterConfig.load(cluster()).founders();
-        idem(0, "cluster", "recover", "--destroyed", founders.get(0), "--destroyed", founders.get(1));
-        idem(0, "wait", 1);
-        idem(0, "results", 1, "--out", folder.resolve("again"));
-        assertThat(hashes("again")).isEqualTo(expected);
+assertThat(idem(0, "cluster", "recover", "--destroyed", founders.get(0), "--destroyed", founders.get(1))).contains("saved, but on none of these disks");
+assertThat(idem(1, "results", 1, "--out", folder.resolve("again"))).contains("has " + RESULTS + " results");
+assertThat(hashes("again")).isEqualTo(hashes("offline"));
     }
 
     private SortedMap<String, String> submit() {

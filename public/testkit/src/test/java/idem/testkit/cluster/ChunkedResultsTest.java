@@ -1,6 +1,5 @@
 package idem.testkit.cluster;
 
-import idem.testkit.simulation.Clerks;
 import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import idem.cluster.transport.ClusterConfig;
 import idem.engine.run.SavedResult;
 import idem.engine.shard.Tuning;
 import idem.testkit.simulation.Campaign;
+import idem.testkit.simulation.Clerks;
 import idem.testkit.simulation.Conditions;
 import idem.testkit.simulation.Noise;
 import idem.testkit.simulation.Scribes;
@@ -33,18 +33,18 @@ class ChunkedResultsTest {
     }
 
     @Test
-void soDoesEveryScheduleWithResultsInPacks() {
-Subject subject = Clerks.workload().subject();
+    void soDoesEveryScheduleWithResultsInPacks() {
+        Subject subject = Clerks.workload().subject();
 
-Campaign campaign = Campaign.run(
-seed -> ClusterSimulation.run(subject, 0, seed), Integer.getInteger("idem.skip", 0), SCHEDULES / 2, 3);
+        Campaign campaign = Campaign.run(
+                seed -> ClusterSimulation.run(subject, 0, seed), Integer.getInteger("idem.skip", 0), SCHEDULES / 2, 3);
 
-assertThat(campaign.failures())
-.as(() -> campaign.describeFailure(seed -> "seed " + seed))
-.isEmpty();
-}
+        assertThat(campaign.failures())
+                .as(() -> campaign.describeFailure(seed -> "seed " + seed))
+                .isEmpty();
+    }
 
-/** With {@code -Didem.chunks=20000}, disks also rest between surveys for longer than the least time. */
+    /** With {@code -Didem.chunks=20000}, disks also rest between surveys for longer than the least time. */
     @Test
     void aResultOfManyChunksOutlivesItsWriterAndIsRepaired() {
         int chunks = Integer.getInteger("idem.chunks", 2_000);

@@ -31,7 +31,7 @@ public final class IndexFollower implements AutoCloseable {
     private volatile @Nullable News latest;
     private @Nullable News copied;
     private Lag lag = Lag.SMALL;
-private boolean closed;
+    private boolean closed;
 
     /** How far the index may still be behind after an answer. */
     private enum Lag {
@@ -39,7 +39,7 @@ private boolean closed;
         NONE,
         SMALL,
         /** The leader sent so much that it may well have more, which is asked for without the least gap, and without a
- * report: that lists by name each result that was confirmed ahead of the index's position. */
+         * report: that lists by name each result that was confirmed ahead of the index's position. */
         LARGE
     }
 
@@ -89,12 +89,12 @@ private boolean closed;
     private void ask() {
         News news = Objects.requireNonNull(latest);
         boolean reports = lag != Lag.LARGE;
-var _ = loop.offload(() -> reports ? index.request(news.node()) : index.requestWithoutReport(news.node()))
+        var _ = loop.offload(() -> reports ? index.request(news.node()) : index.requestWithoutReport(news.node()))
                 .thenCompose(request -> calls.send(news.leader().address(), request, Timeouts.SLOW_ANSWER))
                 .thenCompose(reply -> loop.offload(() -> add(reply, news, reports)))
                 .whenCompleteAsync(
                         (left, _) -> {
-lag = Objects.requireNonNullElse(left, Lag.SMALL);
+                            lag = Objects.requireNonNullElse(left, Lag.SMALL);
                             copied = lag == Lag.NONE ? news : null;
                             loop.after(lag == Lag.LARGE ? Duration.ZERO : LEAST_GAP, this::look);
                         },
@@ -118,7 +118,11 @@ lag = Objects.requireNonNullElse(left, Lag.SMALL);
                 }
                 boolean rewrites = index.needsCompacting();
                 index.compact().forEach(onDeleted);
-                if (updates.isEmpty() && reported && !rewrites && !index.isUnreadable() && deleted.include(index.tombstones())) {
+                if (updates.isEmpty()
+                        && reported
+                        && !rewrites
+                        && !index.isUnreadable()
+                        && deleted.include(index.tombstones())) {
                     return Lag.NONE;
                 }
                 int results = updates.stream()

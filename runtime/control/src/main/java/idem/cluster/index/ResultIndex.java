@@ -299,12 +299,12 @@ public final class ResultIndex implements ResultNames {
         IndexSummary summary = summary();
         return new Request.UpdateIndex(
                 node, positions(), summary.known(), summary.whole(), tombstones.withHoldsOn(standingRuns()), true);
-}
+    }
 
-/** Asks for the same, but says nothing of what the index knows beyond its positions. */
-Request.UpdateIndex requestWithoutReport(int node) {
-return new Request.UpdateIndex(node, positions(), Map.of(), true, Tombstones.NONE, false);
-}
+    /** Asks for the same, but says nothing of what the index knows beyond its positions. */
+    Request.UpdateIndex requestWithoutReport(int node) {
+        return new Request.UpdateIndex(node, positions(), Map.of(), true, Tombstones.NONE, false);
+    }
 
     private List<KnownRun> standingRuns() {
         return knowledge.entrySet().stream()

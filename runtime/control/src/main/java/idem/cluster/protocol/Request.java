@@ -388,14 +388,15 @@ public sealed interface Request {
      * @param held how much the index has of each run as the leader lists it, by identity
      * @param known the most that it knows of each, from whichever history
      * @param whole whether it could all be read
- * @param reports false if it only catches up, and {@code known} and {@code whole} say nothing
- */
- record UpdateIndex(
+     * @param reports false if it only catches up, and {@code known} and {@code whole} say nothing
+     */
+    record UpdateIndex(
             int node,
             Map<String, IndexUpdate.Position> held,
             Map<String, IndexProgress> known,
             boolean whole,
-            Tombstones tombstones, boolean reports)
+            Tombstones tombstones,
+            boolean reports)
             implements ForLeader {}
 
     /** Gives no later run a number up to this one. */

@@ -20,7 +20,7 @@ public final class Fingerprints {
 
     private static final int GROWTH = 8;
 
-private final List<long[]> levels;
+    private final List<long[]> levels;
 
     private Fingerprints(List<long[]> levels) {
         this.levels = levels;
@@ -42,11 +42,11 @@ private final List<long[]> levels;
 
     public boolean contain(long value) {
         for (long[] level : levels) {
-if (Arrays.binarySearch(level, value) >= 0) {
-return true;
-}
-}
-return false;
+            if (Arrays.binarySearch(level, value) >= 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public Fingerprints plus(LongStream more) {

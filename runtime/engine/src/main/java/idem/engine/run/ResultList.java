@@ -36,7 +36,7 @@ public final class ResultList extends AbstractList<SavedResult> {
 
     private record Placed(int place, SavedResult result) {}
 
-/** How the codec writes any list of results. */
+    /** How the codec writes any list of results. */
     public static final class Binder implements Paged.Binder<SavedResult, ResultPage> {
         @Override
         public List<ResultPage> pagesOf(List<SavedResult> list) {
@@ -80,7 +80,7 @@ public final class ResultList extends AbstractList<SavedResult> {
 
     public @Nullable SavedResult named(String name) {
         Placed found = lookUp(name);
-return found == null ? null : found.result();
+        return found == null ? null : found.result();
     }
 
     /** Lists the blobs that hold the results. A pack is listed once for each page that has some of it. */
@@ -109,10 +109,10 @@ return found == null ? null : found.result();
         Map<Integer, List<SavedResult>> mendedPages = new TreeMap<>();
         for (SavedResult result : more) {
             Placed known = lookUp(result.name());
-if (known == null) {
+            if (known == null) {
                 added.merge(result.name(), result, SavedResult::orMended);
             } else if (known.result().isMendedBy(result)) {
-int place = known.place();
+                int place = known.place();
                 List<SavedResult> page = mendedPages.computeIfAbsent(
                         place / ResultPage.RESULTS, at -> pages.get(at).results());
                 page.set(
@@ -192,16 +192,16 @@ int place = known.place();
                 .skip(first % ResultPage.RESULTS);
     }
 
-private @Nullable Placed lookUp(String name) {
-long least = Fingerprints.of(name) & ~PLACE_BITS;
-for (long candidate : places().between(least, least | PLACE_BITS)) {
-SavedResult result = get((int) candidate);
-if (result.name().equals(name)) {
-return new Placed((int) candidate, result);
-}
-}
-return null;
-}
+    private @Nullable Placed lookUp(String name) {
+        long least = Fingerprints.of(name) & ~PLACE_BITS;
+        for (long candidate : places().between(least, least | PLACE_BITS)) {
+            SavedResult result = get((int) candidate);
+            if (result.name().equals(name)) {
+                return new Placed((int) candidate, result);
+            }
+        }
+        return null;
+    }
 
     private Fingerprints places() {
         Fingerprints known = places;

@@ -129,10 +129,10 @@ public record ResultPage(
     /** Walks through the entries, and makes a result only of one that is asked for. */
     private final class Reader {
         private final ByteSource in = new ByteSource(entries);
-private byte[] name = new byte[64];
-private int nameLength;
-private int hashStart;
-private int hashLength;
+        private byte[] name = new byte[64];
+        private int nameLength;
+        private int hashStart;
+        private int hashLength;
         private int kind = ONE_BLOB;
         private int blobsTaken;
         private int offset;
@@ -140,18 +140,18 @@ private int hashLength;
 
         void advance() {
             int shared = in.below(nameLength + 1);
-int rest = skipBytes();
-nameLength = shared + rest;
-name = nameLength <= name.length ? name : Arrays.copyOf(name, 2 * nameLength);
-System.arraycopy(entries, in.position() - rest, name, shared, rest);
+            int rest = skipBytes();
+            nameLength = shared + rest;
+            name = nameLength <= name.length ? name : Arrays.copyOf(name, 2 * nameLength);
+            System.arraycopy(entries, in.position() - rest, name, shared, rest);
             boolean followsPacked = kind < ONE_BLOB;
             // No kind may take more blobs than are left.
             kind = in.below(blobs.size() - blobsTaken + ONE_BLOB);
             if (kind >= ONE_BLOB) {
                 blobsTaken += kind - 1;
                 if (kind > ONE_BLOB) {
-skipHash();
-}
+                    skipHash();
+                }
                 return;
             }
             blobsTaken += kind;
@@ -169,29 +169,33 @@ skipHash();
         }
 
         private void skipHash() {
-hashLength = skipBytes();
-hashStart = in.position() - hashLength;
-}
+            hashLength = skipBytes();
+            hashStart = in.position() - hashLength;
+        }
 
-/** Moves past some bytes, and returns how many they are. */
-private int skipBytes() {
-int count = in.below(entries.length - in.position());
-in.seek(in.position() + count);
-if (in.position() > entries.length) {
-throw new MalformedException("a page of results is cut short");
-}
-return count;
-}
+        /** Moves past some bytes, and returns how many they are. */
+        private int skipBytes() {
+            int count = in.below(entries.length - in.position());
+            in.seek(in.position() + count);
+            if (in.position() > entries.length) {
+                throw new MalformedException("a page of results is cut short");
+            }
+            return count;
+        }
 
-SavedResult result() {
+        SavedResult result() {
             String text = new String(name, 0, nameLength, UTF_8);
             if (kind < ONE_BLOB) {
-                var packed = new PackedResult(text, HexFormat.of().formatHex(entries, hashStart, hashStart + hashLength), offset, length);
+                var packed = new PackedResult(
+                        text, HexFormat.of().formatHex(entries, hashStart, hashStart + hashLength), offset, length);
                 return SavedResult.of(packed, blobs.get(blobsTaken - 1));
             }
             return kind == ONE_BLOB
                     ? new SavedResult(text, blobs.get(blobsTaken - 1))
-                    : SavedResult.of(text, new String(entries, hashStart, hashLength, UTF_8), blobs.subList(blobsTaken - (kind - 1), blobsTaken));
+                    : SavedResult.of(
+                            text,
+                            new String(entries, hashStart, hashLength, UTF_8),
+                            blobs.subList(blobsTaken - (kind - 1), blobsTaken));
         }
     }
 }

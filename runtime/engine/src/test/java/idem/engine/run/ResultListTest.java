@@ -74,8 +74,8 @@ class ResultListTest {
 
     @Test
     void aListThatWasStoredWithoutPagesIsRead() {
-        var old = new OldSaved(List.of(
-                new OldResult("one", PACK, List.of(), ""), new OldResult("two", PACK, List.of(PACK), hash(2))));
+        var old = new OldSaved(
+                List.of(new OldResult("one", PACK, List.of(), ""), new OldResult("two", PACK, List.of(PACK), hash(2))));
 
         assertThat(CODEC.decode(RecordCodec.of(OldSaved.class).encode(old)).results())
                 .containsExactly(new SavedResult("one", PACK), SavedResult.of("two", hash(2), List.of(PACK, PACK)));

@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.api.Program;
@@ -44,9 +45,28 @@ class RecomputingTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aRunThatASurvivingVoterHasAsFinishedComputesWhatARestoreTook(boolean groupIsLost) throws Exception {
+    public static final class NotesAfterAWhile implements Program {
+static final int NOTES = 2_500;
+
+@Override
+public void wire(Wiring wiring) {
+Publisher results = wiring.publisher("note-*");
+wiring.create("writer", RunsTest.Task.class, () -> {
+long value = 1;
+for (long step = 0; step < 1_500_000_000L && value != 0; step++) {
+value = value * 3 | 1;
+}
+for (int note = 0; note < NOTES; note++) {
+results.publish("note-" + note, "note-" + note);
+}
+})
+.start();
+}
+}
+
+@ParameterizedTest
+@ValueSource(booleans = {false, true})
+void aRunThatASurvivingVoterHasAsFinishedComputesWhatARestoreTook(boolean groupIsLost) throws Exception {
         try (var cluster = new InProcessCluster(root, 3)) {
             List<Address> nodes = cluster.addresses();
             long run = RunsTest.submit(cluster, SquaresAfterAWhile.class);
@@ -80,6 +100,39 @@ class RecomputingTest {
             assertThat(again.requeues()).isZero();
             assertThat(LostGroupTest.fetchAll(cluster, run)).isEqualTo(LostGroupTest.SQUARES);
             assertThat(cluster.client.outcome(again)).usingRecursiveComparison().isEqualTo(outcome);
+        }
+    }
+
+        /** They are more than one entry of a recovery lists, and a replay may pack them otherwise. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoesOneThatHasLostAPack(boolean groupIsLost) throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            List<Address> nodes = cluster.addresses();
+            long run = RunsTest.submit(cluster, NotesAfterAWhile.class);
+            cluster.kill(nodes);
+            Map<Address, Path> backups = new HashMap<>();
+            for (Address node : nodes.subList(0, 2)) {
+                backups.put(node, cluster.backUp(node));
+            }
+            cluster.start(nodes);
+            cluster.client.await(run, _ -> {}, _ -> {});
+            SavedResult lost = cluster.client.results(run).get(NotesAfterAWhile.NOTES / 3);
+            assertThat(lost.isPacked()).isTrue();
+            cluster.kill(nodes);
+            for (Map.Entry<Address, Path> backup : backups.entrySet()) {
+                cluster.restore(backup.getKey(), backup.getValue());
+            }
+            erase(lost.firstChunk().sha256());
+            cluster.start(groupIsLost ? nodes.subList(1, 3) : nodes);
+
+            LostGroupTest.recover(cluster);
+
+            assertThat(cluster.client.await(run, _ -> {}, _ -> {}).phase()).isEqualTo(Phase.FINISHED);
+            InProcessCluster.await(() -> cluster.client.unreachable(run).isEmpty());
+            assertThat(cluster.client.results(run))
+                    .hasSize(NotesAfterAWhile.NOTES)
+                    .allSatisfy(note -> assertThat(cluster.client.fetch(note)).asString(UTF_8).isEqualTo(note.name()));
         }
     }
 

@@ -152,10 +152,10 @@ public final class RecoveryHandler {
             return add(request.tombstones()).thenCompose(_ -> updateIndex(request));
         }
         return term.loop().offload(() -> {
-if (!request.reports()) {
-return new Reply.IndexUpdates(feed.between(request.held(), ledger), deleted, false);
-}
-IndexSummary ahead = new IndexSummary(request.known(), request.whole()).beyond(ledger);
+            if (!request.reports()) {
+                return new Reply.IndexUpdates(feed.between(request.held(), ledger), deleted, false);
+            }
+            IndexSummary ahead = new IndexSummary(request.known(), request.whole()).beyond(ledger);
             reportsByNode.put(request.node(), ahead);
             return new Reply.IndexUpdates(
                     feed.between(request.held(), ledger), deleted, ahead.equals(IndexSummary.EMPTY));
