@@ -74,9 +74,10 @@ class ManyResultsTest extends ArchivedClusterFixture {
 
         start(2);
         List<?> founders = ClusterConfig.load(cluster()).founders();
-assertThat(idem(0, "cluster", "recover", "--destroyed", founders.get(0), "--destroyed", founders.get(1))).contains("saved, but on none of these disks");
-assertThat(idem(1, "results", 1, "--out", folder.resolve("again"))).contains("has " + RESULTS + " results");
-assertThat(hashes("again")).isEqualTo(hashes("offline"));
+        assertThat(idem(0, "cluster", "recover", "--destroyed", founders.get(0), "--destroyed", founders.get(1)))
+                .contains("saved, but on none of these disks");
+        assertThat(idem(1, "results", 1, "--out", folder.resolve("again"))).contains("has " + RESULTS + " results");
+        assertThat(hashes("again")).isEqualTo(hashes("offline"));
     }
 
     private SortedMap<String, String> submit() {

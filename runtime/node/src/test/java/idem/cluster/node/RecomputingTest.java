@@ -46,27 +46,27 @@ class RecomputingTest {
     }
 
     public static final class NotesAfterAWhile implements Program {
-static final int NOTES = 2_500;
+        static final int NOTES = 2_500;
 
-@Override
-public void wire(Wiring wiring) {
-Publisher results = wiring.publisher("note-*");
-wiring.create("writer", RunsTest.Task.class, () -> {
-long value = 1;
-for (long step = 0; step < 1_500_000_000L && value != 0; step++) {
-value = value * 3 | 1;
-}
-for (int note = 0; note < NOTES; note++) {
-results.publish("note-" + note, "note-" + note);
-}
-})
-.start();
-}
-}
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher results = wiring.publisher("note-*");
+            wiring.create("writer", RunsTest.Task.class, () -> {
+                        long value = 1;
+                        for (long step = 0; step < 1_500_000_000L && value != 0; step++) {
+                            value = value * 3 | 1;
+                        }
+                        for (int note = 0; note < NOTES; note++) {
+                            results.publish("note-" + note, "note-" + note);
+                        }
+                    })
+                    .start();
+        }
+    }
 
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void aRunThatASurvivingVoterHasAsFinishedComputesWhatARestoreTook(boolean groupIsLost) throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRunThatASurvivingVoterHasAsFinishedComputesWhatARestoreTook(boolean groupIsLost) throws Exception {
         try (var cluster = new InProcessCluster(root, 3)) {
             List<Address> nodes = cluster.addresses();
             long run = RunsTest.submit(cluster, SquaresAfterAWhile.class);
@@ -103,7 +103,7 @@ void aRunThatASurvivingVoterHasAsFinishedComputesWhatARestoreTook(boolean groupI
         }
     }
 
-        /** They are more than one entry of a recovery lists, and a replay may pack them otherwise. */
+    /** They are more than one entry of a recovery lists, and a replay may pack them otherwise. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void soDoesOneThatHasLostAPack(boolean groupIsLost) throws Exception {
@@ -132,7 +132,9 @@ void aRunThatASurvivingVoterHasAsFinishedComputesWhatARestoreTook(boolean groupI
             InProcessCluster.await(() -> cluster.client.unreachable(run).isEmpty());
             assertThat(cluster.client.results(run))
                     .hasSize(NotesAfterAWhile.NOTES)
-                    .allSatisfy(note -> assertThat(cluster.client.fetch(note)).asString(UTF_8).isEqualTo(note.name()));
+                    .allSatisfy(note -> assertThat(cluster.client.fetch(note))
+                            .asString(UTF_8)
+                            .isEqualTo(note.name()));
         }
     }
 
