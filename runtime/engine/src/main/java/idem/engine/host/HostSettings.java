@@ -15,6 +15,10 @@ public record HostSettings(int cores, long heapBytes, long backlogBytes, Tuning 
     public static final long ENDLESS_HEAP = Long.MAX_VALUE;
 
     private static final long LEAST_STANDBY_BYTES = 2 << 20;
+
+    /** The node itself takes much of a smaller heap. */
+    private static final long LEAST_ROOMY_HEAP_BYTES = 800 << 20;
+
     private static final long SLICE_NS = 4_000_000;
     private static final long BRIEF_TURN_NS = 16_000;
     private static final int POLL_QUANTUM = 256;
@@ -31,6 +35,11 @@ public record HostSettings(int cores, long heapBytes, long backlogBytes, Tuning 
                 new Tuning(SLICE_NS, POLL_QUANTUM, heapBytes / 256, false)
                         .with(Paging.on(cores))
                         .withBriefTurnNs(BRIEF_TURN_NS));
+    }
+
+    /** Says whether the backlog may get {@linkplain UncommittedBytes extra room}. */
+    boolean isRoomy() {
+        return heapBytes >= LEAST_ROOMY_HEAP_BYTES && heapBytes != ENDLESS_HEAP;
     }
 
     /** Returns how much it may fetch at once, of shards that may prove not to fit. */

@@ -79,6 +79,11 @@ public final class MemoryHistory {
         isSharingTasks = true;
     }
 
+    /** Extra room for logs is the same kind of bet as shared tasks are. If the heap fills, the run goes on without either. */
+    void extraRoomUsed() {
+        isSharingTasks = true;
+    }
+
     /** Says whether a shard that starts now must begin its half-done tasks again. If each did, long tasks might never end. */
     synchronized boolean restartsTasks() {
         return runsTasksInTurn && commits < commitsWhenFilled + COMMITS_TO_KEEP_TASKS;

@@ -60,6 +60,7 @@ public final class RunHost implements AutoCloseable {
     private final Threads workers;
     private final int cores;
     private final long heapBytes;
+    private final boolean isRoomy;
     private final Lender lender;
     private final Borrower borrower;
     private final TaskSharing sharing;
@@ -134,6 +135,7 @@ public final class RunHost implements AutoCloseable {
         var scheduler = new ShardScheduler(workers, settings.cores(), nanoClock);
         cores = settings.cores();
         heapBytes = settings.heapBytes();
+        isRoomy = settings.isRoomy();
         lender = new Lender(node, network);
         borrower = new Borrower(network, scheduler);
         unreachablePeers = new UnreachablePeers(network, nanoClock);
@@ -267,6 +269,7 @@ public final class RunHost implements AutoCloseable {
         lender.tick(taskBacklog());
         stateFetcher.tick();
         adoptOrGiveUp(starter::advance);
+        reviewRoomForLogs();
         boolean full = backlog.isFull();
         areWorkersHeld = runners.workersInLongCalls() >= cores;
         for (ShardRunner runner : runners.all()) {
@@ -361,6 +364,18 @@ public final class RunHost implements AutoCloseable {
         counters.put("backlog_bytes", backlog.heldBytes());
         counters.put("future_values_received", relay.valuesReceived());
         return checkpointCosts.addTo(counters);
+    }
+
+    private void reviewRoomForLogs() {
+        MemoryHistory history = sharing.history();
+        if (backlog.usesExtra()) {
+            history.extraRoomUsed();
+        }
+        if (isRoomy && !history.runsTasksInTurn()) {
+            backlog.grantExtra(runners.stateBytes());
+        } else {
+            backlog.withdrawExtra();
+        }
     }
 
     private LoadedProgram program() {

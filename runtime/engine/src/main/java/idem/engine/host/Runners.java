@@ -38,6 +38,15 @@ final class Runners {
         return byShard.size();
     }
 
+    /** Adds up the shards' state, as their last checkpoints found it. */
+    long stateBytes() {
+        long bytes = 0;
+        for (ShardRunner runner : all()) {
+            bytes += runner.stateBytes();
+        }
+        return bytes;
+    }
+
     boolean isEmpty() {
         return byShard.isEmpty();
     }

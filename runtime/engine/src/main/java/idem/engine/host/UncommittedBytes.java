@@ -12,7 +12,8 @@ import java.util.function.LongSupplier;
  * but never take all of it: only running the objects empties a queue. So does whatever the node's other
  * runs hold, and each run is left a little, since another may wait for its commit for long. It is thread-safe.
  *
- * <p>At the limit, objects stop until a checkpoint commits and frees the logs.
+ * <p>At the limit, objects stop until a checkpoint commits and frees the logs. A run that has little state and a large heap to itself
+ * gets <em>extra</em> room for them, since a checkpoint costs about the same however much it frees. See journal/room-for-logs.md.
  */
 final class UncommittedBytes {
     /** This part of the limit is always left for what a commit frees. */
@@ -49,6 +50,7 @@ final class UncommittedBytes {
     private final SequencedSet<Share> waiting = new LinkedHashSet<>();
 
     private volatile UncommittedBudget node = new UncommittedBudget();
+    private volatile long extraBytes;
     private volatile long firstDueAt = NEVER;
     private volatile long commits;
     private int committed;
@@ -141,6 +143,21 @@ final class UncommittedBytes {
         return Math.max(0, limitBytes / QUEUES_DIVISOR / node.count() - queuedBytes.get());
     }
 
+    /** The limit is a quarter of the heap. Logs get what the state leaves of a further third, and at most a fifth. */
+    void grantExtra(long stateBytes) {
+        long spareBytes = limitBytes / 3 * 4 - stateBytes;
+        extraBytes = node.count() == 1 ? Math.clamp(spareBytes, 0, limitBytes / 5 * 4) : 0;
+    }
+
+    void withdrawExtra() {
+        extraBytes = 0;
+    }
+
+    /** Says whether it holds more than it could without the extra room. */
+    boolean usesExtra() {
+        return extraBytes > 0 && heldBytes() > usualRoomBytes();
+    }
+
     void leave() {
         node.remove(this);
     }
@@ -178,8 +195,8 @@ final class UncommittedBytes {
     /** Says whether an epoch should commit soon. */
     boolean isHalfFull() {
         // Where there is little room, commits would otherwise come twice as often as they must.
-        long roomBytes = roomBytes();
-        return heldBytes() > Math.min(limitBytes / 2, roomBytes - roomBytes / 4);
+        long roomBytes = usualRoomBytes();
+        return heldBytes() - extraBytes > Math.min(limitBytes / 2, roomBytes - roomBytes / 4);
     }
 
     /** Says whether objects must wait for a commit. */
@@ -189,6 +206,10 @@ final class UncommittedBytes {
     }
 
     private long roomBytes() {
+        return usualRoomBytes() + extraBytes;
+    }
+
+    private long usualRoomBytes() {
         long sharedBytes = limitBytes + limitBytes / IMAGES_DIVISOR;
         // Logs take room by the page. With less than one, a single batch could use up all that a commit had freed.
         long leastBytes =
