@@ -14,7 +14,8 @@ class RoomForLogsTest {
     private static final long LIMIT_BYTES = 128 << 10;
     private static final long SMALL_HEAP_BYTES = 256 << 20;
     private static final long LARGE_HEAP_BYTES = 1 << 30;
-    private static final Workload MANY_REQUESTS = Workload.sized(Firehose.class, "requests=200000", "futures=0", "work=1");
+    private static final Workload MANY_REQUESTS =
+            Workload.sized(Firehose.class, "requests=200000", "futures=0", "work=1");
 
     @Test
     void aLargeHeapNeedsFewerCheckpoints() {
