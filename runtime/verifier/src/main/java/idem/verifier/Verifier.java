@@ -17,6 +17,7 @@ import idem.verifier.input.RecordedInput;
 import idem.verifier.program.CheckedClasses;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.Originals;
+import idem.verifier.program.PassedCode;
 import idem.verifier.program.Stacks;
 import idem.verifier.program.WiredObject;
 import idem.verifier.refusal.Refusal;
@@ -93,6 +94,16 @@ public final class Verifier {
         Confinement confinement = new Confinement(LIMIT_FOR_CODE);
         Verifier verifier = new Verifier(ProgramSource.of(originals), MemoryInput.EMPTY, confinement);
         return confinement.run(verifier::checkUnwired);
+    }
+
+    /** Checks only the code, for a program that another process will check again and wire. It throws as {@link #checkCode} does. */
+    public static PassedCode pass(ProgramSource source) {
+        Confinement confinement = new Confinement(LIMIT_FOR_CODE);
+        CheckedCode code = confinement.run(new Verifier(source, MemoryInput.EMPTY, confinement)::readCode);
+        if (!code.refusals().isEmpty()) {
+            throw new RefusedException(code.refusals());
+        }
+        return new PassedCode(source.originals(), code.classes(), code.warnings());
     }
 
     private CheckedClasses checkUnwired() {

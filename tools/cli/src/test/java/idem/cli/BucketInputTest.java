@@ -21,6 +21,7 @@ import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 import idem.verifier.input.FileContent;
 import idem.verifier.input.RandomAccessInput;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** Nodes read their input from a bucket, whose server fails most requests. Only they have its keys, since clients run in this JVM. */
 @Timeout(400)
 class BucketInputTest {
+    /** With A or E in it, this has the same MD5. */
+    private static final String ONE_MD5 = "TEXTCOLLBYfGiJUETHQ4h%scKSMd5zYpgqf1YRDhkmxHkhPWptrkoyz28wnI9V0aHeAuaKnak";
+
     private final List<Process> nodes = new ArrayList<>();
 
     @TempDir
@@ -145,13 +150,13 @@ class BucketInputTest {
 
     @Test
     void otherBytesWithTheSameETagAreAnotherInput() throws Exception {
-        String oneMd5 = "TEXTCOLLBYfGiJUETHQ4h%scKSMd5zYpgqf1YRDhkmxHkhPWptrkoyz28wnI9V0aHeAuaKnak";
-        var _ = bucket.put("in/claims", oneMd5.formatted("A").getBytes(ISO_8859_1), false);
+
+        var _ = bucket.put("in/claims", ONE_MD5.formatted("A").getBytes(ISO_8859_1), false);
         Bucket.Entry before = bucket.find("in/claims").orElseThrow();
         found(1);
         as("ann", 0, "submit", jar, "--input=s3://runs/in", "--key=tonight");
 
-        byte[] edited = oneMd5.formatted("E").getBytes(ISO_8859_1);
+        byte[] edited = ONE_MD5.formatted("E").getBytes(ISO_8859_1);
         var _ = bucket.put("in/claims", edited, true);
         assertThat(bucket.find("in/claims")).contains(before);
 
@@ -161,13 +166,85 @@ class BucketInputTest {
         assertThat(root.resolve("out.manifest")).content().contains(Sha256.of(edited));
     }
 
+    @Test
+    void otherBytesWithTheSameETagAndTimeFailTheRunThatReadsThem() throws Exception {
+        var _ = bucket.put("in/claims", ONE_MD5.formatted("A").getBytes(ISO_8859_1), false);
+        proxy.stopClock();
+        found(1);
+        as("ann", 0, "submit", jar, "--input=s3://runs/in", "--key=tonight");
+
+        var _ = bucket.put("in/claims", ONE_MD5.formatted("E").getBytes(ISO_8859_1), true);
+
+        assertThat(as("ann", 0, "submit", jar, "--input=s3://runs/in", "--key=tonight"))
+                .as("the limit in docs/input.md")
+                .contains("had that key already");
+        assertThat(as("ann", 1, "submit", jar, "--input=s3://runs/in"))
+                .contains("s3://runs/in/claims has other bytes than were hashed");
+    }
+
+    @Test
+    void aNodeWiresTheRunOnceAndTheClusterKeepsNothingUnpacked() throws Exception {
+        Jars.pack(Path.of("target/test-classes"), "idem/samples/Ledgers", jar);
+        byte[] large = ("loss,note\n" + ("3," + "x".repeat(97) + "\n").repeat(100_000)).getBytes(ISO_8859_1);
+        var zipped = new ByteArrayOutputStream();
+        try (var out = new GZIPOutputStream(zipped)) {
+            out.write(large);
+        }
+        put("in/large.csv.gz", zipped.toByteArray());
+        put("in/small.csv", "loss\n20\n".getBytes(ISO_8859_1));
+        put("bob/odd.csv", "gain\n20\n".getBytes(ISO_8859_1));
+        found(1);
+
+        as("ann", 0, "submit", jar, "--input=s3://runs/in", "--out", root.resolve("out"));
+        proxy.refuseReads(true);
+        as("ann", 0, "submit", jar, "--input=s3://runs/in", "--detach");
+        proxy.refuseReads(false);
+
+        as("ann", 0, "wait", 2, "--out", root.resolve("again"));
+        assertThat(root.resolve("again/sum")).hasContent("300020");
+        Invocation verified = Invocation.of("verify", jar, "--input", root.resolve("in"), "--out", root.resolve("out"));
+        assertThat(verified.out()).as(verified.toString()).contains("identical");
+        assertThat(new DurableFiles(root.resolve("data0/blobs")).hashes())
+                .doesNotContain(
+                        Sha256.of(Arrays.copyOf(large, ChunkedBlob.CHUNK_BYTES)), Sha256.of(zipped.toByteArray()));
+        assertThat(as("bob", 2, "submit", jar, "--input=s3://runs/bob")).contains("odd.csv", "loss");
+    }
+
+    @Test
+    void aSubmitterReadsNoPlaceOfAnothersThoughItIsCachedAndRemembered() throws Exception {
+        byte[] secret = put("bob/salaries", 500);
+        put("in/claims", 500);
+        found(1);
+        as("bob", 0, "submit", jar, "--input=s3://runs/bob", "--remember");
+        BlobRef bobs;
+        try (ClusterClient bob = connect("bob")) {
+            FileContent file =
+                    bob.inputInBucket("s3://runs/bob", _ -> {}).orElseThrow().open("salaries");
+            assertThat(file.read(0, secret.length)).isEqualTo(secret);
+            bobs = ((ChunkedFile) file).chunks().getFirst();
+        }
+
+        assertThat(as("ann", 2, "submit", jar, "--input=s3://runs/bob", "--reuse=1"))
+                .contains("s3://runs/bob/ is not among the places that the certificate of ann allows");
+        String tag = bucket.find("in/claims").orElseThrow().version();
+        var disguised =
+                new BlobRef(bobs.sha256(), bobs.size(), List.of(), new BucketRange("runs", "in/claims", tag, "", 0));
+        try (ClusterClient ann = connect("ann")) {
+            assertThatThrownBy(() -> submit(ann, inputOf(bobs))).hasMessageContaining("the certificate of ann");
+            assertThatThrownBy(() -> submit(ann, inputOf(disguised))).hasMessageContaining("has other bytes");
+        }
+    }
+
     private String failureOf(ClusterClient client, RandomAccessInput input) throws IOException {
-        long run = client.submit(
+        return as("owner", 1, "wait", submit(client, input));
+    }
+
+    private long submit(ClusterClient client, RandomAccessInput input) throws IOException {
+        return client.submit(
                 "scan",
                 Verifier.check(ProgramSource.ofJar(jar), input),
                 Files.readAllBytes(jar),
                 InputHasher.hash(input));
-        return as("owner", 1, "wait", run);
     }
 
     private static RandomAccessInput inputOf(BlobRef chunk) {
@@ -187,10 +264,14 @@ class BucketInputTest {
         };
     }
 
-    /** Also keeps a copy under the root. */
     private byte[] put(String key, int size) throws IOException {
         byte[] bytes = new byte[size];
         new Random(size).nextBytes(bytes);
+        return put(key, bytes);
+    }
+
+    /** Also keeps a copy under the root. */
+    private byte[] put(String key, byte[] bytes) throws IOException {
         var _ = bucket.put(key, bytes, true);
         Files.createDirectories(root.resolve(key).getParent());
         Files.write(root.resolve(key), bytes);
@@ -199,10 +280,12 @@ class BucketInputTest {
 
     private void found(int count) throws IOException {
         as("owner", 0, "cluster", "init", "--tls", "--nodes", count);
-        as("owner", 0, "cluster", "issue", "--role=submitter", "--out", root, "ann");
+        as("owner", 0, "cluster", "issue", "--role=submitter", "--input-places=s3://runs/in", "--out", root, "ann");
+        as("owner", 0, "cluster", "issue", "--role=submitter", "--input-places=s3://runs/bob/", "--out", root, "bob");
         as("owner", 0, "cluster", "issue", "--role=reader", "--out", root, "rita");
         Map<String, String> environment = minio.environment();
-        environment.putAll(Map.of("AWS_ENDPOINT_URL", proxy.url(), "IDEM_INPUT_PLACES", "s3://other, s3://runs/in"));
+        environment.putAll(Map.of(
+                "AWS_ENDPOINT_URL", proxy.url(), "IDEM_INPUT_PLACES", "s3://other, s3://runs/in, s3://runs/bob"));
         var prelude = new StringBuilder("export");
         environment.forEach((name, value) -> prelude.append(" %s='%s'".formatted(name, value)));
         for (Address address : ClusterConfig.load(root.resolve("owner")).founders()) {

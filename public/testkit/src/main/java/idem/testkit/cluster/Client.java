@@ -113,7 +113,7 @@ final class Client {
                         case Reply.Submitted submitted -> accepted.accept(submitted.run());
                         case Reply.KeyTaken taken ->
                             world.breach(Promise.PROGRESS).accept(taken.why());
-                        case Reply.StoreAgain _, Reply.StillWiring _ ->
+                        case Reply.StoreAgain _, Reply.StillWiring _, Reply.Unfit _ ->
                             core.after(REFRESH, () -> submit(identity, code, booking, accepted));
                     }
                 });

@@ -105,10 +105,18 @@ final class AccessHandler {
 
     /** A first state can hold what no checked program could make, so only a client that could be a node may supply one. */
     private static Request.Submit inNameOf(Principal who, Request.Submit submit) {
-        Request.Cut cut =
-                who.role().includes(Role.NODE) ? null : Objects.requireNonNullElse(submit.cut(), new Request.Cut(1, 1));
+        Request.WiringTerms asked = Objects.requireNonNullElse(
+                submit.terms(), new Request.WiringTerms(new Request.Cut(1, 1), false, List.of()));
+        Request.WiringTerms terms = who.role().includes(Role.NODE) && !asked.isOnly()
+                ? null
+                : new Request.WiringTerms(asked.cut(), asked.isOnly(), who.places());
         return new Request.Submit(
-                submit.identity(), submit.origin().submittedBy(who.name()), submit.state(), submit.stamp(), null, cut);
+                submit.identity(),
+                submit.origin().submittedBy(who.name()),
+                submit.state(),
+                submit.stamp(),
+                null,
+                terms);
     }
 
     private void conclude(Asked asked, Attempt attempt, @Nullable Reply reply) {
@@ -129,6 +137,7 @@ final class AccessHandler {
             case Reply.Submitted submitted -> Optional.of("done: run " + submitted.run());
             case Reply.Refused(String why) -> Optional.of("refused: " + why);
             case Reply.KeyTaken(String why) -> Optional.of("refused: " + why);
+            case Reply.Unfit _ -> Optional.of("refused: its program or input is unfit");
             default -> Optional.empty();
         };
     }

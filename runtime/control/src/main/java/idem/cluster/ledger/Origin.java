@@ -4,10 +4,12 @@ import idem.cluster.transport.Build;
 import idem.cluster.transport.Sha256;
 import idem.engine.ports.BlobRef;
 import idem.verifier.program.CheckedProgram;
+import idem.verifier.program.Originals;
 import idem.verifier.stored.Tag;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -88,9 +90,13 @@ public record Origin(
 
     /** Two of a jar's programs may reach the same classes, so the name of the one that wires the run counts too. */
     public static String codeSha256Of(CheckedProgram program) {
-        byte[] entry = program.originals().entryClass().getBytes(StandardCharsets.UTF_8);
-        return Sha256.ofAll(Stream.concat(Stream.of(entry), program.classes().values().stream())
-                .toList());
+        return codeSha256Of(program.originals(), program.classes());
+    }
+
+    public static String codeSha256Of(Originals originals, SortedMap<String, byte[]> classes) {
+        byte[] entry = originals.entryClass().getBytes(StandardCharsets.UTF_8);
+        return Sha256.ofAll(
+                Stream.concat(Stream.of(entry), classes.values().stream()).toList());
     }
 
     /** Returns what the run is called: the name that it was given, or else its program's. */

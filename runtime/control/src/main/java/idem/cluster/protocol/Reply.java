@@ -156,4 +156,7 @@ public sealed interface Reply {
 
     /** The submission's key belongs to a run of another program or input. */
     record KeyTaken(String why) implements Admission {}
+
+    /** A program that its client has not wired, or its input, has a fault that any node would find. */
+    record Unfit(String why, boolean isRefusedByCheck) implements Admission {}
 }

@@ -123,7 +123,7 @@ public sealed interface Request {
     record CheckPlan(String build, BlobRef plan, BlobRef originals) implements ForBuild {}
 
     /**
-     * Has a program checked and wired anew. That ends in {@link Reply.Rewired} or {@link Reply.Refused}.
+     * Has a program checked and wired anew. That ends in {@link Reply.Rewired}, {@link Reply.Unfit} or {@link Reply.Refused}.
      *
      * @param files the first of {@link RunState#wiringInput}
      * @param claimed the origin whose jar and hashes the wiring must bear out, if that is only a client's word so far
@@ -133,8 +133,9 @@ public sealed interface Request {
             BlobRef originals,
             BlobRef files,
             boolean isAudited,
-            Cut cut,
-            @Nullable Origin claimed) implements ForBuild {}
+            WiringTerms terms,
+            @Nullable Origin claimed)
+            implements ForBuild {}
 
     /** For how many nodes and cores a program is cut into shards. */
     record Cut(int nodes, int cores) {}
@@ -246,14 +247,22 @@ public sealed interface Request {
     record HoldsReplica(Address node, List<String> held, List<String> serving, CommitWatermark mark)
             implements ForLeader {}
 
-    /** With a {@code cut}, a node wires the program again, and the run starts from that. The leader drops it if the client has the role of a node. */
+    /**
+     * How a node is to wire a program. A submission that has these starts from that wiring.
+     *
+     * @param isOnly whether the client has not wired it, and sends an empty plan
+     * @param places the client's {@link idem.cluster.transport.Principal#places}, which the leader puts here
+     */
+    record WiringTerms(Cut cut, boolean isOnly, List<String> places) {}
+
+    /** The leader drops the {@code terms} if the client has wired the program, and has the role of a node. */
     record Submit(
             String identity,
             Origin origin,
             RunState state,
             @Nullable SubmitStamp stamp,
             @Nullable IdentitySeed seed,
-            @Nullable Cut cut)
+            @Nullable WiringTerms terms)
             implements ForLeader {
         public Submit(String identity, Origin origin, RunState state, @Nullable SubmitStamp stamp) {
             this(identity, origin, state, stamp, null, null);

@@ -211,6 +211,6 @@ class PermissionsTest {
     }
 
     private static Principal ann(Role role) {
-        return new Principal("ann", role, "0123456789abcdef", Instant.MAX);
+        return new Principal("ann", role, "0123456789abcdef", Instant.MAX, List.of());
     }
 }

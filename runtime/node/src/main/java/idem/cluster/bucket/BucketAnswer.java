@@ -1,5 +1,6 @@
 package idem.cluster.bucket;
 
+import idem.engine.ports.ChunkedBlob;
 import idem.engine.wire.RecordCodec;
 import java.util.List;
 
@@ -11,7 +12,7 @@ sealed interface BucketAnswer {
     record Listed(List<BucketRequest.Hash> objects, String next) implements BucketAnswer {}
 
     /** The hashes of one version, whose ID is empty if the bucket keeps none, and the time that it was listed with. */
-    record Hashed(String version, long writtenMs, String sha256, List<String> chunkHashes) implements BucketAnswer {}
+    record Hashed(String version, long writtenMs, ChunkedBlob content) implements BucketAnswer {}
 
     record Piece(byte[] bytes) implements BucketAnswer {}
 

@@ -12,6 +12,7 @@ import idem.cluster.transport.Sha256;
 import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.BucketRange;
+import idem.engine.ports.ChunkedBlob;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,14 +87,21 @@ public final class BucketClient {
     Pinned pin(BucketRequest.Hash object) {
         Place place = object.place();
         var hashed = expect(BucketAnswer.Hashed.class, ask(place.toString(), object));
-        List<BlobRef> chunks = new ArrayList<>();
-        ObjectHasher.startsIn(object.size())
-                .forEachOrdered(start -> chunks.add(new BlobRef(
-                        hashed.chunkHashes().get(chunks.size()),
-                        ObjectHasher.sizeOfChunk(object.size(), start),
-                        List.of(),
-                        new BucketRange(place.bucket(), place.key(), object.tag(), hashed.version(), start))));
-        return new Pinned(hashed.sha256(), List.copyOf(chunks));
+        ChunkedBlob content = hashed.content();
+        return new Pinned(
+                content.sha256(),
+                IntStream.range(0, content.chunks().size())
+                        .mapToObj(index -> new BlobRef(
+                                content.blob(index).sha256(),
+                                content.blob(index).size(),
+                                List.of(),
+                                new BucketRange(
+                                        place.bucket(),
+                                        place.key(),
+                                        object.tag(),
+                                        hashed.version(),
+                                        content.startOf(index))))
+                        .toList());
     }
 
     byte[] fetch(BlobRef chunk) {

@@ -1,9 +1,9 @@
 package idem.cluster.bucket;
 
 import idem.cluster.store.BlobRequest;
+import idem.cluster.transport.Principal;
 import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
-import idem.engine.ports.BlobGoneException;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.BucketRange;
 import idem.engine.ports.ChunkedBlob;
@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,7 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
- * Lists, hashes and reads objects for submitters. Each request is held to the allowed places first, so nothing that this node has cached
+ * Lists, hashes and reads objects for submitters. Each request is held to the places of this node and of its sender first, so nothing that this node has cached
  * or remembers is given out for any other. The work goes on between a client's requests. It is thread-safe, and never blocks.
  */
 public final class BucketService implements AutoCloseable {
@@ -73,7 +72,8 @@ public final class BucketService implements AutoCloseable {
         hashing = threads("hash-", chunksAtOnce / hasher.chunksAtOnce());
         transport.onRequest(
                 Service.BUCKETS,
-                (_, body) -> answer(BucketRequest.CODEC.decode(body)).thenApply(BucketAnswer.CODEC::encode));
+                (from, body) -> answer(from.principal(), BucketRequest.CODEC.decode(body))
+                        .thenApply(BucketAnswer.CODEC::encode));
     }
 
     @Override
@@ -82,8 +82,10 @@ public final class BucketService implements AutoCloseable {
         shortJobs.shutdownNow();
     }
 
-    private CompletableFuture<BucketAnswer> answer(BucketRequest request) {
-        Optional<BucketAnswer.NotAllowed> objection = buckets.objectionTo(placeIn(request));
+    private CompletableFuture<BucketAnswer> answer(Principal who, BucketRequest request) {
+        Place place = placeIn(request);
+        Optional<BucketAnswer.NotAllowed> objection =
+                buckets.objectionTo(place).or(() -> new AllowedPlaces(who.name(), who.places()).objectionTo(place));
         if (objection.isPresent()) {
             return CompletableFuture.completedFuture(objection.get());
         }
@@ -141,14 +143,10 @@ public final class BucketService implements AutoCloseable {
     private CompletableFuture<BucketAnswer> read(BlobRef chunk, int offset) {
         return chunks.load(chunk)
                 .thenApplyAsync(content -> pieceOf(chunk, content, offset), shortJobs)
-                .exceptionally(failure -> switch (causeOf(failure)) {
-                    case UnreadableObjectException e
-                    when e.isOf(chunk) -> new BucketAnswer.Failed(String.valueOf(e.getMessage()));
-                    // The same bytes were being fetched from elsewhere, for a run.
-                    case UnreadableObjectException _, BlobGoneException _, CancellationException _ ->
-                        new BucketAnswer.NotYet();
-                    case Throwable other -> new BucketAnswer.Failed(other.toString());
-                });
+                .exceptionallyCompose(failure -> causeOf(failure) instanceof UnreadableObjectException unread
+                        ? CompletableFuture.completedFuture(
+                                new BucketAnswer.Failed(String.valueOf(unread.getMessage())))
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private BucketAnswer pieceOf(BlobRef chunk, FileContent content, int offset) {

@@ -25,6 +25,8 @@ public final class NodeBuckets {
     private final Map<String, String> environment;
     private final List<Place> allowed = new ArrayList<>();
     private final Map<String, Bucket> buckets = new HashMap<>();
+    private final Unpacker unpacker = new Unpacker(
+            (object, start, length) -> read(placeOf(object), object.tag(), object.version(), start, length));
     private final DistinctLog log = new DistinctLog();
 
     /** Throws {@link IllegalArgumentException} if the list of places can't be read. */
@@ -47,9 +49,13 @@ public final class NodeBuckets {
             if (chunk.size() < 0 || chunk.size() > ChunkedBlob.CHUNK_BYTES || source.start() < 0) {
                 throw new IOException(place + " can't have a chunk of " + chunk.size() + " bytes at " + source.start());
             }
-            byte[] bytes = read(place, source.tag(), source.version(), source.start(), chunk.size());
+            byte[] bytes = source.packedSize() == 0
+                    ? read(place, source.tag(), source.version(), source.start(), chunk.size())
+                    : unpacker.read(source, chunk.size());
             if (!Sha256.of(bytes).equals(chunk.sha256())) {
-                throw new IOException(gone(place));
+                throw new IOException(
+                        place
+                                + " has other bytes than were hashed, under the same ETag; write it again, and submit the run again");
             }
             return bytes;
         } catch (IOException e) {
@@ -57,7 +63,7 @@ public final class NodeBuckets {
             if (mayPass) {
                 log.report("a run is waiting for s3://" + place.bucket() + ", whose server fails or does not answer");
             }
-            throw new UnreadableObjectException(chunk, String.valueOf(e.getMessage()), mayPass);
+            throw new UnreadableObjectException(String.valueOf(e.getMessage()), mayPass);
         }
     }
 

@@ -1,6 +1,7 @@
 package idem.cluster.bucket;
 
 import idem.cluster.transport.Sha256;
+import idem.engine.ports.BlobRef;
 import idem.engine.ports.ChunkedBlob;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,19 +19,19 @@ record ObjectHasher(NodeBuckets buckets, int chunksAtOnce) {
     BucketAnswer.Hashed hash(BucketRequest.Hash object) throws IOException {
         String version = buckets.versionOf(object);
         MessageDigest whole = Sha256.digest();
-        List<String> chunkHashes = new ArrayList<>();
+        List<BlobRef> chunks = new ArrayList<>();
         try {
             startsIn(object.size())
                     .boxed()
                     .gather(Gatherers.mapConcurrent(chunksAtOnce, start -> read(object, version, start)))
                     .forEachOrdered(chunk -> {
                         whole.update(chunk.bytes);
-                        chunkHashes.add(chunk.sha256);
+                        chunks.add(new BlobRef(chunk.sha256, chunk.bytes.length, List.of()));
                     });
         } catch (UncheckedIOException e) {
             throw Objects.requireNonNull(e.getCause());
         }
-        return new BucketAnswer.Hashed(version, object.writtenMs(), Sha256.of(whole), chunkHashes);
+        return new BucketAnswer.Hashed(version, object.writtenMs(), ChunkedBlob.of(Sha256.of(whole), chunks));
     }
 
     /** An empty object has one chunk, as an uploaded file does. */

@@ -221,6 +221,18 @@ public final class ClusterClient implements AutoCloseable {
             byte[] jar,
             Supplier<InputHashes> inputHashes,
             Consumer<UploadProgress> onProgress) {
+        return submit(identity, booking, name, new SubmittedProgram.Wired(program), jar, inputHashes, onProgress);
+    }
+
+    /** Does the same for a program that may be left for a node to wire, and then throws {@link UnfitProgramException} if that refuses it. */
+    public long submit(
+            UUID identity,
+            RunOptions booking,
+            String name,
+            SubmittedProgram program,
+            byte[] jar,
+            Supplier<InputHashes> inputHashes,
+            Consumer<UploadProgress> onProgress) {
         return submitter.submit(awaitMembers(1), identity, booking, name, program, jar, inputHashes, onProgress);
     }
 

@@ -16,6 +16,7 @@ import idem.cluster.transport.Build;
 import idem.cluster.transport.RunSerial;
 import idem.cluster.transport.Secrets;
 import idem.cluster.transport.Sha256;
+import idem.engine.partition.PlacementOrder;
 import idem.engine.plan.SecondCheck;
 import idem.engine.plan.Submission;
 import idem.engine.ports.BlobRef;
@@ -87,14 +88,14 @@ final class Submitter {
             UUID identity,
             RunOptions booking,
             String name,
-            CheckedProgram program,
+            SubmittedProgram program,
             byte[] jar,
             Supplier<InputHashes> inputHashes,
             Consumer<UploadProgress> onProgress) {
         BiFunction<BlobRef, BlobRef, Origin> originOf = (storedJar, storedHashes) -> new Origin(
                         name,
                         storedJar,
-                        Origin.codeSha256Of(program),
+                        program.codeSha256(),
                         storedHashes,
                         Runtime.version().toString(),
                         Build.describe(),
@@ -113,13 +114,13 @@ final class Submitter {
         Builds.objectionTo(Build.id(), cluster.nodes()).ifPresent(why -> {
             throw new ClusterException(why);
         });
-        if (!sendsAhead.getAndSet(false)) {
+        if (!sendsAhead.getAndSet(false) && program instanceof SubmittedProgram.Wired) {
             beginCheck(program.originals());
         }
         int[] cores = coresByNode(cluster);
         try (Uploads uploads = earlyUploads.take()) {
             uploads.input().onProgress(onProgress);
-            uploads.input().add(program.input());
+
             return submit(identity, booking, program, cores, jar, inputHashes, uploads, originOf);
         }
     }
@@ -134,7 +135,7 @@ final class Submitter {
                 yield OptionalLong.of(submitted.run());
             }
             case Reply.KeyTaken(String why) -> throw new KeyTakenException(why);
-            case Reply.StoreAgain _, Reply.StillWiring _ -> OptionalLong.empty();
+            case Reply.StoreAgain _, Reply.StillWiring _, Reply.Unfit _ -> OptionalLong.empty();
         };
     }
 
@@ -150,14 +151,18 @@ final class Submitter {
     private long submit(
             UUID identity,
             RunOptions booking,
-            CheckedProgram program,
+            SubmittedProgram program,
             int[] cores,
             byte[] jar,
             Supplier<InputHashes> inputHashes,
             Uploads uploads,
             BiFunction<BlobRef, BlobRef, Origin> originOf) {
         IdentitySeed seed = seeds.remove(identity);
-        var wiring = new WiringUpload(program);
+        WiringUpload wiring = switch (program) {
+            case SubmittedProgram.Wired wired -> new WiringUpload(wired.checked());
+            case SubmittedProgram.Unwired unwired -> new WiringUpload(unwired.input());
+        };
+        uploads.input().add(wiring.forObjects());
         uploads.input().add(wiring.asInput());
         uploads.start(jar);
         Submission submission;
@@ -165,14 +170,20 @@ final class Submitter {
         List<BlobRef> stored;
         SubmitStamp stamp;
         try {
-            submission = Submission.of(
-                    program,
-                    cores.length,
-                    IntStream.of(cores).sum(),
-                    uploads::start,
-                    () -> wiring.handedOver(awaitInput(uploads)));
-            submission = booking.reuse().prepare(submission, program);
-            submission = booking.checks().audit() ? submission.audited() : submission;
+            if (program instanceof SubmittedProgram.Wired(CheckedProgram checked)) {
+                submission = Submission.of(
+                        checked,
+                        cores.length,
+                        IntStream.of(cores).sum(),
+                        uploads::start,
+                        () -> wiring.handedOver(awaitInput(uploads)));
+                submission = booking.reuse().prepare(submission, checked);
+                submission = booking.checks().audit() ? submission.audited() : submission;
+            } else {
+                awaitInput(uploads);
+                submission = new Submission(
+                        new byte[0], List.of(), SecondCheck.encode(program.originals()), 1, PlacementOrder.EMPTY, null);
+            }
             Stream.ofNullable(submission.fingerprints()).forEach(uploads::start);
             uploads.start(submission.plan());
             uploads.start(submission.originals());
@@ -199,8 +210,11 @@ final class Submitter {
                     .with(Skipping.of(submission.fingerprints() == null ? null : stored.getLast()));
             RunState state =
                     wiring.nameIn(planned, stored.get(2), uploads.input().chunksByFile());
-            var cut = new Request.Cut(cores.length, IntStream.of(cores).sum());
-            switch (record(new Request.Submit(identity.toString(), origin, state, stamp, seed, cut))) {
+            var terms = new Request.WiringTerms(
+                    new Request.Cut(cores.length, IntStream.of(cores).sum()),
+                    program instanceof SubmittedProgram.Unwired,
+                    List.of());
+            switch (record(new Request.Submit(identity.toString(), origin, state, stamp, seed, terms))) {
                 case Reply.StillWiring _ -> {
                     uploads.holdIfDue();
                     LeaderClient.pause(Timeouts.RETRY);
@@ -210,6 +224,8 @@ final class Submitter {
                     return submitted.run();
                 }
                 case Reply.KeyTaken(String why) -> throw giveUp(uploads, new KeyTakenException(why));
+                case Reply.Unfit unfit ->
+                    throw giveUp(uploads, new UnfitProgramException(unfit.why(), unfit.isRefusedByCheck()));
                 case Reply.StoreAgain(List<BlobRef> lacking) -> {
                     try {
                         startAgain(uploads, lacking, attempt++);

@@ -1,12 +1,15 @@
 package idem.cluster.client;
 
 import idem.api.spi.Gzip;
+import idem.cluster.input.ChunkedFile;
 import idem.cluster.input.WiringFiles;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.RunState;
 import idem.verifier.input.FileContent;
+import idem.verifier.input.RandomAccessInput;
 import idem.verifier.input.RecordedInput;
 import idem.verifier.input.RunInput;
+import idem.verifier.input.SpillFile;
 import idem.verifier.program.CheckedProgram;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +26,7 @@ final class WiringUpload implements FileContent {
     private static final String NAME = "";
 
     private final List<String> names;
+    private final SortedMap<String, FileContent> forObjects;
     private final Set<String> handedOver;
     private final SortedMap<String, FileContent> apart = new TreeMap<>();
     private final SortedMap<String, WiringFiles.Range> ranges = new TreeMap<>();
@@ -32,7 +36,8 @@ final class WiringUpload implements FileContent {
     WiringUpload(CheckedProgram program) {
         RecordedInput input = program.wiringInput();
         names = input.files();
-        handedOver = program.input().files().keySet();
+        forObjects = program.input().files();
+        handedOver = forObjects.keySet();
         for (String name : input.opened()) {
             if (!Gzip.isItsName(name) && handedOver.contains(name)) {
                 continue;
@@ -43,6 +48,31 @@ final class WiringUpload implements FileContent {
                 append(name, input.open(name));
             }
         }
+    }
+
+    /** Prepares all of an input for a node's wiring. That may hand any file to objects, so each that is not in a bucket is stored as they would read it. */
+    WiringUpload(RandomAccessInput input) {
+        names = input.files();
+        forObjects = new TreeMap<>();
+        handedOver = forObjects.keySet();
+        for (String name : names) {
+            FileContent file = input.open(name);
+            if (file instanceof ChunkedFile chunked
+                    && chunked.chunks().getFirst().isInBucket()) {
+                apart.put(name, file);
+            } else if (Gzip.isItsName(name)) {
+                append(name, file);
+                var unpacked = new SpillFile(name);
+                Gzip.unpack(name, file.size(), file::read, unpacked::append);
+                forObjects.put(name, unpacked);
+            } else {
+                forObjects.put(name, file);
+            }
+        }
+    }
+
+    RunInput forObjects() {
+        return new RunInput(forObjects);
     }
 
     /** Returns the files to store beside those that were handed to objects. */

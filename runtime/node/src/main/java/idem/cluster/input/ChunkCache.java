@@ -3,6 +3,7 @@ package idem.cluster.input;
 import idem.cluster.store.BlobStore;
 import idem.cluster.store.DurableFiles;
 import idem.engine.ports.BlobRef;
+import idem.engine.ports.BucketRange;
 import idem.engine.ports.ChunkedBlob;
 import idem.verifier.input.DiskFile;
 import idem.verifier.input.FileContent;
@@ -45,6 +46,13 @@ public final class ChunkCache implements AutoCloseable {
         HEAP
     }
 
+    /** A chunk in a bucket is found only by its place too, or whoever knew its hash could read it without the right to. */
+    record Key(String sha256, @Nullable BucketRange source) {
+        static Key of(BlobRef chunk) {
+            return new Key(chunk.sha256(), chunk.source());
+        }
+    }
+
     private record Entry(
             FileContent content, Tier tier, @Nullable Path file) {}
 
@@ -56,8 +64,8 @@ public final class ChunkCache implements AutoCloseable {
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("input-", 0).daemon().factory());
 
-    private final SequencedMap<String, Entry> entries = new LinkedHashMap<>();
-    private final Map<String, CompletableFuture<FileContent>> loading = new HashMap<>();
+    private final SequencedMap<Key, Entry> entries = new LinkedHashMap<>();
+    private final Map<Key, CompletableFuture<FileContent>> loading = new HashMap<>();
     private long fetchedBytes;
 
     /**
@@ -80,27 +88,27 @@ public final class ChunkCache implements AutoCloseable {
      * @param fetch blocks until it has bytes with the right hash; it is called only if nobody else is fetching them
      */
     synchronized CompletableFuture<FileContent> get(BlobRef chunk, Supplier<byte[]> fetch) {
-        return find(chunk.sha256()).orElseGet(() -> {
+        return find(Key.of(chunk)).orElseGet(() -> {
             CompletableFuture<FileContent> load = CompletableFuture.supplyAsync(() -> load(chunk, fetch), threads);
-            loading.put(chunk.sha256(), load);
+            loading.put(Key.of(chunk), load);
             return load;
         });
     }
 
     /** Yields a chunk if it is here, or on its way. */
-    synchronized Optional<CompletableFuture<FileContent>> find(String sha256) {
-        Entry entry = entries.get(sha256);
+    synchronized Optional<CompletableFuture<FileContent>> find(Key key) {
+        Entry entry = entries.get(key);
         if (entry == null) {
-            return Optional.ofNullable(loading.get(sha256));
+            return Optional.ofNullable(loading.get(key));
         }
-        entries.putLast(sha256, entry);
+        entries.putLast(key, entry);
         return Optional.of(CompletableFuture.completedFuture(entry.content()));
     }
 
-    synchronized void drop(String sha256, FileContent unreadable) {
-        Entry entry = entries.get(sha256);
+    synchronized void drop(Key key, FileContent unreadable) {
+        Entry entry = entries.get(key);
         if (entry != null && entry.content().equals(unreadable)) {
-            evict(sha256);
+            evict(key);
         }
     }
 
@@ -123,11 +131,11 @@ public final class ChunkCache implements AutoCloseable {
     private FileContent load(BlobRef chunk, Supplier<byte[]> fetch) {
         try {
             Entry entry = checkDurableCopy(chunk).orElseGet(() -> fetchInTurn(chunk, fetch));
-            add(chunk.sha256(), entry, freeDiskBytes.getAsLong());
+            add(Key.of(chunk), entry, freeDiskBytes.getAsLong());
             return entry.content();
         } finally {
             synchronized (this) {
-                loading.remove(chunk.sha256());
+                loading.remove(Key.of(chunk));
             }
         }
     }
@@ -170,9 +178,9 @@ public final class ChunkCache implements AutoCloseable {
     }
 
     /** The newest chunk always stays, so that whoever waits for it gets further. */
-    private synchronized void add(String sha256, Entry entry, long freeBytes) {
+    private synchronized void add(Key key, Entry entry, long freeBytes) {
         long size = entry.content().size();
-        entries.putLast(sha256, entry);
+        entries.putLast(key, entry);
         if (entry.tier() != Tier.DURABLE_COPY) {
             fetchedBytes += size;
             long room = entry.tier() == Tier.HEAP ? heapBytes : (freeBytes + bytesIn(Tier.CACHE_FILE)) / DISK_SHARE;
@@ -185,7 +193,7 @@ public final class ChunkCache implements AutoCloseable {
 
     private void trim(Tier tier, long mostBytes) {
         for (long bytes = bytesIn(tier); bytes > mostBytes; ) {
-            Map.Entry<String, Entry> oldest = in(tier).findFirst().orElseThrow();
+            Map.Entry<Key, Entry> oldest = in(tier).findFirst().orElseThrow();
             bytes -= oldest.getValue().content().size();
             evict(oldest.getKey());
         }
@@ -195,12 +203,12 @@ public final class ChunkCache implements AutoCloseable {
         return in(tier).mapToLong(entry -> entry.getValue().content().size()).sum();
     }
 
-    private Stream<Map.Entry<String, Entry>> in(Tier tier) {
+    private Stream<Map.Entry<Key, Entry>> in(Tier tier) {
         return entries.entrySet().stream().filter(entry -> entry.getValue().tier() == tier);
     }
 
-    private void evict(String sha256) {
-        Optional.ofNullable(entries.remove(sha256))
+    private void evict(Key key) {
+        Optional.ofNullable(entries.remove(key))
                 .map(Entry::file)
                 .ifPresent(file -> threads.execute(() -> delete(file)));
     }

@@ -117,7 +117,7 @@ final class ChunkPeers {
                 yield CompletableFuture.completedFuture(REFERRALS.encode(new Referral(peer.orElse(null))));
             }
             case Read(String sha256, int offset, int length) ->
-                cache.find(sha256)
+                cache.find(new ChunkCache.Key(sha256, null))
                         .orElseThrow(() -> new IllegalStateException("this node no longer has chunk " + sha256))
                         .thenCompose(content -> transport.loop().offload(() -> pieceOf(content, offset, length)));
         };

@@ -90,7 +90,7 @@ public final class NodeInput implements BucketService.Chunks, AutoCloseable {
 
     @Override
     public void drop(BlobRef chunk, FileContent unreadable) {
-        cache.drop(chunk.sha256(), unreadable);
+        cache.drop(ChunkCache.Key.of(chunk), unreadable);
     }
 
     @Override
@@ -179,7 +179,7 @@ public final class NodeInput implements BucketService.Chunks, AutoCloseable {
 
             private boolean hasThoseBefore(int index) {
                 return chunks.subList(Math.max(0, index - CHUNKS_BEFORE_READING_AHEAD), index).stream()
-                        .allMatch(chunk -> cache.find(chunk.sha256()).isPresent());
+                        .allMatch(chunk -> cache.find(ChunkCache.Key.of(chunk)).isPresent());
             }
 
             private FileContent contentOf(BlobRef chunk) {
@@ -196,10 +196,10 @@ public final class NodeInput implements BucketService.Chunks, AutoCloseable {
                             // It was being fetched for a run that has stopped, which may be another.
                             case CancellationException _ -> requireWanted();
                             case UnreadableObjectException unread
-                            when unread.isFinalFor(chunk) -> throw new UnreadableInputError(file, unread);
-                            // The server may recover, or the same bytes were being sought elsewhere, for another run.
+                            when !unread.mayPass() -> throw new UnreadableInputError(file, unread);
+                            // The server may recover.
                             case UnreadableObjectException _ -> requireWanted();
-                            case BlobGoneException _ when chunk.isInBucket() -> requireWanted();
+
                             case BlobGoneException gone ->
                                 throw new UnreadableInputError(
                                         file,

@@ -2,7 +2,10 @@ package idem.cluster.input;
 
 import idem.api.InvalidInputException;
 import idem.api.spi.Gzip;
+import idem.cluster.transport.Sha256;
 import idem.engine.ports.BlobRef;
+import idem.engine.ports.BucketRange;
+import idem.engine.ports.ChunkedBlob;
 import idem.engine.wire.RecordCodec;
 import idem.verifier.input.FileContent;
 import idem.verifier.input.RandomAccessInput;
@@ -10,9 +13,12 @@ import idem.verifier.input.RunInput;
 import idem.verifier.input.UnreadableInputError;
 import idem.verifier.stored.Tag;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 
 /**
  * Says where the cluster has the files that a run's wiring opened, so that a later build can run that again.
@@ -21,7 +27,7 @@ import java.util.function.Function;
  * @param handedOver as {@link idem.engine.plan.Plan#input}, where a gzip file is unpacked
  * @param ranges where each other file, and each gzip file as it was stored, lies in {@code joined}
  * @param joined the chunks of those files, one after another, since they may be many and small
- * @param apart the chunks of the large files that only the wiring read, which are not joined
+ * @param apart the chunks of the large files that only the wiring read, which are not joined, and of each object that stays in a bucket
  */
 public record WiringFiles(
         @Tag(1) List<String> names,
@@ -50,13 +56,48 @@ public record WiringFiles(
         };
     }
 
+    /** Returns the same with just the files that a wiring has handed over, as far as it has their chunks. Nodes unpack a gzip object for themselves. */
+    public WiringFiles handingOver(RunInput wired) {
+        SortedMap<String, List<BlobRef>> chunks = new TreeMap<>();
+        wired.files().forEach((name, file) -> {
+            if (handedOver.containsKey(name)) {
+                chunks.put(name, handedOver.get(name));
+            } else {
+                inBucket(name)
+                        .ifPresent(object -> chunks.put(name, Gzip.isItsName(name) ? unpacked(object, file) : object));
+            }
+        });
+        return new WiringFiles(names, chunks, ranges, joined, apart);
+    }
+
     /** Says which of the files that a wiring of this input has handed over is not what its objects would read, if any. */
     public Optional<String> objectionTo(RunInput wired, Function<BlobRef, byte[]> fetch) {
         var fetched = new FetchedChunks(fetch);
         return wired.files().entrySet().stream()
-                .filter(file -> !isMadeOf(handedOver.getOrDefault(file.getKey(), List.of()), file.getValue(), fetched))
+                .filter(file -> handedOver.containsKey(file.getKey()))
+                .filter(file ->
+                        !isMadeOf(Objects.requireNonNull(handedOver.get(file.getKey())), file.getValue(), fetched))
                 .map(file -> "its objects would read other bytes than its wiring as " + file.getKey())
                 .findFirst();
+    }
+
+    private Optional<List<BlobRef>> inBucket(String file) {
+        return Optional.ofNullable(apart.get(file))
+                .filter(chunks -> !ranges.containsKey(file)
+                        && !chunks.isEmpty()
+                        && chunks.stream().allMatch(BlobRef::isInBucket));
+    }
+
+    private static List<BlobRef> unpacked(List<BlobRef> object, FileContent content) {
+        BucketRange source = Objects.requireNonNull(object.getFirst().source());
+        long packedSize = object.stream().mapToLong(BlobRef::size).sum();
+        return LongStream.iterate(
+                        0, start -> start < Math.max(1, content.size()), start -> start + ChunkedBlob.CHUNK_BYTES)
+                .mapToObj(start -> {
+                    byte[] bytes = content.read(start, (int) Math.min(ChunkedBlob.CHUNK_BYTES, content.size() - start));
+                    return new BlobRef(Sha256.of(bytes), bytes.length, List.of(), source.unpackedAt(start, packedSize));
+                })
+                .toList();
     }
 
     private static boolean isMadeOf(List<BlobRef> chunks, FileContent file, FetchedChunks fetched) {
@@ -69,8 +110,8 @@ public record WiringFiles(
         if (range != null) {
             return new Slice(fileOf(joined, fetched), range.start(), range.size());
         }
-        List<BlobRef> chunks = handedOver.getOrDefault(file, apart.get(file));
-        if (chunks != null && !Gzip.isItsName(file)) {
+        List<BlobRef> chunks = Gzip.isItsName(file) ? apart.get(file) : handedOver.getOrDefault(file, apart.get(file));
+        if (chunks != null) {
             return fileOf(chunks, fetched);
         }
         if (names.contains(file)) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import idem.cluster.store.DurableFiles;
 import idem.cluster.transport.Sha256;
 import idem.engine.ports.BlobRef;
+import idem.engine.ports.BucketRange;
 import idem.verifier.input.FileContent;
 import idem.verifier.input.UnreadableInputError;
 import java.io.File;
@@ -54,7 +55,7 @@ class ChunkCacheTest {
             Files.write(files().getFirst().toPath(), damaged);
 
             assertThatThrownBy(() -> content.read(BYTES - 1, 1)).isInstanceOf(UnreadableInputError.class);
-            cache.drop(Sha256.of(bytesOf(1)), content);
+            cache.drop(new ChunkCache.Key(Sha256.of(bytesOf(1)), null), content);
             assertSound(cache, 1);
             assertThat(fetched).containsExactly(1, 1);
         }
@@ -69,6 +70,23 @@ class ChunkCacheTest {
         try (ChunkCache cache = onDiskOf(16L * BYTES)) {
             IntStream.of(1, 2).forEach(chunk -> assertSound(cache, chunk));
             assertThat(fetched).containsExactly(2);
+        }
+    }
+
+    @Test
+    void aChunkFromABucketIsNotFoundByItsHashAlone() {
+        String hash = Sha256.of(bytesOf(1));
+        try (ChunkCache cache = onDiskOf(16L * BYTES)) {
+            for (String key : List.of("bob/salaries", "ann/anything", "bob/salaries")) {
+                var chunk = new BlobRef(hash, BYTES, List.of(), new BucketRange("runs", key, "tag", "", 0));
+                cache.get(chunk, () -> {
+                            fetched.add(key.length());
+                            return bytesOf(1);
+                        })
+                        .join();
+            }
+            assertSound(cache, 1);
+            assertThat(fetched).containsExactly(12, 12, 1);
         }
     }
 

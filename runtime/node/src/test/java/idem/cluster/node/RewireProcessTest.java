@@ -46,6 +46,7 @@ class RewireProcessTest {
     }
 
     private static Request.Rewire requestFor(String build) {
-        return new Request.Rewire(build, BLOB, BLOB, false, new Request.Cut(1, 1), null);
+        return new Request.Rewire(
+                build, BLOB, BLOB, false, new Request.WiringTerms(new Request.Cut(1, 1), false, List.of()), null);
     }
 }

@@ -19,6 +19,8 @@ import java.util.Comparator;
 import java.util.Date;
 import java.util.List;
 import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.ASN1ObjectIdentifier;
+import org.bouncycastle.asn1.DERUTF8String;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -101,6 +103,12 @@ public final class Authority {
 
     /** Writes a folder with which a node or a client takes part in the cluster, and returns whom it names. */
     public Principal issue(String name, Role role, Duration lifetime, Path target) throws IOException {
+        return issue(name, role, List.of(), lifetime, target);
+    }
+
+    /** Does the same for a client that has {@link Principal#places}. */
+    public Principal issue(String name, Role role, List<String> places, Duration lifetime, Path target)
+            throws IOException {
         checkIssuable(name, target);
         try {
             KeyPair keys = newKeys();
@@ -112,6 +120,12 @@ public final class Authority {
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                     .addExtension(Extension.extendedKeyUsage, true, new ExtendedKeyUsage(purposes));
+            if (!places.isEmpty()) {
+                draft.addExtension(
+                        new ASN1ObjectIdentifier(Principal.PLACES_EXTENSION),
+                        false,
+                        new DERUTF8String(String.join("\n", places)));
+            }
             X509Certificate certificate = sign(draft, own.key());
             Principal holder = Principal.of(certificate, own.authority());
             // The copy comes first, so that no certificate exists that can't be revoked by its name.

@@ -1,5 +1,9 @@
 package idem.verifier.outcome;
 
+import idem.verifier.program.CheckedProgram;
+import idem.verifier.program.WiredPublisher;
+import java.util.Optional;
+
 /**
  * A <em>tape</em> is a result that holds the requests which one wired object served, and its replies, in the order of its history.
  * It is little-endian words, and its values are as {@code docs/receipt.md} has them. Tapes are kept for good, so this never changes.
@@ -19,6 +23,9 @@ public final class TapeFormat {
 
     public static final String FOLDER = "idem-audit/";
 
+    /** Each object's tape is a result, of which the control group keeps a record for good. */
+    private static final int MOST_AUDITED_OBJECTS = 100_000;
+
     private TapeFormat() {}
 
     /** An object that served nothing has no tape. */
@@ -28,5 +35,19 @@ public final class TapeFormat {
 
     public static boolean isTape(String result) {
         return result.startsWith(FOLDER);
+    }
+
+    /** Says why a run of a program can't keep a tape of each object, if so. */
+    public static Optional<String> objectionToAuditOf(CheckedProgram program) {
+        if (program.objects().size() > MOST_AUDITED_OBJECTS) {
+            return Optional.of("--audit keeps a file for each wired object, and takes " + MOST_AUDITED_OBJECTS
+                    + " at most, but the program has " + program.objects().size() + "; use --confirm instead");
+        }
+        return program.objects().stream()
+                .flatMap(object -> object.patterns().stream())
+                .filter(pattern -> WiredPublisher.overlap(pattern, FOLDER + "*"))
+                .findAny()
+                .map(_ -> "--audit keeps its files in " + FOLDER
+                        + ", where the program may publish too; narrow its publishers' patterns");
     }
 }

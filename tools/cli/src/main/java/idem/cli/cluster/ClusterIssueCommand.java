@@ -8,6 +8,7 @@ import idem.cli.command.Subcommand;
 import idem.cli.connection.ClusterOption;
 import idem.cli.report.CertificateList;
 import idem.cli.runs.StatusCommand;
+import idem.cluster.bucket.AllowedPlaces;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
 import idem.cluster.client.KnownNodes;
@@ -62,6 +63,14 @@ final class ClusterIssueCommand extends Subcommand {
     @Option(names = "--days", paramLabel = "N", description = "How long until they expire (default: ${DEFAULT-VALUE}).")
     private int days = 365;
 
+    @Option(
+            names = "--input-places",
+            paramLabel = "PLACE",
+            split = ",",
+            description =
+                    "The folders, as s3://BUCKET/PREFIX, that nodes will read for a submitter or an operator (default: none).")
+    private List<String> places = new ArrayList<>();
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         Role role = Role.named(roleName)
@@ -73,6 +82,12 @@ final class ClusterIssueCommand extends Subcommand {
         if (Set.copyOf(names).size() < names.size()) {
             throw CommandException.badUsage("a name is given twice; give each once");
         }
+        if (!places.isEmpty() && role != Role.SUBMITTER && role != Role.OPERATOR) {
+            throw CommandException.badUsage("--input-places is only for the roles submitter and operator");
+        }
+        places.replaceAll(place -> AllowedPlaces.normalized(place)
+                .orElseThrow(() -> CommandException.badUsage("--input-places has '" + place
+                        + "'; write s3://BUCKET/PREFIX, with commas between the places")));
         List<Principal> issued = Setup.attempt(() -> issue(role));
         var list = new CertificateList(issued, Set.of());
         json.print(list.text(), list.json());
@@ -89,7 +104,7 @@ final class ClusterIssueCommand extends Subcommand {
         }
         List<Principal> issued = new ArrayList<>();
         for (String name : names) {
-            issued.add(authority.issue(name, role, Duration.ofDays(days), out.resolve(name)));
+            issued.add(authority.issue(name, role, places, Duration.ofDays(days), out.resolve(name)));
         }
         return issued;
     }

@@ -23,6 +23,10 @@ public final class CommandException extends RuntimeException {
         return failure;
     }
 
+    static CommandException refused(String message) {
+        return new CommandException(ExitCode.REFUSED, message);
+    }
+
     public static CommandException notOver(String message) {
         return new CommandException(ExitCode.NOT_OVER, message);
     }

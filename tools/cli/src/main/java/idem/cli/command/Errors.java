@@ -9,6 +9,7 @@ import idem.cluster.client.ClusterException;
 import idem.cluster.client.KeyTakenException;
 import idem.cluster.client.NoSuchObjectException;
 import idem.cluster.client.UnconfirmedSubmissionException;
+import idem.cluster.client.UnfitProgramException;
 import idem.reference.RunAbortedException;
 import idem.s3.BucketException;
 import idem.verifier.BadProgramException;
@@ -144,6 +145,10 @@ public final class Errors {
                     UnsuitableJvmException _,
                     NoSuchObjectException _,
                     KeyTakenException _ -> CommandException.badUsage(String.valueOf(cause.getMessage()));
+            case UnfitProgramException unfit ->
+                unfit.isRefusedByCheck()
+                        ? CommandException.refused(String.valueOf(unfit.getMessage()))
+                        : CommandException.badUsage(String.valueOf(unfit.getMessage()));
             case RunAbortedException aborted
             when aborted.getCause() instanceof UnreadableInputError unreadable -> explain(unreadable.asRefusal());
             case ClusterException _, StoreException _, BucketException _, RunAbortedException _ ->

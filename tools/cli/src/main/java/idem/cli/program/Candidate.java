@@ -7,15 +7,15 @@ import idem.cli.manifest.Provenance;
 import idem.cli.report.ProgressLine;
 import idem.cli.report.Units;
 import idem.cli.submit.SubmittedRun;
-import idem.cli.verify.PartialAudit;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.client.SubmittedProgram;
 import idem.cluster.client.UploadProgress;
 import idem.cluster.ledger.InputHashes;
-import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunOptions;
 import idem.cluster.transport.Build;
 import idem.cluster.transport.Sha256;
 import idem.engine.ports.ChunkedBlob;
+import idem.verifier.outcome.TapeFormat;
 import idem.verifier.program.CheckedProgram;
 import java.io.PrintWriter;
 import java.util.Arrays;
@@ -33,7 +33,7 @@ import java.util.function.Supplier;
  * @param checkNs how long it took to get this far, which counts as part of the submission
  */
 public record Candidate(
-        String name, CheckedProgram program, byte[] jar, Supplier<InputHashes> inputHashes, long checkNs) {
+        String name, SubmittedProgram submitted, byte[] jar, Supplier<InputHashes> inputHashes, long checkNs) {
     /** Also hashes the input, and so refuses a file that can't be read before anything runs. */
     public static Candidate of(ProgramOptions options) {
         try (var _ = progressOf(options)) {
@@ -56,7 +56,8 @@ public record Candidate(
         long startNs = System.nanoTime();
         byte[] jar = options.jarBytes();
         var _ = options.startHashing();
-        CheckedProgram program = options.check();
+        SubmittedProgram program =
+                options.staysInBucket() ? options.checkCode() : new SubmittedProgram.Wired(options.check());
         if (!Arrays.equals(jar, options.jarBytes())) {
             throw CommandException.badUsage(
                     options.name() + " changed while it was checked; try again once it is built");
@@ -65,12 +66,17 @@ public record Candidate(
         return new Candidate(options.name(), program, jar, options::inputHashes, System.nanoTime() - startNs);
     }
 
+    /** Takes a candidate that {@link #of} has made, and so wired. */
+    public CheckedProgram program() {
+        return ((SubmittedProgram.Wired) submitted).checked();
+    }
+
     /** Says what a run of this program in this process is made from. */
     public Provenance provenance() {
         return new Provenance(
                 name,
                 Sha256.of(jar),
-                Origin.codeSha256Of(program),
+                submitted.codeSha256(),
                 Runtime.version().toString(),
                 Build.describe(),
                 inputHashes.get().byName(),
@@ -85,15 +91,17 @@ public record Candidate(
      */
     public SubmittedRun submitTo(
             ClusterClient client, UUID identity, RunOptions booking, PrintWriter err, Consumer<String> onStage) {
-        if (booking.checks().audit()) {
-            PartialAudit.requireAuditable(program);
+        if (booking.checks().audit() && submitted instanceof SubmittedProgram.Wired(CheckedProgram program)) {
+            TapeFormat.objectionToAuditOf(program).ifPresent(why -> {
+                throw CommandException.badUsage(why);
+            });
         }
         long startNs = System.nanoTime() - checkNs;
         long id;
         var upload = new AtomicReference<>(UploadProgress.NONE);
         try (var _ = new ProgressLine(
                 err, () -> "handing " + name + " to the cluster" + describe(requireNonNull(upload.get())))) {
-            id = client.submit(identity, booking, name, program, jar, inputHashes, progress -> {
+            id = client.submit(identity, booking, name, submitted, jar, inputHashes, progress -> {
                 upload.set(progress);
                 if (progress.totalBytes() > 0 && progress.storedBytes() == progress.totalBytes()) {
                     onStage.accept(Units.bytes(progress.totalBytes()) + " of input are stored");

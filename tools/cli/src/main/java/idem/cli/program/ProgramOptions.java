@@ -9,9 +9,11 @@ import idem.cli.command.Setup;
 import idem.cli.manifest.InputHasher;
 import idem.cli.report.ProgressLine;
 import idem.cli.report.RefusalReport;
+import idem.cluster.bucket.BucketInput;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.HashCache;
 import idem.cluster.client.ResultsInput;
+import idem.cluster.client.SubmittedProgram;
 import idem.cluster.ledger.InputHashes;
 import idem.engine.run.SavedResult;
 import idem.verifier.FolderInput;
@@ -23,6 +25,8 @@ import idem.verifier.input.RandomAccessInput;
 import idem.verifier.input.RunInput;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.Originals;
+import idem.verifier.program.PassedCode;
+import idem.verifier.refusal.Refusal;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -156,10 +160,33 @@ public final class ProgramOptions {
             throw e;
         }
         sums.ifPresent(this::check);
-        if (!checked.warnings().isEmpty() && !hasWarned.getAndSet(true)) {
-            RefusalReport.printWarnings(checked.warnings(), stderr());
-        }
+        warnOnce(checked.warnings());
         return checked;
+    }
+
+    /** Says whether {@link #leaveInputInBucket} has done so. */
+    synchronized boolean staysInBucket() {
+        return listed instanceof BucketInput;
+    }
+
+    /** Checks the program's code and the input's sums, and leaves the wiring to a node. */
+    SubmittedProgram.Unwired checkCode() {
+        PassedCode code = passCode();
+        InputSums.of(files(), _ -> false).ifPresent(this::check);
+        warnOnce(code.warnings());
+        return new SubmittedProgram.Unwired(code, inputAsSeen());
+    }
+
+    private PassedCode passCode() {
+        ProgramSource source = source();
+        chosenClass = entry == null ? "" : source.entryClass();
+        return Verifier.pass(source);
+    }
+
+    private void warnOnce(List<Refusal> warnings) {
+        if (!warnings.isEmpty() && !hasWarned.getAndSet(true)) {
+            RefusalReport.printWarnings(warnings, stderr());
+        }
     }
 
     /**

@@ -12,9 +12,14 @@ import java.util.Set;
  */
 public record CertificateList(List<Principal> holders, Set<String> revoked) {
     public String text() {
-        Table table = new Table("name", "role", "serial", "expires", "state");
+        Table table = new Table("name", "role", "serial", "expires", "state", "places");
         holders.forEach(one -> table.add(
-                one.name(), one.role().word(), one.serial(), one.expiry().toString(), stateOf(one)));
+                one.name(),
+                one.role().word(),
+                one.serial(),
+                one.expiry().toString(),
+                stateOf(one),
+                String.join(",", one.places())));
         return holders.isEmpty()
                 ? "no certificates"
                 : Table.text(table.lines(holders.size()).stream().skip(1).toList());
@@ -30,7 +35,8 @@ public record CertificateList(List<Principal> holders, Set<String> revoked) {
                 .put("role", holder.role().word())
                 .put("serial", holder.serial())
                 .put("expires_ms", holder.expiry().toEpochMilli())
-                .put("state", stateOf(holder));
+                .put("state", stateOf(holder))
+                .put("input_places", holder.places());
     }
 
     private String stateOf(Principal holder) {

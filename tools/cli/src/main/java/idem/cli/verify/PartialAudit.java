@@ -42,23 +42,8 @@ import java.util.stream.StreamSupport;
  * @param aboutChildren says what their children add to the manifest's sum, if they are not all of it
  */
 public record PartialAudit(int repeated, List<String> differences, Optional<String> aboutChildren) {
-    /** Each object's tape is a result, of which the control group keeps a record for good. */
-    private static final int MOST_OBJECTS = 100_000;
 
     private static final int MOST_LISTED = 10;
-
-    public static void requireAuditable(CheckedProgram program) {
-        if (program.objects().size() > MOST_OBJECTS) {
-            throw CommandException.badUsage("--audit keeps a file for each wired object, and takes " + MOST_OBJECTS
-                    + " at most, but the program has " + program.objects().size() + "; use --confirm instead");
-        }
-        if (program.objects().stream()
-                .flatMap(object -> object.patterns().stream())
-                .anyMatch(pattern -> WiredPublisher.overlap(pattern, TapeFormat.FOLDER + "*"))) {
-            throw CommandException.badUsage("--audit keeps its files in " + TapeFormat.FOLDER
-                    + ", where the program may publish too; narrow its publishers' patterns");
-        }
-    }
 
     /** Refuses a record that can be verified only as a whole. */
     public static Account accountOf(Manifest manifest) {

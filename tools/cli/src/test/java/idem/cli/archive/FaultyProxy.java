@@ -25,6 +25,7 @@ public final class FaultyProxy implements AutoCloseable {
     private final AtomicInteger reads = new AtomicInteger();
     private final Address server;
     private volatile boolean refusesReads;
+    private volatile boolean hasStoppedClock;
 
     public FaultyProxy(Address server) throws IOException {
         this.server = server;
@@ -43,6 +44,11 @@ public final class FaultyProxy implements AutoCloseable {
     /** Has it answer all of those with 503. */
     public void refuseReads(boolean refuses) {
         refusesReads = refuses;
+    }
+
+    /** Has it list every object with the same time of writing. */
+    public void stopClock() {
+        hasStoppedClock = true;
     }
 
     int brokenOff() {
@@ -85,6 +91,11 @@ public final class FaultyProxy implements AutoCloseable {
             upstream.getOutputStream().write(head.replace("keep-alive", "close").getBytes(StandardCharsets.UTF_8));
             upstream.getOutputStream().write(body);
             byte[] answer = upstream.getInputStream().readAllBytes();
+            if (hasStoppedClock && !isRead) {
+                answer = new String(answer, StandardCharsets.ISO_8859_1)
+                        .replaceAll("<LastModified>.{23}Z", "<LastModified>2027-01-01T00:00:00.000Z")
+                        .getBytes(StandardCharsets.ISO_8859_1);
+            }
             if (attempt == 3 && request.startsWith("GET")) {
                 brokenOff.incrementAndGet();
                 return Arrays.copyOf(answer, answer.length - 1);

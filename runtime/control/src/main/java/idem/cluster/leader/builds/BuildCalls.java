@@ -9,6 +9,7 @@ import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.time.Timeouts;
+import idem.cluster.transport.Principal;
 import idem.engine.run.RunState;
 import java.io.IOException;
 import java.util.List;
@@ -42,12 +43,14 @@ public record BuildCalls(Term term, Calls calls, VoterReconfigurer replicas) {
         var cut = new Request.Cut(
                 nodes.size(),
                 nodes.stream().mapToInt(each -> each.who().cores()).sum());
-        return wire(run.state(), run.origin().checks().audit(), null, able, cut, onAsking);
+        // Its first wiring has opened the same files, with the rights of its submitter.
+        var terms = new Request.WiringTerms(cut, false, Principal.ALL_PLACES);
+        return wire(run.state(), run.origin().checks().audit(), null, able, terms, onAsking);
     }
 
     /** Has one of the {@code able} nodes wire a submission from the jar and the input that it names, as {@link #ask} does. */
-    CompletableFuture<Reply> wire(Request.Submit submit, List<NodeRecord> able, Request.Cut cut) {
-        return wire(submit.state(), submit.origin().checks().audit(), submit.origin(), able, cut, _ -> {});
+    CompletableFuture<Reply> wire(Request.Submit submit, List<NodeRecord> able, Request.WiringTerms terms) {
+        return wire(submit.state(), submit.origin().checks().audit(), submit.origin(), able, terms, _ -> {});
     }
 
     private CompletableFuture<Reply> wire(
@@ -55,7 +58,7 @@ public record BuildCalls(Term term, Calls calls, VoterReconfigurer replicas) {
             boolean isAudited,
             @Nullable Origin claimed,
             List<NodeRecord> able,
-            Request.Cut cut,
+            Request.WiringTerms terms,
             Consumer<NodeRecord> onAsking) {
         if (state.wiringInput().isEmpty() || state.packs().isEmpty()) {
             return CompletableFuture.completedFuture(new Reply.Refused("its build kept too little to wire it anew"));
@@ -70,7 +73,7 @@ public record BuildCalls(Term term, Calls calls, VoterReconfigurer replicas) {
                             term.ledger().locate(state.packs().getLast()),
                             term.ledger().locate(state.wiringInput().getFirst()),
                             isAudited,
-                            cut,
+                            terms,
                             claimed));
         });
         return answer;

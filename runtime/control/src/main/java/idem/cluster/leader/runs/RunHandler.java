@@ -128,17 +128,18 @@ public final class RunHandler {
             return CompletableFuture.completedFuture(new Reply.StoreAgain(misplaced));
         }
         String build = submit.origin().buildId();
-        if (submit.state().phase() == Phase.RUNNING && !planCheck.hasPassed(build, submit.state())) {
+        Request.WiringTerms terms = submit.terms();
+        boolean hasPlan = terms == null || !terms.isOnly();
+        if (hasPlan && submit.state().phase() == Phase.RUNNING && !planCheck.hasPassed(build, submit.state())) {
             return planCheck
                     .vet(build, submit.state(), blobs)
                     .thenCompose(refusal ->
                             refusal.map(CompletableFuture::completedFuture).orElseGet(afresh))
                     .exceptionallyCompose(RunHandler::explain);
         }
-        Request.Cut cut = submit.cut();
-        return cut == null
+        return terms == null
                 ? accept(submit)
-                : firstWirings.answer(submit, cut, this::accept).exceptionallyCompose(RunHandler::explain);
+                : firstWirings.answer(submit, terms, this::accept).exceptionallyCompose(RunHandler::explain);
     }
 
     public static List<BlobRef> blobsOf(Request.Submit submit) {

@@ -1,5 +1,6 @@
 package idem.cluster.node.subprocess;
 
+import idem.cluster.bucket.AllowedPlaces;
 import idem.cluster.bucket.BucketClient;
 import idem.cluster.bucket.NodeBuckets;
 import idem.cluster.bucket.UnreadableObjectException;
@@ -108,14 +109,22 @@ public final class RewireProcess implements AutoCloseable {
     }
 
     public static Reply serve(Process process, Request.Rewire request, Sources sources) throws IOException {
+        var places = new AllowedPlaces(
+                request.claimed() == null ? "" : request.claimed().submitter(),
+                request.terms().places());
         byte[] answer = Rewirer.REQUESTS.encode(request);
         while (true) {
             Rewirer.send(process.getOutputStream(), answer);
             switch (nextCallOf(process)) {
                 case Rewirer.Call.Fetch(BlobRef blob)
-                when blob.isInBucket() -> answer = sources.buckets().read(blob);
-                case Rewirer.Call.HashObject(List<BlobRef> chunks) ->
+                when blob.isInBucket() -> {
+                    places.require(blob);
+                    answer = sources.buckets().read(blob);
+                }
+                case Rewirer.Call.HashObject(List<BlobRef> chunks) -> {
+                    chunks.forEach(places::require);
                     answer = sources.servers().sha256Of(chunks).getBytes(StandardCharsets.US_ASCII);
+                }
                 case Rewirer.Call.Fetch(BlobRef blob) ->
                     answer = await(sources.blobs().get(blob), process);
                 case Rewirer.Call.Store(byte[] content) ->

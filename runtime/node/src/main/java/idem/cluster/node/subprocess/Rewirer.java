@@ -20,6 +20,7 @@ import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 import idem.verifier.input.FileContent;
 import idem.verifier.input.UnreadableInputError;
+import idem.verifier.outcome.TapeFormat;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.Originals;
 import idem.verifier.refusal.RefusedException;
@@ -32,6 +33,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -95,19 +97,30 @@ public final class Rewirer {
             return new Reply.NotYet(
                     "this node's JDK or Idem has been replaced while it ran, so it can wire no run anew; restart it");
         }
+        boolean isOnly = request.terms().isOnly();
         try {
             return wire(request);
         } catch (RefusedException refused) {
-            return new Reply.Refused("the check now refuses it, for " + SecondCheck.describe(refused));
+            return isOnly
+                    ? new Reply.Unfit(
+                            "the check refuses the program, for " + SecondCheck.describe(refused)
+                                    + "; `idem check` tells more",
+                            true)
+                    : new Reply.Refused("the check now refuses it, for " + SecondCheck.describe(refused));
         } catch (IOException e) {
             return new Reply.Refused("the node can't write the jar to its temporary folder (" + e + ")");
-        } catch (BadProgramException | InvalidInputException | UnreadableInputError | MalformedException e) {
+        } catch (BadProgramException | InvalidInputException e) {
+            String why = String.valueOf(e.getMessage());
+            return isOnly && !(e.getCause() instanceof UnreadableInputError)
+                    ? new Reply.Unfit(why, false)
+                    : new Reply.Refused(why);
+        } catch (UnreadableInputError | MalformedException e) {
             return new Reply.Refused(String.valueOf(e.getMessage()));
         }
     }
 
     private Reply wire(Request.Rewire request) throws IOException {
-        WiringFiles files = WiringFiles.CODEC.decode(fetch(request.files()));
+        WiringFiles listed = WiringFiles.CODEC.decode(fetch(request.files()));
         byte[] sent = fetch(request.originals());
         Origin origin = request.claimed();
         ClaimedOrigin claim = origin == null
@@ -116,7 +129,8 @@ public final class Rewirer {
 
         Originals code = SecondCheck.decode(sent);
         ProgramSource source = claim == null ? ProgramSource.of(code) : claim.source(code);
-        CheckedProgram program = Verifier.check(source, files.open(this::fetch), WIRING_LIMIT);
+        CheckedProgram program = Verifier.check(source, listed.open(this::fetch), WIRING_LIMIT);
+        WiringFiles files = listed.handingOver(program.input());
         if (!files.handedOver().keySet().containsAll(program.input().files().keySet())) {
             return new Reply.Refused("its wiring now hands other files to its objects");
         }
@@ -124,8 +138,12 @@ public final class Rewirer {
             // The first check may have read class files that this one did not, and that a third build's will need.
             return new Reply.Rewired(cutAndStore(program, files, sent, request), ProgramDigest.UNKNOWN);
         }
+        Optional<String> unauditable = request.isAudited() ? TapeFormat.objectionToAuditOf(program) : Optional.empty();
+        if (unauditable.isPresent()) {
+            return new Reply.Unfit(unauditable.get(), false);
+        }
         return claim.objectionTo(program, files, this::sha256Of)
-                .or(() -> files.objectionTo(program.input(), this::fetch))
+                .or(() -> listed.objectionTo(program.input(), this::fetch))
                 .<Reply>map(Reply.Refused::new)
                 .orElseGet(() -> new Reply.Rewired(
                         cutAndStore(program, files, SecondCheck.encode(program.originals()), request),
@@ -133,7 +151,7 @@ public final class Rewirer {
     }
 
     private Rewiring cutAndStore(CheckedProgram program, WiringFiles files, byte[] originals, Request.Rewire request) {
-        Request.Cut cut = request.cut();
+        Request.Cut cut = request.terms().cut();
         Submission plain = Submission.of(program, cut.nodes(), cut.cores(), _ -> {}, files::handedOver);
         Origin claimed = request.claimed();
         Submission recorded =
