@@ -213,7 +213,7 @@ class BucketInputTest {
     @Test
     void aSubmitterReadsNoPlaceOfAnothersThoughItIsCachedAndRemembered() throws Exception {
         byte[] secret = put("bob/salaries", 500);
-        put("in/claims", 500);
+        put("in/claims", new byte[500]);
         found(1);
         as("bob", 0, "submit", jar, "--input=s3://runs/bob", "--remember");
         BlobRef bobs;

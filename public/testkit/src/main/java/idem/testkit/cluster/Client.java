@@ -113,7 +113,8 @@ final class Client {
                         case Reply.Submitted submitted -> accepted.accept(submitted.run());
                         case Reply.KeyTaken taken ->
                             world.breach(Promise.PROGRESS).accept(taken.why());
-                        case Reply.StoreAgain _, Reply.StillWiring _, Reply.Unfit _ ->
+                        case Reply.Unfit unfit -> world.breach(Promise.PROGRESS).accept(unfit.why());
+                        case Reply.StoreAgain _, Reply.StillWiring _ ->
                             core.after(REFRESH, () -> submit(identity, code, booking, accepted));
                     }
                 });
