@@ -163,8 +163,8 @@ final class Client {
         var _ = ask(new Request.Status(), Reply.Status.class).thenAccept(reply -> {
             ClusterStatus status = reply.status();
             cluster = status;
-            directory.dropErased(status.nodes());
-            directory.update(status.nodes(), status.voters(), status.nextVoters());
+            directory.dropErased(status.processes());
+            directory.update(status.processes(), status.voters(), status.nextVoters());
             search.votersAre(status.voters());
             long shown = status.runs().stream()
                     .limit(1)

@@ -13,6 +13,7 @@ import idem.verifier.stored.Tag;
  * @param zone names the machines that may all be lost with it, or is empty
  * @param twin whether it runs the twins of runs, and nothing else; it then has no optimizing compiler
  * @param build its {@link Build#id}; it computes only for the runs that are pinned to that
+ * @param delegates whether it is a server that gets no shards, since its {@link Address#attachedWorker} has its cores
  */
 public record NodeIdentity(
         @Tag(1) long life,
@@ -23,7 +24,22 @@ public record NodeIdentity(
         @Tag(6) boolean worker,
         @Tag(7) String zone,
         @Tag(60) boolean twin,
-        @Tag(40) String build) {
+        @Tag(40) String build,
+        @Tag(8) boolean delegates) {
+    /** Describes a node that is one process. */
+    public NodeIdentity(
+            long life,
+            String folder,
+            Address address,
+            String machine,
+            int cores,
+            boolean worker,
+            String zone,
+            boolean twin,
+            String build) {
+        this(life, folder, address, machine, cores, worker, zone, twin, build, false);
+    }
+
     /** Describes a node of this build that runs ordinary runs. */
     public NodeIdentity(
             long life, String folder, Address address, String machine, int cores, boolean worker, String zone) {

@@ -3,6 +3,8 @@ package idem.cluster.ledger;
 import idem.cluster.store.Disk;
 import idem.cluster.transport.Address;
 import idem.verifier.stored.Tag;
+import java.util.Collection;
+import java.util.Optional;
 
 /**
  * A disk, and the latest process to have joined with it.
@@ -53,6 +55,22 @@ public record NodeRecord(
 
     public boolean isServer() {
         return !who.worker();
+    }
+
+    /** Says whether it may be given shards. */
+    public boolean computes() {
+        return !who.delegates();
+    }
+
+    /** Picks its attached worker out of some {@code records}, if it has one that has joined. */
+    public Optional<NodeRecord> workerAmong(Collection<NodeRecord> records) {
+        if (computes() || standing.isRetired()) {
+            return Optional.empty();
+        }
+        Address attached = address().attachedWorker();
+        return records.stream()
+                .filter(other -> other.address().equals(attached) && !other.standing.isRetired())
+                .findAny();
     }
 
     /** A server that was only forgotten may still have a replica of an earlier time, so a recovery must know of it. */

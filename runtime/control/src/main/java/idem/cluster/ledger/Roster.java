@@ -75,6 +75,14 @@ public record Roster(
         return at(address).filter(NodeRecord::isServer);
     }
 
+    /** Says whether a record is that of an attached worker whose server still relies on it. */
+    public boolean isAttached(NodeRecord node) {
+        return node.address().isAttached()
+                && at(node.address().node())
+                        .filter(server -> !server.computes())
+                        .isPresent();
+    }
+
     /** Counts the nodes that are not retired. */
     public int members() {
         return (int) disks.stream().filter(disk -> !disk.standing().isRetired()).count();
@@ -156,7 +164,8 @@ public record Roster(
                                     : DiskReconciliation.OPEN,
                             version));
         }
-        return new Roster(lives == 0 ? who.life() : history, lineage, lives + 1, next, missed, erasedAt, restored);
+        return new Roster(lives == 0 ? who.life() : history, lineage, lives + 1, next, missed, erasedAt, restored)
+                .alignWorkerAt(who.address(), version);
     }
 
     Roster joinAhead(NodeIdentity who, long version) {
@@ -208,12 +217,26 @@ public record Roster(
 
     Roster drain(Entry.Drain drain, long version) {
         Address address = disk(drain.disk()).map(NodeRecord::address).orElse(null);
-        return change(
+        Roster drained = change(
                 disk -> disk.disk() == drain.disk()
                         || (drain.earlierDisks()
                                 && disk.address().equals(address)
                                 && disk.standing() != NodeState.REMOVED),
                 disk -> disk.withDrain(drain.draining(), false, version));
+        return address == null ? drained : drained.alignWorkerAt(address, version);
+    }
+
+    /** An attached worker drains while an operator drains its server. When it is told to stop, it says so itself. */
+    private Roster alignWorkerAt(Address address, long version) {
+        NodeRecord server = at(address.node()).orElse(null);
+        NodeRecord worker = server == null ? null : server.workerAmong(disks).orElse(null);
+        if (server == null || worker == null) {
+            return this;
+        }
+        boolean draining = server.draining() && !server.leaving();
+        return worker.leaving() || worker.draining() == draining
+                ? this
+                : change(worker::equals, disk -> disk.withDrain(draining, false, version));
     }
 
     Roster leave(int node, long version) {

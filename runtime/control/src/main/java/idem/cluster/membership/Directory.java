@@ -123,11 +123,10 @@ public final class Directory implements DiskDirectory {
                 .mapToInt(node -> node.who().cores())
                 .min()
                 .orElse(1);
-        return new Grid(
-                GridPositions.of(now.byDisk().values()),
-                live,
-                voters,
-                config.isLarge(now.known().size(), leastCores));
+        int nodes = (int) now.known().stream()
+                .filter(disk -> !disk.address().isAttached())
+                .count();
+        return new Grid(GridPositions.of(now.byDisk().values()), live, voters, config.isLarge(nodes, leastCores));
     }
 
     /** Lists every disk that has been heard of, by its number. */

@@ -22,7 +22,7 @@ import java.util.TreeMap;
 /**
  * The cluster as its leader sees it.
  *
- * @param nodes see {@link idem.cluster.ledger.Roster}
+ * @param processes see {@link idem.cluster.ledger.Roster}
  * @param voters where the control group's replicas are
  * @param nextVoters see {@link View#nextVoters}
  * @param groupIsWhole whether every replica is serving, with no change under way
@@ -37,7 +37,7 @@ import java.util.TreeMap;
 public record ClusterStatus(
         ClusterGeneration generation,
         Leader leader,
-        List<NodeRecord> nodes,
+        List<NodeRecord> processes,
         List<Address> voters,
         List<Address> nextVoters,
         boolean groupIsWhole,
@@ -124,8 +124,27 @@ public record ClusterStatus(
                 : Optional.empty();
     }
 
+    /** Lists the nodes as operators know them, which is without servers' attached workers. */
+    public List<NodeRecord> nodes() {
+        return processes.stream().filter(node -> !node.address().isAttached()).toList();
+    }
+
     public List<NodeRecord> live() {
-        return nodes.stream().filter(NodeRecord::isLive).toList();
+        return nodes().stream().filter(NodeRecord::isLive).toList();
+    }
+
+    public List<NodeRecord> liveProcesses() {
+        return processes.stream().filter(NodeRecord::isLive).toList();
+    }
+
+    /** Returns the process that runs a node's shards, unless that is a worker which has yet to join. */
+    public Optional<NodeRecord> computingFor(NodeRecord node) {
+        return node.computes() ? Optional.of(node) : node.workerAmong(processes);
+    }
+
+    /** Says whether all of a node's processes are live. */
+    public boolean isWhollyLive(NodeRecord node) {
+        return node.isLive() && computingFor(node).filter(NodeRecord::isLive).isPresent();
     }
 
     private static boolean hasGrownSinceItStopped(RunStatus seen, RunStatus now) {

@@ -20,7 +20,7 @@ public final class Sides {
     }
 
     public boolean runsOrdinaryRuns(NodeRecord node) {
-        return !node.who().twin();
+        return node.computes() && !node.who().twin();
     }
 
     /** Says whether a node is on a run's side, whatever its build. */
@@ -29,6 +29,8 @@ public final class Sides {
     }
 
     public boolean runsTwins(NodeRecord node) {
-        return node.who().twin() && !ordinaryMachines.contains(node.who().machine());
+        return node.computes()
+                && node.who().twin()
+                && !ordinaryMachines.contains(node.who().machine());
     }
 }

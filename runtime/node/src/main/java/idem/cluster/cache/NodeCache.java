@@ -143,7 +143,8 @@ public final class NodeCache implements AutoCloseable {
 
     private List<Integer> liveNodes() {
         return nodes.get().stream()
-                .filter(node -> node.isLive() && node.who().build().equals(Build.id()))
+                .filter(node ->
+                        node.isLive() && node.computes() && node.who().build().equals(Build.id()))
                 .map(NodeRecord::node)
                 .toList();
     }

@@ -340,7 +340,7 @@ public final class ClusterClient implements AutoCloseable {
         }
         ShardMap layout = layouts.computeIfAbsent(run, _ -> ShardMap.inPlan(fetch(status.plan())));
         int owner = status.owners().get(layout.shardOf(object));
-        return cluster.nodes().stream().filter(node -> node.node() == owner).findAny();
+        return cluster.processes().stream().filter(node -> node.node() == owner).findAny();
     }
 
     /** Returns the serial of the run that this client's latest submission has yielded. */
@@ -412,7 +412,8 @@ public final class ClusterClient implements AutoCloseable {
     /** Returns what each live node has counted, for its transport and for a running run. A silent node is left out. */
     public Map<NodeRecord, Map<String, Long>> counters(long run) {
         Map<NodeRecord, Map<String, Long>> counters = new LinkedHashMap<>();
-        ScatterGather.ask(calls, status().live(), new Request.Counters(run), Reply.Counters.class, COUNTERS_WAIT)
+        ScatterGather.ask(
+                        calls, status().liveProcesses(), new Request.Counters(run), Reply.Counters.class, COUNTERS_WAIT)
                 .forEach((node, reply) -> counters.put(node, reply.counters()));
         return counters;
     }

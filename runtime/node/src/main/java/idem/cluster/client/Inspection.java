@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's view of the cluster, and what the nodes say of themselves. They are asked directly, so that looking puts
@@ -34,7 +35,7 @@ public record Inspection(ClusterStatus status, Map<NodeRecord, Reply.Inspected> 
                 .filter(run -> run.verdict() == Phase.RUNNING && wanted.test(run.id()))
                 .toList();
         var request = new Request.Inspect(running.stream().map(RunStatus::id).toList());
-        List<NodeRecord> live = status.live();
+        List<NodeRecord> live = status.liveProcesses();
         Duration patience = LEAST_PATIENCE.plus(PATIENCE_PER_NODE.multipliedBy(live.size()));
         Map<NodeRecord, Reply.Inspected> answers =
                 ScatterGather.ask(calls, live, request, Reply.Inspected.class, patience);
@@ -42,6 +43,17 @@ public record Inspection(ClusterStatus status, Map<NodeRecord, Reply.Inspected> 
                 status,
                 answers,
                 running.stream().map(run -> partsOf(run, answers)).toList());
+    }
+
+    /** Returns the answer of the process that runs a node's shards, or null unless all its processes answered. A server whose disk fails gives its own figures. */
+    public Reply.@Nullable Inspected answerFor(NodeRecord node) {
+        Reply.Inspected own = answers.get(node);
+        Reply.Inspected computing = status.computingFor(node).map(answers::get).orElse(null);
+        return own == null || computing == null
+                ? null
+                : own.processMetrics().diskUnwritable()
+                        ? new Reply.Inspected(own.processMetrics(), computing.runs(), own.shortage())
+                        : computing;
     }
 
     /** Says why, if a run waits because too many disks refuse what it stores. */

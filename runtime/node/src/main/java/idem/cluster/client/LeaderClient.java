@@ -284,12 +284,12 @@ final class LeaderClient {
     }
 
     private synchronized void learn(ClusterStatus status) {
-        if (!status.generation().equals(generation) || directory.isAtOddsWith(status.nodes())) {
+        if (!status.generation().equals(generation) || directory.isAtOddsWith(status.processes())) {
             generation = status.generation();
             directory.clear();
         }
-        directory.dropErased(status.nodes());
-        directory.update(status.nodes(), status.voters(), status.nextVoters());
+        directory.dropErased(status.processes());
+        directory.update(status.processes(), status.voters(), status.nextVoters());
     }
 
     /** @param answer gets the expected reply to any of a request's attempts, also to one that has been given up */

@@ -509,7 +509,10 @@ public final class LocalCluster implements AutoCloseable {
         }
         try {
             ClusterStatus status = client.status();
-            Set<Address> live = status.live().stream().map(NodeRecord::address).collect(Collectors.toSet());
+            Set<Address> live = status.nodes().stream()
+                    .filter(status::isWhollyLive)
+                    .map(NodeRecord::address)
+                    .collect(Collectors.toSet());
             return ready.test(status) && nodes.stream().map(LocalNode::address).allMatch(live::contains);
         } catch (ClusterException noLeaderYet) {
             // Such a group elects nobody, however long the wait.

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One node of a {@link LocalCluster}, through all its lives. Its process is only ever addressed by its id. */
@@ -34,6 +36,9 @@ public final class LocalNode {
     private @Nullable ProcessHandle process;
     /** Keeps the pipe to a tied child open. */
     private @Nullable Process child;
+
+    /** They may outlast their parent by a moment, and still write to its folder. */
+    private final List<ProcessHandle> killedChildren = new ArrayList<>();
 
     LocalNode(Path cluster, int index, Address address) throws IOException {
         this.index = index;
@@ -76,9 +81,10 @@ public final class LocalNode {
     /** Kills it without warning, and waits until it is dead. */
     public synchronized void kill() throws InterruptedException {
         signalKill();
-        while (process().isPresent()) {
+        while (process().isPresent() || killedChildren.stream().anyMatch(LocalNode::isRunning)) {
             Thread.sleep(2);
         }
+        killedChildren.clear();
         if (child != null) {
             child.waitFor();
         }
@@ -98,9 +104,20 @@ public final class LocalNode {
         Folders.delete(files.data());
     }
 
+    /** Returns its process, followed by its {@link AttachedWorker} if it has one, and any other children then. */
+    public synchronized List<ProcessHandle> processes() {
+        // Finding the children means reading the whole table of processes.
+        boolean hasWorker = Files.exists(AttachedWorker.folderIn(files.data()));
+        return process().stream()
+                .flatMap(own -> Stream.concat(Stream.of(own), hasWorker ? own.children() : Stream.empty()))
+                .toList();
+    }
+
     synchronized void signalKill() {
+        processes().stream().skip(1).forEach(killedChildren::add);
         // One that is restarting itself has no command for a moment, and must not be missed.
         Optional.ofNullable(process).ifPresent(ProcessHandle::destroyForcibly);
+        killedChildren.forEach(ProcessHandle::destroyForcibly);
     }
 
     synchronized void launch(Path cluster, NodeOptions options, Lifetime lifetime, int nodes, boolean isTemporary)
@@ -116,13 +133,14 @@ public final class LocalNode {
             command.addAll(List.of(NICE.toString(), "-n", "19"));
         }
         String mark = "-Didem.launch=" + UUID.randomUUID() + STAMPED + FolderStamp.of(cluster);
-        List<String> java = options.javaCommand();
+        List<String> jvmOptions = new ArrayList<>(options.jvmOptions());
+        if (LocalRoll.isForTwins(cluster, address)) {
+            jvmOptions.addAll(TwinJvm.OPTIONS);
+        }
+        List<String> java = options.withJvmOptions(jvmOptions).javaCommand();
         // It comes first, since Java reports only the beginning of a long command line.
         java.add(1, mark);
         command.addAll(java);
-        if (LocalRoll.isForTwins(cluster, address)) {
-            command.addAll(TwinJvm.OPTIONS);
-        }
         command.addAll(List.of(NodeMain.class.getName(), cluster.toString(), Integer.toString(index)));
         command.addAll(List.of(
                 Integer.toString(options.cores()),
@@ -173,11 +191,13 @@ public final class LocalNode {
     }
 
     private void signal(String name) throws IOException, InterruptedException {
-        long pid = process()
-                .orElseThrow(() -> new IOException("the node at " + address + " is not running"))
-                .pid();
-        if (new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid).start().waitFor() != 0) {
-            throw new IOException("could not send SIG" + name + " to process " + pid);
+        String pids =
+                processes().stream().map(each -> Long.toString(each.pid())).collect(Collectors.joining(" "));
+        if (pids.isEmpty()) {
+            throw new IOException("the node at " + address + " is not running");
+        }
+        if (new ProcessBuilder("sh", "-c", "kill -" + name + " " + pids).start().waitFor() != 0) {
+            throw new IOException("could not send SIG" + name + " to process " + pids);
         }
     }
 

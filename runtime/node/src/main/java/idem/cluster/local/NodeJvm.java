@@ -1,15 +1,14 @@
 package idem.cluster.local;
 
 import idem.cluster.node.memory.SmallHeapMode;
-import idem.cluster.node.subprocess.OwnOutput;
 import idem.verifier.JvmSettings;
 import idem.verifier.OptimizingCompiler;
 import java.io.IOException;
-import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The options that suit a node's JVM, whether a local cluster or the launcher starts it. */
@@ -43,6 +42,12 @@ public final class NodeJvm {
 
     /** Touching more would delay a restart by many seconds. */
     private static final int MOST_TOUCHED_MIB = 16 << 10;
+
+    private static final int SERVER_FIRST_HEAP_MIB = 128;
+    private static final int SERVER_YOUNG_MIB = 256;
+
+    private static final Pattern SHAPES_THE_HEAP = Pattern.compile(
+            "-Xm[sn].*|-XX:[+-]?(Use\\w+GC|AlwaysPreTouch|UseTransparentHugePages|\\w*(NewSize|Tenuring|Survivor|InitialRAM|InitialHeap|MinHeap)\\w*)(=.*)?");
 
     private static final List<String> ALWAYS = List.of(
             // Making a method suspendable can take it over the size at which the JIT gives up.
@@ -156,16 +161,40 @@ public final class NodeJvm {
 
     private NodeJvm() {}
 
-    /** Prints, for the launcher, the options for a node with this JVM's heap and cores and with the options given. */
-    public static void main(String[] chosen) {
-        Runtime runtime = Runtime.getRuntime();
-        int heapMiB = (int) (runtime.maxMemory() >> 20);
-        options(heapMiB, runtime.availableProcessors(), true, List.of(chosen))
-                .forEach(new PrintStream(OwnOutput.open(), true, System.out.charset())::println);
+    /**
+     * Returns the options for a server whose {@link AttachedWorker} gets the usual ones. Its heap may grow as large, since a ledger that fitted
+     * into one process must still do so. But it starts small, and its collector works in short pauses, long before the heap is at its limit.
+     */
+    public static List<String> serverOptions(int heapMiB, int cores, boolean ownMachine, List<String> chosen) {
+        List<String> usual = options(heapMiB, cores, ownMachine, chosen);
+        List<String> options = new ArrayList<>(usual.stream()
+                .filter(SHAPES_THE_HEAP.asMatchPredicate().negate())
+                .toList());
+        options.addAll(List.of(
+                "-XX:+UseG1GC",
+                "-Xms" + Math.min(heapMiB / 2, SERVER_FIRST_HEAP_MIB) + "m",
+                "-XX:MaxNewSize=" + Math.min(heapMiB / 2, SERVER_YOUNG_MIB) + "m",
+                "-XX:G1HeapRegionSize=4m",
+                "-XX:ParallelGCThreads=" + Math.min(cores, MANY_CORES),
+                "-XX:GCTimeRatio=4",
+                "-XX:MinHeapFreeRatio=20",
+                "-XX:MaxHeapFreeRatio=50"));
+        List<String> workers = new ArrayList<>(ownMachine ? List.of("-Xss8m") : sharingOptions(cores));
+        workers.addAll(usual);
+        options.add(AttachedWorker.optionFor(workers));
+        return options;
+    }
+
+    /** Returns what a JVM needs besides if it is one of several nodes on its machine. */
+    static List<String> sharingOptions(int cores) {
+        return List.of(
+                "-XX:ActiveProcessorCount=" + cores,
+                // A killed JVM would leave its statistics behind in the temporary folder.
+                "-XX:-UsePerfData");
     }
 
     /** Returns the usual options, and then {@code chosen}, which override them. */
-    static List<String> options(int heapMiB, int cores, boolean ownMachine, List<String> chosen) {
+    public static List<String> options(int heapMiB, int cores, boolean ownMachine, List<String> chosen) {
         List<String> options = new ArrayList<>(JvmSettings.OPTIONS);
         options.addAll(ALWAYS);
         if (cores < CORES_FOR_USUAL_THRESHOLDS) {

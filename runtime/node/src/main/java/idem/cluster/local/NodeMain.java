@@ -37,7 +37,7 @@ public final class NodeMain {
             NodeFiles files = NodeFiles.of(cluster, index);
             Address address = LocalRoll.addresses(cluster, config).get(index);
             Path state = Boolean.parseBoolean(arguments[5]) ? null : stateFolder(cluster, config, index, address);
-            NodeRunner node = NodeRunner.start(new NodeSettings(
+            NodeSettings settings = new NodeSettings(
                             config,
                             address,
                             "local-" + index,
@@ -45,10 +45,13 @@ public final class NodeMain {
                             Integer.parseInt(arguments[2]),
                             Boolean.parseBoolean(arguments[3]),
                             true)
-                    .withState(state));
+                    .withState(state)
+                    .delegating(AttachedWorker.isExpected());
+            NodeRunner node = NodeRunner.start(settings);
+            Duration warmUp = Duration.ofSeconds(Long.getLong(WARM_UP_PROPERTY, 0));
+            var _ = AttachedWorker.start(settings, warmUp, Duration.ZERO);
             Files.writeString(files.listening(), "");
-            var _ = node.warmUp(Duration.ofSeconds(Long.getLong(WARM_UP_PROPERTY, 0)))
-                    .thenRun(() -> noteWarmedUp(files));
+            var _ = node.warmUp(warmUp).thenRun(() -> noteWarmedUp(files));
             System.err.println(node.refusal().join());
         } catch (IOException | UnsuitableJvmException e) {
             System.err.println(e.getMessage());
@@ -66,7 +69,7 @@ public final class NodeMain {
     }
 
     /** The parent holds the other end of standard input, and the system closes it however the parent dies. */
-    private static void haltWithParent() {
+    static void haltWithParent() {
         try {
             System.in.transferTo(OutputStream.nullOutputStream());
         } catch (IOException e) {

@@ -15,8 +15,15 @@ import org.jspecify.annotations.Nullable;
  * @param faults inflicted on every node's links from its start, or null if nodes must not obey requests for faults
  * @param jvmOptions added after the usual ones, which they override
  * @param warmUp how long a node may spend on having the runtime compiled, if no run comes first
+ * @param twoProcesses whether it has an {@link AttachedWorker}
  */
-public record NodeOptions(int heapMiB, int cores, @Nullable Faults faults, List<String> jvmOptions, Duration warmUp) {
+public record NodeOptions(
+        int heapMiB,
+        int cores,
+        @Nullable Faults faults,
+        List<String> jvmOptions,
+        Duration warmUp,
+        boolean twoProcesses) {
     private static final int LEAST_HEAP_MIB = 32;
 
     /** With a smaller share than this, the rest of an ordinary JVM would not fit into the other half of the memory. */
@@ -36,7 +43,7 @@ public record NodeOptions(int heapMiB, int cores, @Nullable Faults faults, List<
     }
 
     public NodeOptions(int heapMiB, int cores, @Nullable Faults faults, List<String> jvmOptions) {
-        this(heapMiB, cores, faults, jvmOptions, Duration.ZERO);
+        this(heapMiB, cores, faults, jvmOptions, Duration.ZERO, false);
     }
 
     /** Shares this machine's cores, and half of its memory, among some nodes. */
@@ -53,24 +60,28 @@ public record NodeOptions(int heapMiB, int cores, @Nullable Faults faults, List<
     }
 
     public NodeOptions withHeapMiB(int mebibytes) {
-        return new NodeOptions(mebibytes, cores, faults, jvmOptions, warmUp);
+        return new NodeOptions(mebibytes, cores, faults, jvmOptions, warmUp, twoProcesses);
     }
 
     public NodeOptions withCores(int count) {
-        return new NodeOptions(heapMiB, count, faults, jvmOptions, warmUp);
+        return new NodeOptions(heapMiB, count, faults, jvmOptions, warmUp, twoProcesses);
     }
 
     /** Pass {@link Faults#NONE} to start without faults, and inject some later. */
     public NodeOptions withFaults(Faults initial) {
-        return new NodeOptions(heapMiB, cores, initial, jvmOptions, warmUp);
+        return new NodeOptions(heapMiB, cores, initial, jvmOptions, warmUp, twoProcesses);
     }
 
     public NodeOptions withJvmOptions(List<String> options) {
-        return new NodeOptions(heapMiB, cores, faults, options, warmUp);
+        return new NodeOptions(heapMiB, cores, faults, options, warmUp, twoProcesses);
     }
 
     public NodeOptions withWarmUp(Duration length) {
-        return new NodeOptions(heapMiB, cores, faults, jvmOptions, length);
+        return new NodeOptions(heapMiB, cores, faults, jvmOptions, length, twoProcesses);
+    }
+
+    public NodeOptions withTwoProcesses(boolean two) {
+        return new NodeOptions(heapMiB, cores, faults, jvmOptions, warmUp, two);
     }
 
     /** Says whether so many such nodes should warm up unasked. Small ones are for trying things out, and the cores must be their own. */
@@ -83,11 +94,12 @@ public record NodeOptions(int heapMiB, int cores, @Nullable Faults faults, List<
     List<String> javaCommand() {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-XX:ActiveProcessorCount=" + cores,
-                // A killed JVM would leave its statistics behind in the temporary folder.
-                "-XX:-UsePerfData",
                 "-D" + NodeMain.WARM_UP_PROPERTY + "=" + warmUp.toSeconds()));
-        command.addAll(NodeJvm.options(heapMiB, cores, false, jvmOptions));
+        command.addAll(NodeJvm.sharingOptions(cores));
+        command.addAll(
+                twoProcesses
+                        ? NodeJvm.serverOptions(heapMiB, cores, false, jvmOptions)
+                        : NodeJvm.options(heapMiB, cores, false, jvmOptions));
         return command;
     }
 }

@@ -355,7 +355,7 @@ public final class ClusterMember implements AutoCloseable {
             Hosts old = hosts;
             if (old == null || old.node() != self.node()) {
                 stopHosting();
-                hosts = new Hosts(self.node(), self.disk(), who.build(), transport, membership, store, machine);
+                hosts = new Hosts(self.node(), self.disk(), who, transport, membership, store, machine);
                 LOG.info("joined as {}", self);
             }
         }

@@ -1,6 +1,7 @@
 package idem.cluster.node;
 
 import idem.cluster.leader.runs.RunPorts;
+import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.membership.Membership;
 import idem.cluster.node.Machine.Hosted;
@@ -41,7 +42,7 @@ public final class Hosts implements AutoCloseable {
 
     private final int node;
     private final int disk;
-    private final String build;
+    private final NodeIdentity who;
     private final Transport transport;
     private final Membership membership;
     private final BlobStore store;
@@ -57,14 +58,14 @@ public final class Hosts implements AutoCloseable {
     Hosts(
             int node,
             int disk,
-            String build,
+            NodeIdentity who,
             Transport transport,
             Membership membership,
             BlobStore store,
             Machine machine) {
         this.node = node;
         this.disk = disk;
-        this.build = build;
+        this.who = who;
         this.transport = transport;
         this.membership = membership;
         this.store = store;
@@ -195,7 +196,8 @@ public final class Hosts implements AutoCloseable {
         view.plans().forEach((run, plan) -> {
             long tag = Objects.requireNonNull(view.tags().get(run));
             if (byRun.containsKey(run)
-                    || (build.equals(view.builds().get(run))
+                    || (!who.delegates()
+                            && who.build().equals(view.builds().get(run))
                             && view.shareOf(run).includes(disk))) {
                 byRun.computeIfAbsent(run, _ -> start(tag, plan));
             } else {

@@ -14,6 +14,7 @@ import idem.cluster.index.RecordLog;
 import idem.cluster.index.ResultIndex;
 import idem.cluster.input.NodeInput;
 import idem.cluster.ledger.NodeIdentity;
+import idem.cluster.ledger.NodeRecord;
 import idem.cluster.logs.NodeLogs;
 import idem.cluster.membership.Membership;
 import idem.cluster.node.Machine.Hosted;
@@ -65,6 +66,7 @@ import java.net.BindException;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -186,7 +188,8 @@ public final class Node implements AutoCloseable {
                 settings.worker(),
                 settings.zone(),
                 TwinJvm.isThisOne(),
-                Build.id());
+                Build.id(),
+                settings.delegates());
         var partner = new PartnerFile(settings.stateFolder(), settings.address(), transport.generation());
         ReconfigurationMarkerFile growth = settings.notesIn(transport.generation());
         var memo =
@@ -259,9 +262,20 @@ public final class Node implements AutoCloseable {
         if (member.hasUnwritableDisk()) {
             return Optional.of("it can't write to its disk");
         }
-        boolean takesWork = membership.directory().records().stream()
-                .anyMatch(node -> node.disk() == member.disk() && node.isLive() && !node.draining());
-        return takesWork ? Optional.empty() : Optional.of("it is draining, or the cluster suspects it");
+        Collection<NodeRecord> records = membership.directory().records();
+        Optional<NodeRecord> self = records.stream()
+                .filter(node -> node.disk() == member.disk() && node.stays())
+                .findAny();
+        if (self.isEmpty()) {
+            return Optional.of("it is draining, or the cluster suspects it");
+        }
+        return self.get().computes()
+                        || self.get()
+                                .workerAmong(records)
+                                .filter(NodeRecord::isLive)
+                                .isPresent()
+                ? Optional.empty()
+                : Optional.of("its worker is starting, or the cluster suspects that");
     }
 
     ProcessMetrics metrics() {

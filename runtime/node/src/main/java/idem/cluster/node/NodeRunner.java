@@ -2,6 +2,7 @@ package idem.cluster.node;
 
 import idem.cluster.consensus.ratis.RestartMarkerFile;
 import idem.cluster.node.disk.DataFolder;
+import idem.cluster.node.watchdog.LogBuffer;
 import idem.cluster.protocol.ProcessMetrics;
 import idem.cluster.transport.ClusterGeneration;
 import java.io.IOException;
@@ -9,6 +10,8 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +47,7 @@ public final class NodeRunner implements NodeCondition, AutoCloseable {
 
     /** Spends so long on having the runtime compiled, once the node is idle, unless a run comes first. The future says whether it got to the end. */
     public synchronized CompletableFuture<Boolean> warmUp(Duration length) {
-        if (node == null || !length.isPositive()) {
+        if (node == null || !length.isPositive() || settings.delegates()) {
             return CompletableFuture.completedFuture(false);
         }
         return node.warmUp(length).handle((results, failure) -> {
@@ -60,6 +63,23 @@ public final class NodeRunner implements NodeCondition, AutoCloseable {
     /** See {@link idem.cluster.membership.Membership#leave}. */
     public synchronized CompletableFuture<Void> leave(Duration grace) {
         return node == null ? CompletableFuture.completedFuture(null) : node.leave(grace);
+    }
+
+    /** Has the node {@link #leave} when its process is told to stop, unless there is no grace. */
+    public void leaveOnSignal(Duration grace) {
+        leaveOnSignal(grace, () -> CompletableFuture.completedFuture(null));
+    }
+
+    /** Does the same, and also waits for what {@code beside} begins then. The node's own threads keep to the grace, unless they are stuck. */
+    public void leaveOnSignal(Duration grace, Supplier<CompletableFuture<?>> beside) {
+        if (grace.isPositive()) {
+            Runtime.getRuntime().addShutdownHook(Thread.ofPlatform().unstarted(() -> {
+                CompletableFuture.allOf(beside.get(), leave(grace))
+                        .completeOnTimeout(null, grace.toSeconds() + 1, TimeUnit.SECONDS)
+                        .join();
+                LogBuffer.drain();
+            }));
+        }
     }
 
     /** Completes, with the reason, if the node can't go on. Its process should then stop. */

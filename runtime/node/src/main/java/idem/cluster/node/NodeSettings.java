@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param local where its socket listens; see {@link idem.cluster.transport.Binding}
  * @param worker see {@link idem.cluster.ledger.NodeIdentity}, as for {@code zone}
  * @param state where it keeps what must not go back with its data, or null for the cluster's folder
+ * @param delegates see {@link idem.cluster.ledger.NodeIdentity}
  */
 public record NodeSettings(
         ClusterConfig config,
@@ -35,7 +36,8 @@ public record NodeSettings(
         Address local,
         boolean worker,
         String zone,
-        @Nullable Path state) {
+        @Nullable Path state,
+        boolean delegates) {
     public NodeSettings {
         if (cores < 1) {
             throw new IllegalArgumentException("a node needs at least one core, not " + cores);
@@ -51,7 +53,7 @@ public record NodeSettings(
             boolean allowFaults,
             boolean ownsProcess,
             @Nullable Path memory) {
-        this(config, address, machine, data, cores, allowFaults, ownsProcess, memory, address, false, "", null);
+        this(config, address, machine, data, cores, allowFaults, ownsProcess, memory, address, false, "", null, false);
     }
 
     /** A node that is a process of its own uses the machine's memory. */
@@ -76,7 +78,19 @@ public record NodeSettings(
 
     public NodeSettings listeningAt(Address other) {
         return new NodeSettings(
-                config, address, machine, data, cores, allowFaults, ownsProcess, memory, other, worker, zone, state);
+                config,
+                address,
+                machine,
+                data,
+                cores,
+                allowFaults,
+                ownsProcess,
+                memory,
+                other,
+                worker,
+                zone,
+                state,
+                delegates);
     }
 
     public NodeSettings withRole(boolean isWorker, String inZone) {
@@ -92,12 +106,42 @@ public record NodeSettings(
                 local,
                 isWorker,
                 inZone,
-                state);
+                state,
+                delegates);
     }
 
     public NodeSettings withState(@Nullable Path folder) {
         return new NodeSettings(
-                config, address, machine, data, cores, allowFaults, ownsProcess, memory, local, worker, zone, folder);
+                config,
+                address,
+                machine,
+                data,
+                cores,
+                allowFaults,
+                ownsProcess,
+                memory,
+                local,
+                worker,
+                zone,
+                folder,
+                delegates);
+    }
+
+    public NodeSettings delegating(boolean hasWorker) {
+        return new NodeSettings(
+                config,
+                address,
+                machine,
+                data,
+                cores,
+                allowFaults,
+                ownsProcess,
+                memory,
+                local,
+                worker,
+                zone,
+                state,
+                hasWorker);
     }
 
     public ReconfigurationMarkerFile notesIn(ClusterGeneration generation) {

@@ -86,7 +86,7 @@ public final class ReplicationPolicy {
         zones = count(Site::server, Site::zone);
         // A group that is all on one machine outlives the loss of a disk there, so its results must too.
         boolean byDisk = machines == 1 && known.stream().filter(Site::voter).count() > 1;
-        domainOf = byDisk ? site -> String.valueOf(site.disk().id()) : Site::machine;
+        domainOf = byDisk ? site -> site.disk().address().node().toString() : Site::machine;
         int copies = Math.clamp(count(Site::server, domainOf) + awaitedMachines, 1, LEAST_COPIES);
         int synced = copies / 2 + 1;
         Set<String> voting = known.stream().filter(Site::voter).map(domainOf).collect(Collectors.toSet());
@@ -174,7 +174,9 @@ public final class ReplicationPolicy {
 
     /** Says whether every holder of a checkpoint may well go at once, as workers and zones do, so that runs need fallbacks. */
     public boolean needsFallbacks() {
-        return zones > 1 || !sites.values().stream().allMatch(Site::server);
+        return zones > 1
+                || !sites.values().stream()
+                        .allMatch(site -> site.server() || site.disk().address().isAttached());
     }
 
     /** Returns what must hold a fallback's layer, for it to outlive every worker and any one server or zone. */

@@ -2,22 +2,36 @@ package idem.cluster.transport;
 
 import idem.verifier.stored.Tag;
 
-/** Where a node listens. Every node must spell a given node's address the same way. */
+/**
+ * Where a node listens. Every node must spell a given node's address the same way.
+ *
+ * @param port for an {@linkplain #attachedWorker attached worker}, that of its server plus 65,536
+ */
 public record Address(@Tag(1) String host, @Tag(2) int port) {
+    private static final int PORTS = 1 << 16;
+    private static final String ATTACHED = "+worker";
+
     public Address {
-        if (host.isBlank() || port < 1 || port > 65_535) {
+        if (host.isBlank() || port % PORTS < 1 || port >= 2 * PORTS) {
             throw new IllegalArgumentException(notAnAddress(host + ":" + port));
         }
     }
 
     /** Reads {@code host:port}. */
     public static Address parse(String text) {
+        if (text.endsWith(ATTACHED)) {
+            return parse(text.substring(0, text.length() - ATTACHED.length())).attachedWorker();
+        }
         int colon = text.lastIndexOf(':');
         if (colon < 0) {
             throw new IllegalArgumentException(notAnAddress(text));
         }
         try {
-            return new Address(text.substring(0, colon).strip(), Integer.parseInt(text.substring(colon + 1)));
+            int port = Integer.parseInt(text.substring(colon + 1));
+            if (port >= PORTS) {
+                throw new IllegalArgumentException(notAnAddress(text));
+            }
+            return new Address(text.substring(0, colon).strip(), port);
         } catch (NumberFormatException e) {
             throw new IllegalArgumentException(notAnAddress(text), e);
         }
@@ -25,6 +39,20 @@ public record Address(@Tag(1) String host, @Tag(2) int port) {
 
     public static Address loopback(int port) {
         return new Address("127.0.0.1", port);
+    }
+
+    /** Names the process in which the server at this address may have its programs run. The two have a {@link SharedPort}. */
+    public Address attachedWorker() {
+        return new Address(host, port | PORTS);
+    }
+
+    public boolean isAttached() {
+        return port >= PORTS;
+    }
+
+    /** Returns the address with which the node was started, whichever of its processes this names. */
+    public Address node() {
+        return isAttached() ? new Address(host, port - PORTS) : this;
     }
 
     /** Judges by spelling alone, so that no name server decides whether a connection needs TLS. */
@@ -47,6 +75,6 @@ public record Address(@Tag(1) String host, @Tag(2) int port) {
 
     @Override
     public String toString() {
-        return host + ":" + port;
+        return host + ":" + port % PORTS + (isAttached() ? ATTACHED : "");
     }
 }

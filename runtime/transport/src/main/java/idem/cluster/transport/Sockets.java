@@ -71,15 +71,16 @@ final class Sockets implements AutoCloseable {
 
     /** Starts listening, and calls {@code connections} for each caller. */
     void listen(Address address, Function<EventLoop, Connection> connections) throws IOException {
-        InetSocketAddress local = resolve(address);
-        ChannelFuture bound = new ServerBootstrap()
-                .group(loops)
-                .channel(epoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
-                .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(initializer(false, connections))
-                .bind(local)
-                .awaitUninterruptibly();
-        if (!bound.isSuccess()) {
+        ChannelHandler initializer = initializer(address, false, connections);
+        ChannelFuture bound = address.isAttached()
+                ? SharedPort.bind(address, loops, initializer)
+                : new ServerBootstrap()
+                        .group(loops)
+                        .channel(epoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                        .option(ChannelOption.SO_REUSEADDR, true)
+                        .childHandler(initializer)
+                        .bind(resolve(address));
+        if (!bound.awaitUninterruptibly().isSuccess()) {
             throw new BindException("can't listen on " + address + " (" + plainly(bound.cause())
                     + "); stop whatever uses that port, or choose another address of this machine");
         }
@@ -92,7 +93,7 @@ final class Sockets implements AutoCloseable {
                 .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, again ? UNACKNOWLEDGED_TIMEOUT_MS : CONNECT_TIMEOUT_MS)
                 .disableResolver()
-                .handler(initializer(true, _ -> connection));
+                .handler(initializer(address, true, _ -> connection));
         // A name server may be slow, and the event loop answers probes.
         Executor resolver = address.isLoopback() ? Runnable::run : lookUps;
         try {
@@ -154,14 +155,15 @@ final class Sockets implements AutoCloseable {
     }
 
     private static InetSocketAddress resolve(Address address) throws UnknownHostException {
-        InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
+        InetSocketAddress resolved =
+                new InetSocketAddress(address.host(), address.node().port());
         if (resolved.isUnresolved()) {
             throw new UnknownHostException("no host is named " + address.host() + "; check the address " + address);
         }
         return resolved;
     }
 
-    private ChannelHandler initializer(boolean dialled, Function<EventLoop, Connection> connections) {
+    private ChannelHandler initializer(Address address, boolean dialled, Function<EventLoop, Connection> connections) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
@@ -171,6 +173,11 @@ final class Sockets implements AutoCloseable {
                 channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 2048, 128 << 10));
                 if (epoll) {
                     channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MS);
+                }
+                if (dialled && address.isAttached()) {
+                    channel.pipeline().addLast(new SharedPort.Knocker());
+                } else if (!dialled && !address.isAttached() && epoll) {
+                    channel.pipeline().addLast(new SharedPort.Passer(address));
                 }
                 authenticator.secure(channel, dialled);
                 channel.pipeline().addLast(connections.apply(channel.eventLoop()));

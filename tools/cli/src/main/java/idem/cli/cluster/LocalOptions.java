@@ -5,6 +5,7 @@ import idem.cli.command.Setup;
 import idem.cluster.local.FolderLock;
 import idem.cluster.local.LocalRoll;
 import idem.cluster.local.NodeOptions;
+import idem.cluster.local.ProcessSplit;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Faults;
@@ -22,6 +23,7 @@ import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of a command that starts nodes on this machine. */
@@ -64,6 +66,9 @@ public final class LocalOptions {
             description = "How long idle nodes may spend on having the runtime compiled (default: " + USUAL_WARM_UP_S
                     + " for nodes that stay and have 1 GiB and cores of their own, or else 0).")
     private @Nullable Integer warmUpS;
+
+    @Mixin
+    private ProcessesOption processes = new ProcessesOption();
 
     @Option(names = "--delay", paramLabel = "MS", description = "Delay what nodes send each other, each way.")
     private double delayMs;
@@ -149,13 +154,17 @@ public final class LocalOptions {
                     cores == null ? usual.cores() : cores,
                     allowFaults || !faults.equals(Faults.NONE) ? faults : null,
                     jvmOptions,
-                    Duration.ofSeconds(warmUpS == null ? 0 : warmUpS));
+                    Duration.ofSeconds(warmUpS == null ? 0 : warmUpS),
+                    processes.areTwo(() -> false));
         });
     }
 
-    /** Does the same for nodes that will wait for runs, and so have time to warm up. */
+    /** Does the same for nodes that will wait for runs, and so have time to warm up, and may be shared. */
     NodeOptions forEachStandingOf(int count) {
-        NodeOptions options = forEachOf(count);
+        NodeOptions sized = forEachOf(count);
+        NodeOptions options = sized.withTwoProcesses(processes.areTwo(() -> sized.faults() == null
+                && ProcessSplit.suitsCluster(count, -1)
+                && ProcessSplit.suitsMachine(sized.heapMiB(), sized.cores(), jvmOptions)));
         return warmUpS == null && options.suitWarmingUp(count)
                 ? options.withWarmUp(Duration.ofSeconds(USUAL_WARM_UP_S))
                 : options;

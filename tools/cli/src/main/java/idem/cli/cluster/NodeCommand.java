@@ -6,13 +6,14 @@ import idem.cli.command.Setup;
 import idem.cli.command.Subcommand;
 import idem.cli.connection.ClusterOption;
 import idem.cli.dashboard.ProbeServer;
+import idem.cluster.local.AttachedWorker;
+import idem.cluster.local.ProcessSplit;
 import idem.cluster.node.AddressUnavailableException;
 import idem.cluster.node.Node;
 import idem.cluster.node.NodeRunner;
 import idem.cluster.node.NodeSettings;
 import idem.cluster.node.TwinJvm;
 import idem.cluster.node.memory.SmallHeapMode;
-import idem.cluster.node.watchdog.LogBuffer;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.BadSetupException;
 import idem.cluster.transport.Binding;
@@ -36,7 +37,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -116,6 +116,9 @@ public final class NodeCommand extends Subcommand {
     @Option(names = "--cores", paramLabel = "N", description = "Threads for programs (default: every core).")
     private int cores = Runtime.getRuntime().availableProcessors();
 
+    @Mixin
+    private ProcessesOption processes = new ProcessesOption();
+
     @Option(
             names = "--found",
             description =
@@ -140,11 +143,12 @@ public final class NodeCommand extends Subcommand {
     @Override
     public Integer call() throws IOException {
         ClusterConfig config = cluster.load();
-        try (NodeRunner node = Setup.attempt(() -> start(config));
-                ProbeServer _ = serveProbes(node)) {
-            if (graceS > 0) {
-                Runtime.getRuntime().addShutdownHook(Thread.ofPlatform().unstarted(() -> handOver(node)));
-            }
+        NodeSettings settings = Setup.attempt(() -> settingsFor(config));
+        Duration grace = Duration.ofSeconds(graceS);
+        try (NodeRunner node = Setup.attempt(() -> start(settings));
+                ProbeServer _ = serveProbes(node);
+                AttachedWorker worker = AttachedWorker.start(settings, Duration.ofSeconds(warmUpS), grace)) {
+            node.leaveOnSignal(grace, worker::leave);
             stderr().println("listening on " + address);
             var _ = node.warmUp(Duration.ofSeconds(warmUpS));
             Thread.startVirtualThread(() -> stopIfTurnedAway(config, node));
@@ -153,12 +157,13 @@ public final class NodeCommand extends Subcommand {
         }
     }
 
-    /** The node's own threads keep to the grace, unless they are stuck. */
-    private void handOver(NodeRunner node) {
-        node.leave(Duration.ofSeconds(graceS))
-                .completeOnTimeout(null, graceS + 1L, TimeUnit.SECONDS)
-                .join();
-        LogBuffer.drain();
+    /** Is asked before the node's JVM starts. Injected faults would reach only the server. */
+    boolean wantsTwoProcesses(boolean suitsMachine) {
+        List<Address> founders = cluster.load().founders();
+        return !isWorker()
+                && processes.areTwo(() -> suitsMachine
+                        && !allowFaults
+                        && ProcessSplit.suitsCluster(founders.size(), founders.indexOf(Address.parse(address))));
     }
 
     private boolean isWorker() {
@@ -185,6 +190,9 @@ public final class NodeCommand extends Subcommand {
             throw CommandException.badUsage("--twin needs a JVM that was started with "
                     + String.join(" ", TwinJvm.OPTIONS) + ", as the launcher's is");
         }
+        if (processes.areTwo(() -> false) && !AttachedWorker.isExpected()) {
+            throw CommandException.badUsage("--processes 2 is for a server that is started by the launcher, `idem`");
+        }
         if (graceS < 0) {
             throw CommandException.badUsage("--grace must be 0 or more seconds, not " + graceS);
         }
@@ -198,21 +206,24 @@ public final class NodeCommand extends Subcommand {
         }
     }
 
-    private NodeRunner start(ClusterConfig config) throws IOException {
+    private NodeSettings settingsFor(ClusterConfig config) {
         boolean worker = isWorker();
         checkOptions(worker);
         Address own = Address.parse(address);
         Binding binding = Binding.of(own, bind, config.founders());
         binding.remark().ifPresent(remark -> Errors.warn(stderr(), remark));
-        NodeSettings settings = new NodeSettings(
-                        config, own, machine == null ? own.host() : machine, data, cores, allowFaults, true)
-                .listeningAt(binding.local())
-                .withRole(worker, zone)
-                .withState(state);
         if (found && !config.founders().contains(own)) {
             throw CommandException.badUsage(
                     own + " is not among the addresses given to `idem cluster init`; leave out --found to join");
         }
+        return new NodeSettings(config, own, machine == null ? own.host() : machine, data, cores, allowFaults, true)
+                .listeningAt(binding.local())
+                .withRole(worker, zone)
+                .withState(state)
+                .delegating(AttachedWorker.isExpected());
+    }
+
+    private NodeRunner start(NodeSettings settings) throws IOException {
         try {
             if (state != null) {
                 Secrets.createPrivateFolder(state);

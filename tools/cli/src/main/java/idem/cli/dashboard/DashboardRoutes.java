@@ -80,7 +80,7 @@ public final class DashboardRoutes implements Function<String, Response> {
             return misleading.map(Response::doubtful).orElseGet(() -> Response.notFound("run " + parts.group(1)));
         }
         if (parts.group(3) != null) {
-            return json(logOf(run).read(cluster.live(), run.phase() != Phase.RUNNING));
+            return json(logOf(run).read(cluster.liveProcesses(), run.phase() != Phase.RUNNING));
         }
         Optional<String> lacking = cluster.doubtAboutResults(run);
         if (parts.group(2) != null) {

@@ -65,7 +65,7 @@ public final class Metrics {
         for (NodeRecord node : inspection.status().nodes()) {
             if (!node.standing().isRetired()) {
                 Tags tags = Tags.of("node", node.address().toString());
-                Reply.Inspected answer = inspection.answers().get(node);
+                Reply.Inspected answer = inspection.answerFor(node);
                 gauge("node.up", "Whether the node is live and answers", tags, answer == null ? 0 : 1);
                 gauge("node.draining", "Whether the node is draining", tags, node.draining() ? 1 : 0);
                 if (answer != null) {

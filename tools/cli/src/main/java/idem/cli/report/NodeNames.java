@@ -10,7 +10,10 @@ public final class NodeNames {
     private final Map<Integer, String> names = new HashMap<>();
 
     public NodeNames(ClusterStatus status) {
-        status.nodes().forEach(node -> names.put(node.node(), "node " + node.node() + " (" + node.address() + ")"));
+        status.processes()
+                .forEach(node -> names.put(
+                        node.node(),
+                        "node " + node.node() + " (" + node.address().node() + ")"));
     }
 
     String of(int node) {

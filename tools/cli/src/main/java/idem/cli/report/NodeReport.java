@@ -15,11 +15,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * One node's health, for people and for scripts.
  *
+ * @param computing the process that runs its shards, of which the figures are, or null if that has yet to join
  * @param processMetrics null if it did not answer
  * @param hosted its parts in the runs that were asked about
  */
 record NodeReport(
         NodeRecord node,
+        @Nullable NodeRecord computing,
         String role,
         boolean slow,
         @Nullable ProcessMetrics processMetrics,
@@ -34,13 +36,19 @@ record NodeReport(
     private static final long LITTLE_DISK_BYTES = 1L << 30;
 
     static NodeReport of(NodeRecord node, Inspection inspection) {
-        Reply.Inspected answer = inspection.answers().get(node);
+        NodeRecord computing = inspection.status().computingFor(node).orElse(null);
+        Reply.Inspected answer = inspection.answerFor(node);
         String role = roleOf(node, inspection.status());
-        boolean slow = inspection.status().slowNodes().contains(node.node());
+        boolean slow = inspection.status().slowNodes().contains((computing == null ? node : computing).node());
         return answer == null
-                ? new NodeReport(node, role, slow, null, List.of())
+                ? new NodeReport(node, computing, role, slow, null, List.of())
                 : new NodeReport(
-                        node, role, slow, answer.processMetrics(), answer.runs().values());
+                        node,
+                        computing,
+                        role,
+                        slow,
+                        answer.processMetrics(),
+                        answer.runs().values());
     }
 
     static Table table(List<NodeReport> reports) {
@@ -53,6 +61,9 @@ record NodeReport(
     String health() {
         if (!node.isLive()) {
             return StatusReport.word(node.standing());
+        }
+        if (computing == null || !computing.isLive()) {
+            return "no worker";
         }
         if (processMetrics == null) {
             return slow ? "slow" : "silent";
@@ -85,13 +96,14 @@ record NodeReport(
 
     Json json() {
         Json json = new Json()
-                .put("node", node.node())
+                .put("node", (computing == null ? node : computing).node())
                 .put("disk", node.disk())
                 .put("address", node.address())
                 .put("machine", node.who().machine())
                 .put("zone", node.who().zone())
                 .put("server", node.isServer())
                 .put("cores", node.who().cores())
+                .put("processes", node.computes() ? 1 : 2)
                 .put("build", node.who().build())
                 .put("standing", StatusReport.word(node.standing()))
                 .put("draining", node.draining())

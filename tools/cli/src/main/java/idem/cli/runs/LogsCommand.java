@@ -49,14 +49,14 @@ public final class LogsCommand extends ClientCommand {
         json.nameRun(found.id(), found.identity());
         LogReader reader = client.logOf(found.identity(), object);
         var printer = new LogPrinter(stdout(), json.isWanted());
-        printer.addAll(reader.read(status.live()));
+        printer.addAll(reader.read(status.liveProcesses()));
         if (follow) {
             client.waitThroughOutages(why -> Errors.warn(stderr(), "still following run " + found.id() + ": " + why));
         }
         while (follow && isRunning(status, found) && !stdout().checkError()) {
             Thread.sleep(GAP);
             status = client.status();
-            printer.addAll(reader.read(status.live()));
+            printer.addAll(reader.read(status.liveProcesses()));
         }
         Json counts = printer.finish(reader, stderr());
         if (json.isWanted()) {

@@ -149,7 +149,7 @@ public final class StatusCommand extends ClientCommand {
                         .put("run", found.id())
                         .put("object", name)
                         .put("node", node.node())
-                        .put("address", node.address())
+                        .put("address", node.address().node())
                         .put("machine", node.who().machine()));
     }
 }

@@ -123,7 +123,7 @@ public final class RunCommand extends Subcommand {
         LogReader reader = client.logOf(identity.toString(), "");
         var printer = new LogPrinter(stderr(), false);
         try {
-            printer.addAll(reader.read(client.status().live()));
+            printer.addAll(reader.read(client.status().liveProcesses()));
         } catch (ClusterException | CommandException e) {
             Errors.warn(stderr(), "the run's log can't be had: " + e.getMessage());
         }

@@ -29,8 +29,8 @@ final class TwinSubmitter {
 
     /** Refuses a cluster on which a twin could never run. */
     static void requireNodes(ClusterStatus cluster) {
-        var sides = new Sides(cluster.nodes());
-        if (cluster.nodes().stream()
+        var sides = new Sides(cluster.processes());
+        if (cluster.processes().stream()
                 .noneMatch(node -> sides.runsTwins(node) && !node.standing().isRetired())) {
             throw CommandException.badUsage(
                     "confirming a run takes nodes for its twin, on machines of their own, and this"

@@ -121,7 +121,9 @@ public final class NodeHandler {
                         ? CompletableFuture.completedFuture(new Reply.NotYet(whyItVotes()))
                         : commit(Entry.Once.of(id, new Entry.Remove(node.disk())));
             }
-            if (ledger.roster().disks().stream().filter(NodeRecord::isLive).count() == 1) {
+            if (ledger.roster().disks().stream()
+                    .noneMatch(
+                            other -> other.isLive() && !other.address().node().equals(address))) {
                 return CompletableFuture.completedFuture(new Reply.Refused(address + " is the only live node"));
             }
             if (!node.draining()) {
@@ -144,7 +146,20 @@ public final class NodeHandler {
                         .orElseGet(next));
     }
 
+    /** A server's attached worker stops with it. */
     private CompletableFuture<Optional<String>> logsOn(NodeRecord node) {
+        NodeRecord computing = computingFor(node, term.ledger());
+        return ownLogsOn(node)
+                .thenCompose(found -> found.isPresent() || computing.equals(node) || !computing.isLive()
+                        ? CompletableFuture.completedFuture(found)
+                        : ownLogsOn(computing));
+    }
+
+    private static NodeRecord computingFor(NodeRecord node, Ledger ledger) {
+        return node.workerAmong(ledger.roster().disks()).orElse(node);
+    }
+
+    private CompletableFuture<Optional<String>> ownLogsOn(NodeRecord node) {
         Set<Integer> staying = term.ledger().roster().disks().stream()
                 .filter(NodeRecord::stays)
                 .map(NodeRecord::node)
@@ -209,7 +224,7 @@ public final class NodeHandler {
     private Optional<String> dependant(NodeRecord node, Ledger ledger) {
         return node.standing() == NodeState.FORGOTTEN
                 ? Optional.empty()
-                : shardsOn(node, ledger).or(() -> audit.obstacle(node));
+                : shardsOn(computingFor(node, ledger), ledger).or(() -> audit.obstacle(node));
     }
 
     /** Names something that a node which is leaving has yet to hand over. */

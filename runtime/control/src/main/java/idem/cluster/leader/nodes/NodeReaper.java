@@ -44,7 +44,7 @@ public final class NodeReaper {
             if (node.standing() == NodeState.SUSPECTED) {
                 long sinceMs = suspectedSinceMs.getOrDefault(node.node(), nowMs);
                 stillSuspected.put(node.node(), sinceMs);
-                if (isGone(node, nowMs - sinceMs)) {
+                if (!roster.isAttached(node) && isGone(node, nowMs - sinceMs)) {
                     gone.add(node.node());
                 }
             }
@@ -62,6 +62,6 @@ public final class NodeReaper {
                         && replicas.addresses().size() > 1
                         && !replicas.addresses().contains(node.address())
                         && audit.obstacle(node).isEmpty()
-                : awayMs >= WORKER_AWAY_MS || node.leaving();
+                : awayMs >= WORKER_AWAY_MS || node.leaving() || node.address().isAttached();
     }
 }

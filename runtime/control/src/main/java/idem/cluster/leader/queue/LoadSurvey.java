@@ -64,7 +64,9 @@ final class LoadSurvey {
         if (asking || nowMs < dueMs) {
             return;
         }
-        asked = roster.disks().stream().filter(NodeRecord::isLive).toList();
+        asked = roster.disks().stream()
+                .filter(node -> node.isLive() && node.computes())
+                .toList();
         answers.clear();
         asking = true;
         dueMs = nowMs + Math.max(LEAST_GAP_MS, GAP_MS_PER_NODE * asked.size());

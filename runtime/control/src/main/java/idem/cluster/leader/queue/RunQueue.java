@@ -94,7 +94,8 @@ public final class RunQueue {
             boolean sparesVoters = live.size() >= Rebalancer.SPARE_VOTERS_FROM;
             List<NodeRecord> usable = live.stream()
                     .filter(node -> node.stays() && !slowNodes.contains(node.node()))
-                    .filter(node -> !(sparesVoters && voters.contains(node.address())))
+                    .filter(node ->
+                            !(sparesVoters && voters.contains(node.address().node())))
                     .toList();
             shares = sharing.review(
                     claims.stream().filter(run -> !run.isQueued()).toList(), this::watched, live, usable, nowMs);
@@ -252,7 +253,7 @@ public final class RunQueue {
         seenVersion = ledger.version();
         long nowMs = clock.millis();
         live = ledger.roster().disks().stream()
-                .filter(node -> node.isLive() && !node.who().twin())
+                .filter(node -> node.isLive() && node.computes() && !node.who().twin())
                 .toList();
         List<RunRecord> runs =
                 ledger.running().stream().filter(run -> !run.isTwin()).toList();

@@ -328,7 +328,7 @@ public final class Coordinators {
                         node.former(),
                         node.disk(),
                         node.who().cores(),
-                        facts.voters().contains(node.address()),
+                        facts.voters().contains(node.address().node()),
                         node.draining(),
                         ratings.speedOf(node.node()),
                         ratings.slow().contains(node.node())))

@@ -59,6 +59,7 @@ import org.slf4j.LoggerFactory;
  * fenced-N/  the replicas of an earlier generation or identity, which never open again
  * blobs/
  * input-cache/   see {@link ChunkCache}
+ * worker/    see {@link idem.cluster.local.AttachedWorker}
  * bucket-hashes/   see {@link idem.cluster.bucket.BucketService}
  * importing-4/, before-format-4/   see {@link idem.cluster.upgrade.Importer}
  * </pre>
