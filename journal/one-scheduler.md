@@ -1,6 +1,6 @@
 # One scheduler, and a heap that programs can't reach
 
-The scheduler is built, and [the manual](../docs/runs.md#the-queue) has its rules. [The second process](#still-to-build-two-processes) and the speed of [small runs](#small-runs) are still designs.
+The scheduler is built, and [the manual](../docs/runs.md#the-queue) has its rules. [The second process](two-processes.md) has an entry of its own.
 
 **Problem.** Each run was placed as if it were alone, on all the nodes. Four of `night` had the same shards on the same machines, and took about seven times as long as in turn. [The queue](run-queue.md) guessed from the nodes' load, with waits that doubled, and a priority stopped nothing that had started.
 A run that fills a heap takes the voter in that process with it.
@@ -88,18 +88,6 @@ With 560 MiB there were no restarts either, and the run waited too. The machine'
 
 **The design was not to place a shard whose known size does not fit. That is not built, since no size is known.** A checkpoint's figure is a generous guess: it multiplies a stream's bytes by a constant, and counts a shared value in every shard that holds it.
 A run with a large broadcast table would have waited for a dead node though it fitted. Only the heap can say, so `FailoverAdmission` stays. For the same reason the scheduler caps a run's state at what the nodes' heaps have shown.
-
-### Still to build: two processes
-This is reasoning. **A node that both votes and computes becomes two processes.** `idem node` runs the server, with the voter, the leader's work and the durable store, in a small heap of its own. It starts a child with `--role worker` and the rest of the memory, and starts it again when it exits.
-Each step can land alone, in this order:
-
-1. **A server without cores.** `NodeSettings` refuses `cores < 1`. Allow 0 for a server. `Coordinators.poolOf` makes such a node a bystander, `Hosts` treats every run as foreign, and `RunQueue.live`, `LoadSurvey` and `Submitter.coresByNode` leave it out. No message changes its shape. This alone lets an operator keep programs off the voters.
-2. **The child.** `NodeCommand` starts it with the same `--machine` and `--zone`, a port of its own, and `worker/` under the data folder. It ends with its standard input, as `idem serve` does. SIGTERM drains the child first. The launcher must know the split before the JVM starts, since it sets the heap. A heap of under 512 MiB stays one process.
-3. **What assumes one process to a machine.** A checkpoint's three copies must go to three machines, and not to a server and its own worker. The server must take its speed from its worker's test. The grid should not give the pair two places. `status` shows one line. `LocalCluster`, `testing/promises` and the chart kill, pause and probe one process and one port.
-4. **A worker whose heap is full exits,** and leaves a note of what each of its runs had allocated. If it had one run, that is to blame, and otherwise the scheduler's trial alone decides, as now. That should delete `CrashLoopGuard`'s counts, `HeapOverflows`' restarts, and `MemoryGuard`'s turns.
-   To fix [the object that takes node after node](bugs/one-large-object-takes-node-after-node.md), the server tells the leader at once that its worker is thrashing, and the coordinator holds that worker's shards until the note has come. Only a second process can tell a full node from a silent one.
-
-The leader still gathers a run's outcome in its own heap, so that needs a bound in bytes.
 
 ## Small runs
 **A client's calls share one process.** A submission still has one to itself, since a wiring may fill the heap or never end, and four run at a time. Every other command gets an id and a thread. A hundred waits then took one process of 402 MiB, in one trial.

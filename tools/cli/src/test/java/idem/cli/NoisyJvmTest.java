@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs a copy of {@code ./idem} where every JVM has an agent that logs to standard output. */
 class NoisyJvmTest {
-    private static final Path PROJECT = Path.of("../..").toAbsolutePath();
+    static final Path PROJECT = Path.of("../..").toAbsolutePath();
 
     @TempDir
     Path root;
@@ -84,21 +84,8 @@ class NoisyJvmTest {
     }
 
     private String writeCommand() throws IOException {
-        Path lib = Files.createDirectories(root.resolve("cli/target/lib"));
-        Files.createDirectories(root.resolve("scripts"));
-        for (String script : List.of("idem", "scripts/find-jdk")) {
-            Files.copy(PROJECT.resolve(script), root.resolve(script), StandardCopyOption.COPY_ATTRIBUTES);
-        }
-        Files.copy(
-                PROJECT.resolve("runtime/verifier/src/main/resources/idem/verifier/jvm.options"),
-                lib.resolve("jvm.options"));
-        writeJar(
-                lib.resolve("idem-cli.jar"),
-                "Class-Path",
-                Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
-                        .map(entry -> Path.of(entry).toUri().toString())
-                        .collect(Collectors.joining(" ")));
-        writeJar(root.resolve("agent.jar"), "Premain-Class", Agent.class.getName());
+        var _ = Launcher.copy(PROJECT, root);
+        Launcher.writeJar(root.resolve("agent.jar"), "Premain-Class", Agent.class.getName());
         Path command = Files.writeString(root.resolve("noisy"), """
                 #!/bin/sh
                 export JAVA_HOME='%s' IDEM_CLUSTER='%2$s/cluster' JAVA_TOOL_OPTIONS='-Xmx512m -verbose:gc -javaagent:%2$s/agent.jar'
@@ -106,12 +93,5 @@ class NoisyJvmTest {
                 """.formatted(System.getProperty("java.home"), root));
         return Files.setPosixFilePermissions(command, PosixFilePermissions.fromString("rwx------"))
                 .toString();
-    }
-
-    private static void writeJar(Path file, String attribute, String value) throws IOException {
-        var manifest = new Manifest();
-        manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
-        manifest.getMainAttributes().putValue(attribute, value);
-        new JarOutputStream(Files.newOutputStream(file), manifest).close();
     }
 }

@@ -1,5 +1,6 @@
 package idem.cluster.local;
 
+import idem.cluster.node.disk.DataFolder;
 import idem.cluster.node.NodeSettings;
 import idem.cluster.store.Folders;
 import java.io.IOException;
@@ -33,7 +34,7 @@ public final class AttachedWorker implements AutoCloseable {
     private boolean stopping;
 
     private AttachedWorker(NodeSettings server, Duration warmUp, Duration grace) {
-        folder = folderIn(server.data());
+        folder = DataFolder.workerIn(server.data());
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(List.of(System.getProperty(OPTIONS_PROPERTY, "").split("\t", -1)));
         command.addAll(WorkerMain.commandFor(server, folder, warmUp, grace));
@@ -56,10 +57,6 @@ public final class AttachedWorker implements AutoCloseable {
 
     static String optionFor(List<String> workersOptions) {
         return "-D" + OPTIONS_PROPERTY + "=" + String.join("\t", workersOptions);
-    }
-
-    static Path folderIn(Path serversData) {
-        return serversData.resolve("worker");
     }
 
     /** Has it hand its work over and exit, as SIGTERM does. */

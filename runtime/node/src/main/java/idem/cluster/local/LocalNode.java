@@ -1,5 +1,6 @@
 package idem.cluster.local;
 
+import idem.cluster.node.disk.DataFolder;
 import idem.cluster.node.TwinJvm;
 import idem.cluster.node.disk.DiskReader;
 import idem.cluster.node.memory.SmallHeapMode;
@@ -107,7 +108,7 @@ public final class LocalNode {
     /** Returns its process, followed by its {@link AttachedWorker} if it has one, and any other children then. */
     public synchronized List<ProcessHandle> processes() {
         // Finding the children means reading the whole table of processes.
-        boolean hasWorker = Files.exists(AttachedWorker.folderIn(files.data()));
+        boolean hasWorker = Files.exists(DataFolder.workerIn(files.data()));
         return process().stream()
                 .flatMap(own -> Stream.concat(Stream.of(own), hasWorker ? own.children() : Stream.empty()))
                 .toList();

@@ -24,6 +24,9 @@ public final class ProcessSplit {
     /** What these start may listen on a port, which a second JVM would find taken. */
     private static final Pattern AGENT = Pattern.compile("-javaagent|-agentlib|-agentpath|-Xrun|jmxremote");
 
+    /** The server's JVM could not be spared these. */
+    private static final Pattern SHAPES_THE_HEAP = Pattern.compile("Use\\w+GC|-Xm[sn]|InitialRAM|PreTouch");
+
     private ProcessSplit() {}
 
     /** Says whether a node's size and its JVM's options allow for a second JVM. */
@@ -31,7 +34,8 @@ public final class ProcessSplit {
         return cores > 1
                 && heapMiB >= LEAST_HEAP_MIB
                 && memoryMiB() - heapMiB >= SPARE_MEMORY_MIB
-                && Stream.concat(jvmOptions.stream(), inheritedOptions()).noneMatch(AGENT.asPredicate())
+                && jvmOptions.stream().noneMatch(AGENT.asPredicate())
+                && inheritedOptions().noneMatch(AGENT.asPredicate().or(SHAPES_THE_HEAP.asPredicate()))
                 && SharedPort.isAvailable();
     }
 

@@ -60,7 +60,8 @@ public final class CurrentPolicy {
             roster = nextRoster;
             voters = nextVoters;
             // The voters elect a leader before they join.
-            int awaited = Math.max(0, firstVoters - nextRoster.disks().size());
+            long joined = nextRoster.disks().stream().filter(node -> !node.address().isAttached()).count();
+            int awaited = (int) Math.max(0, firstVoters - joined);
             policy = Roster.policyOf(nextRoster.disks(), nextVoters, expected, awaited);
         }
         return policy;

@@ -152,6 +152,10 @@ public final class DataFolder implements AutoCloseable {
         return root.resolve("blobs");
     }
 
+    public static Path workerIn(Path root) {
+        return root.resolve("worker");
+    }
+
     public static Path indexIn(Path root) {
         return root.resolve("index");
     }
@@ -318,6 +322,8 @@ public final class DataFolder implements AutoCloseable {
     private Identity identify(int cluster) throws IOException {
         Identity found = read();
         if (found == null) {
+            // Or an attached worker would bring the history that this disk is leaving.
+            Folders.delete(workerIn(root));
             syncOwnName();
             return write(new Identity(Secrets.draw(), cluster, 0));
         }
