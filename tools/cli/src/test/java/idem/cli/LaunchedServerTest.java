@@ -26,7 +26,8 @@ class LaunchedServerTest {
         assertThat(ask("cluster", "init", address).exitCode()).isZero();
         int runs = 0;
         for (String option : List.of("--processes=1", "--warm-up=0", "--allow-faults")) {
-            var builder = new ProcessBuilder(idem.toString(), "node", "--address", address, "--data=data", "--found", option)
+            var builder = new ProcessBuilder(
+                            idem.toString(), "node", "--address", address, "--data=data", "--found", option)
                     .directory(root.toFile())
                     .redirectErrorStream(true)
                     .redirectOutput(root.resolve("log").toFile());
@@ -40,9 +41,13 @@ class LaunchedServerTest {
                 while (node.isAlive() && ask("status").exitCode() != 0) {
                     Thread.sleep(100);
                 }
-                assertThat(ask("submit", "hello").exitCode()).as(Files.readString(root.resolve("log"))).isZero();
+                assertThat(ask("submit", "hello").exitCode())
+                        .as(Files.readString(root.resolve("log")))
+                        .isZero();
                 runs++;
-                assertThat(ask("results", "1", "--out", root.resolve("out" + runs)).exitCode()).isZero();
+                assertThat(ask("results", "1", "--out", root.resolve("out" + runs))
+                                .exitCode())
+                        .isZero();
                 assertThat(ask("status").out()).contains("1 of 1 nodes are live");
                 assertThat(ask("status", "--json").out()).contains("\"processes\":" + (runs == 2 ? 2 : 1));
                 List<ProcessHandle> children = node.children().toList();
@@ -71,10 +76,12 @@ class LaunchedServerTest {
         assertThat(ProcessSplit.suitsMachine(512, 1, List.of())).isFalse();
         assertThat(ProcessSplit.suitsMachine(256, 2, List.of())).isFalse();
         assertThat(ProcessSplit.suitsMachine(Integer.MAX_VALUE, 2, List.of())).isFalse();
-        assertThat(ProcessSplit.suitsMachine(512, 2, List.of("-javaagent:exporter.jar=9404"))).isFalse();
+        assertThat(ProcessSplit.suitsMachine(512, 2, List.of("-javaagent:exporter.jar=9404")))
+                .isFalse();
     }
 
     private Invocation ask(Object... words) {
-        return Invocation.of(Stream.concat(Stream.of(words), Stream.of("--cluster", root.resolve("cluster"))).toArray());
+        return Invocation.of(Stream.concat(Stream.of(words), Stream.of("--cluster", root.resolve("cluster")))
+                .toArray());
     }
 }

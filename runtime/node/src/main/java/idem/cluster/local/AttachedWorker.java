@@ -1,7 +1,7 @@
 package idem.cluster.local;
 
-import idem.cluster.node.disk.DataFolder;
 import idem.cluster.node.NodeSettings;
+import idem.cluster.node.disk.DataFolder;
 import idem.cluster.store.Folders;
 import java.io.IOException;
 import java.nio.file.Path;

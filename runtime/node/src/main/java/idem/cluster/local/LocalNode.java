@@ -1,7 +1,7 @@
 package idem.cluster.local;
 
-import idem.cluster.node.disk.DataFolder;
 import idem.cluster.node.TwinJvm;
+import idem.cluster.node.disk.DataFolder;
 import idem.cluster.node.disk.DiskReader;
 import idem.cluster.node.memory.SmallHeapMode;
 import idem.cluster.protocol.VoterId;

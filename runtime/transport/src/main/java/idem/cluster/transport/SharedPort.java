@@ -32,6 +32,7 @@ import java.util.concurrent.TimeUnit;
  * worker: OPEN, and then the two greet as usual     or, if there is no worker, the server: SHUT
  * </pre>
  */
+@SuppressWarnings("FutureReturnValueIgnored") // A failure closes the socket, which the connection hears of.
 public final class SharedPort {
     private static final byte KNOCK = (byte) 0xff;
     private static final byte OPEN = 1;
@@ -67,8 +68,8 @@ public final class SharedPort {
     static final class Knocker extends ChannelInboundHandlerAdapter {
         @Override
         public void channelActive(ChannelHandlerContext context) {
-            var _ = context.writeAndFlush(one(KNOCK));
-            var _ = context.executor()
+            context.writeAndFlush(one(KNOCK));
+            context.executor()
                     .schedule(() -> closeUnlessOpened(context), Connection.HANDSHAKE_TIMEOUT_S, TimeUnit.SECONDS);
         }
 
@@ -81,13 +82,13 @@ public final class SharedPort {
                 context.fireChannelActive();
             } else {
                 context.fireExceptionCaught(new ConnectException("Connection refused: the node's worker is down"));
-                var _ = context.close();
+                context.close();
             }
         }
 
         private static void closeUnlessOpened(ChannelHandlerContext context) {
             if (!context.isRemoved()) {
-                var _ = context.close();
+                context.close();
             }
         }
     }
@@ -128,10 +129,10 @@ public final class SharedPort {
         private static void pass(ChannelHandlerContext context, Channel hatch) {
             var caller = (EpollSocketChannel) context.channel();
             if (caller.isOpen()) {
-                var _ = hatch.writeAndFlush(caller.fd());
+                hatch.writeAndFlush(caller.fd());
             }
-            var _ = hatch.close();
-            var _ = context.close();
+            hatch.close();
+            context.close();
         }
     }
 
@@ -154,14 +155,14 @@ public final class SharedPort {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            var _ = context.close();
+            context.close();
         }
     }
 
     private static final class Opener extends ChannelInboundHandlerAdapter {
         @Override
         public void channelActive(ChannelHandlerContext context) {
-            var _ = context.writeAndFlush(one(OPEN));
+            context.writeAndFlush(one(OPEN));
             context.pipeline().remove(this);
             context.fireChannelActive();
         }

@@ -60,7 +60,9 @@ public final class CurrentPolicy {
             roster = nextRoster;
             voters = nextVoters;
             // The voters elect a leader before they join.
-            long joined = nextRoster.disks().stream().filter(node -> !node.address().isAttached()).count();
+            long joined = nextRoster.disks().stream()
+                    .filter(node -> !node.address().isAttached())
+                    .count();
             int awaited = (int) Math.max(0, firstVoters - joined);
             policy = Roster.policyOf(nextRoster.disks(), nextVoters, expected, awaited);
         }
