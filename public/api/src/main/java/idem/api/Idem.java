@@ -28,6 +28,20 @@ public final class Idem {
     }
 
     /**
+     * Says how far the calling object has got, for the bar that shows a run's progress. Each call replaces that object's last, and
+     * the bar shows the sum of all objects' {@code done} over the sum of their {@code total}. So one object may give the total, and
+     * others count what they have done of it. No program can read this, and it is no part of a result or the receipt.
+     *
+     * @throws IllegalArgumentException if a number is negative
+     */
+    public static void progress(long done, long total) {
+        if (done < 0 || total < 0) {
+            throw new IllegalArgumentException("progress can't be negative, but is " + done + " of " + total);
+        }
+        Activity.current().progress(done, total);
+    }
+
+    /**
      * Creates a child, which only the calling object can call. It is collected once it is idle and its parent has let
      * go of it.
      *

@@ -17,6 +17,12 @@ public interface Input {
      */
     byte[] bytes(String file);
 
+    /**
+     * Declares keys of {@code settings.csv} that the program reads by itself; {@link Wiring#setting} declares its own. Once a wiring
+     * has declared any, the run is refused if that file has a key that was not declared by the wiring's end, or one key twice.
+     */
+    default void declareSettings(String... keys) {}
+
     /** {@return whether {@link #file} would find anything by that name} */
     default boolean has(String name) {
         return !FileNames.matching(files(), name).isEmpty();

@@ -12,6 +12,26 @@ public interface Wiring {
     Input input();
 
     /**
+     * {@linkplain Input#declareSettings Declares} a setting, and returns its value: that of its row in the input's {@code
+     * settings.csv} or of {@code --set}, or else the default. The default's type says how the value is read.
+     *
+     * @throws InvalidInputException if the value is not of that type
+     */
+    double setting(String key, double byDefault);
+
+    /** Does as {@link #setting(String, double)}, for a whole number. */
+    int setting(String key, int byDefault);
+
+    /** Does as {@link #setting(String, double)}, for a whole number. */
+    long setting(String key, long byDefault);
+
+    /** Does as {@link #setting(String, double)}, for true or false. */
+    boolean setting(String key, boolean byDefault);
+
+    /** Does as {@link #setting(String, double)}, for a text, without the spaces around it. */
+    String setting(String key, String byDefault);
+
+    /**
      * Runs a check of the input on another core, while the wiring goes on. If it throws, the run is refused as if {@code wire} had
      * ended by throwing that. If several throw, the one that was given first counts.
      *

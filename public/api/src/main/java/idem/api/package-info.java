@@ -10,7 +10,8 @@
  * <h2>Values</h2>
  *
  * Arguments and results are copied, so no two objects share mutable data. A value is a primitive or its box, a {@code
- * String}, {@code BigInteger}, {@code BigDecimal}, {@code LocalDate}, {@code Instant}, {@code UUID} or enum constant, an {@link
+ * String}, {@code BigInteger}, {@code BigDecimal}, {@code UUID}, {@code Currency}, {@code BitSet} or enum constant, a date,
+ * time, zone or duration of {@code java.time}, an {@link
  * idem.api.InputFile} or a {@link idem.api.Split},
  * or a record, sealed interface of records, array,
  * {@code List}, {@code Set}, {@code Map}, {@code Optional} or {@code Future} of values. Collections arrive as mutable

@@ -53,6 +53,7 @@ final class Options {
     Options(Input input, List<String> keys, ShownOptions shown) {
         this.keys = keys;
         this.shown = shown;
+        input.declareSettings(keys.toArray(new String[0]));
         if (!input.has(FILE)) {
             return;
         }

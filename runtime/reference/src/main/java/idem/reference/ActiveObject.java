@@ -19,6 +19,7 @@ import idem.verifier.outcome.Thrown;
 import idem.verifier.outcome.Trace;
 import idem.verifier.outcome.Wait;
 import idem.verifier.program.ObjectIds;
+import idem.verifier.program.Steps;
 import idem.verifier.program.WiredActivity;
 import idem.verifier.program.WiredReference;
 import idem.verifier.program.WiringFuture;
@@ -81,6 +82,7 @@ final class ActiveObject extends WiredActivity {
     private long futuresAsked;
     private long childrenSpawned;
     private int identitiesGiven;
+    private Steps steps = Steps.NONE;
     private long logged;
 
     ActiveObject(
@@ -372,6 +374,13 @@ final class ActiveObject extends WiredActivity {
     public void log(String label, String text, @Nullable Throwable thrown) {
         var author = LogMessage.Author.ofObject(id(), name());
         run.log.accept(LogMessage.of(author, ++logged, chronicle.served(), label, text, thrown));
+    }
+
+    @Override
+    public void progress(long done, long total) {
+        var now = new Steps(done, total);
+        run.steps.accumulateAndGet(now.minus(steps), Steps::plus);
+        steps = now;
     }
 
     @Override

@@ -2,6 +2,7 @@ package idem.reference;
 
 import idem.api.Future;
 import idem.api.RequestFailedException;
+import idem.verifier.runtime.JdkValue;
 import idem.verifier.runtime.KeyOrder;
 import idem.verifier.runtime.StableMap;
 import idem.verifier.runtime.StableSet;
@@ -65,6 +66,7 @@ final class Decoder {
             case Tags.LOCAL_DATE -> LocalDate.ofEpochDay(twoWords());
             case Tags.INSTANT -> Instant.ofEpochSecond(twoWords(), word());
             case Tags.UNIQUE_ID -> new UUID(twoWords(), twoWords());
+            case Tags.JDK_VALUE -> new JdkValue(word(), (long[]) array(long.class), string()).build();
             case Tags.ENUM -> type().getEnumConstants()[word()];
             case Tags.RECORD -> record(RecordShape.of(type()));
             case Tags.ARRAY -> array(type());

@@ -5,6 +5,7 @@ import idem.api.spi.Misuse;
 import idem.api.spi.NamedFuture;
 import idem.api.spi.Ready;
 import idem.verifier.program.ValueTooLargeError;
+import idem.verifier.runtime.JdkValue;
 import idem.verifier.runtime.KeyOrder;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
@@ -121,18 +122,21 @@ final class Encoder {
                     tagged(entry.getValue(), depth + 1);
                 });
             case Optional<?> optional -> word(Tags.OPTIONAL).tagged(optional.orElse(null), depth + 1);
-            default -> boxOrPrimitiveArray(value);
+            default -> other(value);
         }
     }
 
-    private void boxOrPrimitiveArray(Object value) {
+    private void other(Object value) {
         Class<?> type = value.getClass();
         if (Tags.BOXES.contains(type)) {
             word(Tags.FIRST_BOX + Tags.BOXES.indexOf(type)).bare(value);
             return;
         }
         if (!type.isArray()) {
-            throw Misuse.notAValue();
+            JdkValue parts = Optional.ofNullable(JdkValue.of(value)).orElseThrow(Misuse::notAValue);
+            word(Tags.JDK_VALUE).word(parts.kind()).primitiveArray(parts.numbers());
+            string(parts.name());
+            return;
         }
         word(Tags.FIRST_PRIMITIVE_ARRAY + Tags.PRIMITIVES.indexOf(type.getComponentType()));
         primitiveArray(value);

@@ -3,6 +3,7 @@ package idem.reference;
 import idem.verifier.logs.LogMessage;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.program.CheckedProgram;
+import idem.verifier.program.Steps;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.security.MessageDigest;
@@ -11,9 +12,11 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +68,7 @@ public final class Reference {
     private Set<String> wanted = Set.of();
     private List<MessageDigest> tapeDigests = List.of();
     private volatile RequestTypes requestTypes = new RequestTypes();
+    private volatile AtomicReference<Steps> steps = new AtomicReference<>(Steps.NONE);
 
     public Reference(CheckedProgram program) {
         this.program = program;
@@ -83,6 +87,7 @@ public final class Reference {
     public Outcome runInPieces(PieceSink results) {
         var run = new Run(program, results, perturbation, tracers, relief, log);
         requestTypes = run.requestTypes;
+        steps = run.steps;
         run.hashTapesInto(tapeDigests);
         run.want(wanted);
         return run.toEnd();
@@ -128,6 +133,11 @@ public final class Reference {
         return requestTypes.servedByName().values().stream()
                 .mapToLong(count -> count)
                 .sum();
+    }
+
+    /** Returns what the program has reported of its progress so far. Any thread may ask. */
+    public Steps steps() {
+        return Objects.requireNonNull(steps.get());
     }
 
     /** Delays objects at random and makes queues short, which must change nothing but the time that the run takes. */

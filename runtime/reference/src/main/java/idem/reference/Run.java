@@ -11,6 +11,7 @@ import idem.verifier.outcome.Trace;
 import idem.verifier.outcome.Traces;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.ObjectIds;
+import idem.verifier.program.Steps;
 import idem.verifier.program.WiredObject;
 import idem.verifier.program.WiredPublisher;
 import idem.verifier.program.WiredReference;
@@ -46,6 +47,7 @@ final class Run {
     final TaskTurns taskTurns;
     final Consumer<LogMessage> log;
     final RequestTypes requestTypes = new RequestTypes();
+    final AtomicReference<Steps> steps = new AtomicReference<>(Steps.NONE);
     final Set<Lane> fullLanes = ConcurrentHashMap.newKeySet();
 
     /** The children that would have something to report if the run ended now, even if their parents let go of them. */

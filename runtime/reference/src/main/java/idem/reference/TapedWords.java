@@ -57,6 +57,11 @@ final class TapedWords {
             case Tags.LOCAL_DATE -> at += 2;
             case Tags.INSTANT -> at += 3;
             case Tags.UNIQUE_ID -> at += 4;
+            case Tags.JDK_VALUE -> {
+                at++;
+                skipCounted(Long.BYTES);
+                skipCounted(Character.BYTES);
+            }
             case Tags.ENUM -> {
                 type();
                 at++;

@@ -4,12 +4,15 @@ import idem.api.Future;
 import idem.api.Sender;
 import idem.api.spi.TableValues;
 import idem.verifier.ProgramLoader;
+import idem.verifier.runtime.JdkValue;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -45,6 +48,8 @@ final class ValueTypes {
             Map.class,
             HashMap.class,
             LinkedHashMap.class,
+            EnumSet.class,
+            EnumMap.class,
             Optional.class,
             Future.class,
             Sender.class);
@@ -70,6 +75,7 @@ final class ValueTypes {
                 || isProgramClass(type)
                 || Tags.BOXES.contains(type)
                 || ARRAY_ELEMENTS.contains(type)
+                || JdkValue.covers(type)
                 || TableValues.contains(type);
     }
 

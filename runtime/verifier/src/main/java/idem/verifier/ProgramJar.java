@@ -1,5 +1,7 @@
 package idem.verifier;
 
+import idem.verifier.resources.JarResources;
+import idem.verifier.resources.ResourceClass;
 import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.io.IOException;
@@ -9,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -44,6 +47,7 @@ final class ProgramJar {
     private final List<Folder> folders = new ArrayList<>();
     private final Map<String, Optional<byte[]>> chosen = new ConcurrentHashMap<>();
     private final Set<Path> visited = new HashSet<>();
+    private final JarResources resources = new JarResources();
     private Attributes attributes = new Attributes();
     private int unpackedBytes;
     private int entries;
@@ -75,6 +79,8 @@ final class ProgramJar {
         if (contents.attributes.containsKey(Attributes.Name.CLASS_PATH)) {
             libraries.forEach(contents.classFiles::putIfAbsent);
         }
+        // The jar's file may be gone by the time that they are asked for.
+        libraries.keySet().stream().filter(ResourceClass::isOne).forEach(contents::classFile);
         return contents;
     }
 
@@ -101,6 +107,10 @@ final class ProgramJar {
     }
 
     byte @Nullable [] classFile(String path) {
+        if (ResourceClass.isOne(path) && !classFiles.containsKey(path)) {
+            return chosen.computeIfAbsent(path, _ -> Optional.of(ProgramSource.resourceClass(path, resources)))
+                    .orElseThrow();
+        }
         return chosen.computeIfAbsent(
                         path,
                         _ -> folders.stream()
@@ -134,14 +144,19 @@ final class ProgramJar {
             return List.of();
         } else if (Files.isDirectory(jar)) {
             folders.add(new Folder(jar.normalize(), Set.copyOf(classFiles.keySet())));
+            resources.addFolder(jar.normalize());
             return List.of();
         }
         Attributes manifest = new Attributes();
         Map<String, byte[]> classes = new LinkedHashMap<>();
         List<byte[]> nested = new ArrayList<>();
+        Map<String, Long> checksums = new HashMap<>();
         try (ZipFile zip = new ZipFile(jar.toFile())) {
             for (ZipEntry entry : Collections.list(zip.entries())) {
                 String path = entry.getName();
+                if (!entry.isDirectory()) {
+                    checksums.putIfAbsent(path, entry.getCrc());
+                }
                 boolean isManifest = path.equalsIgnoreCase(JarFile.MANIFEST_NAME);
                 if (!isManifest && !isClass(path) && !path.endsWith(".jar")) {
                     continue;
@@ -157,6 +172,7 @@ final class ProgramJar {
             }
         }
         add(classes, manifest);
+        resources.addJar(jar, checksums);
         if (own) {
             ownClasses.addAll(classFiles.keySet());
             attributes = manifest;
@@ -174,10 +190,14 @@ final class ProgramJar {
         Attributes manifest = new Attributes();
         Map<String, byte[]> classes = new LinkedHashMap<>();
         List<byte[]> nested = new ArrayList<>();
+        Map<String, byte[]> files = new HashMap<>();
         try (ZipInputStream zip = new ZipInputStream(new ByteArrayInputStream(jar))) {
             for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
                 // Even an entry of no interest is inflated on the way to the next, so it counts against the limits.
                 byte[] bytes = unpack(entry, zip);
+                if (!entry.isDirectory()) {
+                    files.putIfAbsent(entry.getName(), bytes);
+                }
                 if (isClass(entry.getName())) {
                     classes.putIfAbsent(entry.getName(), bytes);
                 } else if (entry.getName().endsWith(".jar")) {
@@ -188,6 +208,7 @@ final class ProgramJar {
             }
         }
         add(classes, manifest);
+        resources.addUnpacked(files);
         for (byte[] library : nested) {
             readNested(library, depth + 1);
         }

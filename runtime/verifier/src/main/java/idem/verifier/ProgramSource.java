@@ -4,6 +4,9 @@ import idem.api.Program;
 import idem.verifier.classes.ApiLibrary;
 import idem.verifier.input.RunInput;
 import idem.verifier.program.Originals;
+import idem.verifier.resources.LoaderResources;
+import idem.verifier.resources.ResourceClass;
+import idem.verifier.resources.Resources;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URL;
@@ -65,6 +68,9 @@ public final class ProgramSource {
     public static ProgramSource ofClass(Class<? extends Program> program) {
         String home = homeOf(program.getName().replace('.', '/') + ".class", program.getClassLoader());
         Function<String, byte @Nullable []> classFiles = path -> {
+            if (ResourceClass.isOne(path)) {
+                return resourceClass(path, new LoaderResources(program.getClassLoader()));
+            }
             try (InputStream in = program.getClassLoader().getResourceAsStream(path)) {
                 return in == null ? null : in.readAllBytes();
             } catch (IOException e) {
@@ -94,6 +100,15 @@ public final class ProgramSource {
                 originals.entryClass(),
                 Map.copyOf(originals.classFiles())::get,
                 Set.copyOf(originals.libraries())::contains);
+    }
+
+    static byte[] resourceClass(String path, Resources resources) {
+        try {
+            return ResourceClass.write(path, resources);
+        } catch (IOException e) {
+            throw new BadProgramException(
+                    "can't read a resource (" + e.getMessage() + "); build or copy the jar again", e);
+        }
     }
 
     /** {@return the jar that holds a file, or else the kind of its location} */

@@ -201,7 +201,8 @@ public final class Verifier {
                 run.input(),
                 code.warnings(),
                 source.originals(),
-                input);
+                input,
+                run.declaresSettings());
     }
 
     private static List<String> patternsOf(Node node) {

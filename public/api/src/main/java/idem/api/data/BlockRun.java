@@ -27,6 +27,7 @@ final class BlockRun {
     private final int block;
     private final Worker.Orders orders;
     private final List<Inlet> receivers;
+    private final Headway headway;
     private final Rows right;
     private final int segmentRows;
     private final List<Rows> pending = new ArrayList<>();
@@ -34,7 +35,13 @@ final class BlockRun {
     private long pendingRows;
     private Pile output;
 
-    BlockRun(Shape stage, int block, Worker.Orders orders, List<Inlet> receivers, Rows right) {
+    /** Of its tasks, once all its rows have come; until then 0. */
+    private int tasksInAll;
+
+    private int tasksDone;
+
+    BlockRun(Shape stage, int block, Worker.Orders orders, List<Inlet> receivers, Headway headway, Rows right) {
+        this.headway = headway;
         this.stage = stage;
         this.block = block;
         this.orders = orders;
@@ -52,7 +59,7 @@ final class BlockRun {
             pendingRows += to - from;
             from = to;
             if (pendingRows == segmentRows) {
-                compute(takePending());
+                compute(takePending(), false);
             }
         }
     }
@@ -60,12 +67,13 @@ final class BlockRun {
     void finish() {
         Ranges ranges = orders.ranges();
         if (ranges == null) {
-            compute(takePending());
+            compute(takePending(), true);
             awaitAllBut(0);
         } else {
             output.add(ranges.place(takePending(), block));
         }
         send(output.all(), true);
+        headway.reach(block, 1, 1);
     }
 
     private Rows takePending() {
@@ -75,8 +83,9 @@ final class BlockRun {
         return stage.head().isHashed() ? rows.sortedByPlace() : rows;
     }
 
-    private void compute(Rows left) {
+    private void compute(Rows left, boolean isLast) {
         List<Cuts.Cut> cuts = Cuts.of(stage, left, right, orders.copiedBytes());
+        tasksInAll = isLast ? tasksDone + running.size() + cuts.size() : 0;
         long taskBytes = 1 + orders.copiedBytes() + (left.bytes() + right.bytes()) / Math.max(1, cuts.size());
         int ahead = Math.clamp(AHEAD_BYTES / taskBytes, 1, MOST_TASKS_AHEAD);
         for (Cuts.Cut cut : cuts) {
@@ -93,6 +102,9 @@ final class BlockRun {
     private void awaitAllBut(int tasks) {
         while (running.size() > tasks) {
             output.add(outputOf(running.remove()));
+            if (++tasksDone < tasksInAll) {
+                headway.reach(block, tasksDone, tasksInAll);
+            }
             if (!output.reduces() && output.bytes() > BATCH_BYTES) {
                 send(output.all(), false);
                 output = new Pile(null);

@@ -49,6 +49,7 @@ final class PassDriver implements Driver {
 
     @Override
     public void start(List<Job.Work> stages) {
+        Idem.progress(0, stepsUpTo(last));
         for (Job.Work stage : stages) {
             Closure work = Closure.of(stage);
             works.add(work);
@@ -57,6 +58,14 @@ final class PassDriver implements Driver {
         }
         emit(last, 0, last.shape.blocks(), null);
         release(last);
+    }
+
+    private static long stepsUpTo(Stage stage) {
+        long steps = Headway.totalOf(stage.shape);
+        for (Stage input : stage.inputs) {
+            steps += stepsUpTo(input);
+        }
+        return steps;
     }
 
     /** Has a stage send on some of its blocks, in as many passes as that takes. */

@@ -20,6 +20,7 @@ final class StageWorker implements Worker, Selective {
     private final List<Source> sources;
     private final List<Feed> feeds;
     private final List<Inlet> receivers;
+    private final Headway headway;
     private final List<Ranges.Sample> samples = new ArrayList<>();
     private @Nullable Buckets buckets;
 
@@ -37,6 +38,7 @@ final class StageWorker implements Worker, Selective {
         this.sources = sources;
         this.feeds = feeds;
         this.receivers = receivers;
+        headway = new Headway(stage);
     }
 
     @Override
@@ -60,7 +62,7 @@ final class StageWorker implements Worker, Selective {
         serve(RIGHT, bucket, bucket + 1);
         BlockRun run = stage.firstOf(index, bucket) != bucket
                 ? null
-                : new BlockRun(stage, bucket, orders, receivers, Rows.concat(held.batches(bucket, RIGHT)));
+                : new BlockRun(stage, bucket, orders, receivers, headway, Rows.concat(held.batches(bucket, RIGHT)));
         streamed = run;
         serve(LEFT, bucket, bucket + 1);
         streamed = null;
@@ -93,7 +95,7 @@ final class StageWorker implements Worker, Selective {
     @Override
     public void emit(Orders orders, int from, int to) {
         for (int block = stage.firstOf(index, from); block < to; block += stage.workers()) {
-            var run = new BlockRun(stage, block, orders, receivers, Rows.concat(batches(block, RIGHT)));
+            var run = new BlockRun(stage, block, orders, receivers, headway, Rows.concat(batches(block, RIGHT)));
             try {
                 for (Rows batch : batches(block, LEFT)) {
                     run.add(batch);

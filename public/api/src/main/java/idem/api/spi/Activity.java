@@ -57,6 +57,9 @@ public abstract class Activity {
     /** Implements {@link idem.api.Idem#task}. */
     public abstract Future<?> task(Function<?, ?> function, @Nullable Object argument);
 
+    /** Implements {@link idem.api.Idem#progress}. */
+    public void progress(long done, long total) {}
+
     /**
      * {@return what a task would get for {@code value}} It throws what starting that task would. Only the parallel collections ask,
      * and never in the wiring.

@@ -41,6 +41,11 @@ public class TaskActivity extends Activity {
     }
 
     @Override
+    public final void progress(long done, long total) {
+        throw new IllegalStateException("a task can't report progress; let the object that waits for it do that");
+    }
+
+    @Override
     public final int nextIdentity() {
         return ++identities;
     }

@@ -15,6 +15,7 @@ public final class Sizes {
 
     /** Reads the file, which may set any of {@code keys} to a whole number. */
     public Sizes(Input input, String... keys) {
+        input.declareSettings(keys);
         if (!input.has(FILE)) {
             return;
         }

@@ -57,7 +57,8 @@ class UncheckedProgramTest {
                 checked.input(),
                 checked.warnings(),
                 checked.originals(),
-                checked.wiringInput());
+                checked.wiringInput(),
+                checked.declaresSettings());
     }
 
     public static final class Now implements Program {

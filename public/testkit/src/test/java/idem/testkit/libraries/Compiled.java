@@ -75,6 +75,15 @@ public final class Compiled {
         return this;
     }
 
+    /** Adds a file to the jar, and to the class path of plain Java. */
+    public Compiled withResource(String path, byte[] content) throws IOException {
+        entries.put(path, content);
+        Path file = folder.resolve("classes").resolve(path);
+        Files.createDirectories(file.getParent());
+        Files.write(file, content);
+        return this;
+    }
+
     /** Changes a class as no compiler would. */
     Compiled patch(String name, Consumer<ClassNode> change) {
         ClassNode type = new ClassNode();

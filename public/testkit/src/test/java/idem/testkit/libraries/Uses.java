@@ -52,6 +52,7 @@ import org.apache.commons.math3.random.JDKRandomGenerator;
 import org.apache.commons.math3.random.MersenneTwister;
 import org.apache.commons.math3.random.RandomDataGenerator;
 import org.apache.commons.math3.random.RandomGenerator;
+import org.apache.commons.math3.random.SobolSequenceGenerator;
 import org.apache.commons.math3.random.Well19937c;
 import org.apache.commons.math3.random.Well44497b;
 import org.apache.commons.math3.random.Well512a;
@@ -75,6 +76,14 @@ import org.ejml.simple.SimpleMatrix;
  */
 public final class Uses {
     private Uses() {}
+
+    /** Its direction numbers are a resource of the library's. */
+    public static final class SobolSequence extends Scenario {
+        @Override
+        public Object compute() {
+            return Arrays.toString(new SobolSequenceGenerator(3).skipTo(pause(5)));
+        }
+    }
 
     /** Multiples of 64 collide, so that the JDK makes a tree of their bucket. */
     public static final class CommonsMathSamples extends Scenario {

@@ -1,5 +1,6 @@
 package idem.testkit.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.testkit.libraries.Compiled;
@@ -162,10 +163,12 @@ record EditedModel(String source, Map<String, String> input) {
                             deal.size() * 43, helper(), CONSTANT, deal.peril().factor, deal.peril().load(), deal.span(),
                             Arrays.toString(Peril.class.getEnumConstants()), Tables.SCALE[0], Tables.ORDER, Tables.LATER.get(),
                             plain.fee(), plain.tax(), plain, Objects.hash(plain), marked instanceof Fee, step.applyAsLong(1),
-                            new Trouble().toString(), caught()).toString();
+                            new Trouble().toString(), caught(), tariff()).toString();
                 }
 
                 static String twin(Deal deal) { return "twin"; }
+
+                static String tariff() { return new Scanner(Model.class.getResourceAsStream("tariff.txt")).next(); }
 
                 static long helper() { return 47; }
 
@@ -203,6 +206,7 @@ record EditedModel(String source, Map<String, String> input) {
                     "rates.csv", "rate\n1.500\n",
                     "csv-settings.csv", "key,value\ncsv.decimal_mark:rates,point\n",
                     "rows.csv", "size\n1\n2\n",
+                    "model/tariff.txt", "59",
                     "other.txt", "a",
                     "seed.txt", "123"));
 
@@ -218,8 +222,16 @@ record EditedModel(String source, Map<String, String> input) {
         return new EditedModel(source, edited);
     }
 
+    /** The files in {@code model/} go into the jar. */
     Subject subject(Path folder) throws IOException {
         var compiled = new Compiled(folder, source);
-        return new Subject(() -> compiled.check(MemoryInput.ofText(input)));
+        Map<String, String> files = new TreeMap<>(input);
+        for (Map.Entry<String, String> file : input.entrySet()) {
+            if (file.getKey().startsWith("model/")) {
+                compiled.withResource(file.getKey(), file.getValue().getBytes(UTF_8));
+                files.remove(file.getKey());
+            }
+        }
+        return new Subject(() -> compiled.check(MemoryInput.ofText(files)));
     }
 }

@@ -117,7 +117,8 @@ class ForgedProgramsTest {
                 program.input(),
                 program.warnings(),
                 originals,
-                program.wiringInput());
+                program.wiringInput(),
+                program.declaresSettings());
     }
 
     private static WiredObject with(WiredObject object, int[] senders, List<String> patterns) {

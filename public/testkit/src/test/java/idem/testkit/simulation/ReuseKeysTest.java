@@ -46,6 +46,7 @@ class ReuseKeysTest {
                 argumentSet(
                         "a declared decimal mark",
                         BASE.file("csv-settings.csv", "key,value\ncsv.decimal_mark:rates,comma\n")),
+                argumentSet("a resource", BASE.file("model/tariff.txt", "60")),
                 argumentSet("the function", BASE.code("* 43", "* 44")),
                 argumentSet("a method that it calls", BASE.code("return 47", "return 48")),
                 argumentSet("a lambda that it makes", BASE.code("n + 41", "n + 42")),
@@ -86,6 +87,7 @@ class ReuseKeysTest {
         return Stream.of(
                 argumentSet("none", BASE),
                 argumentSet("lines", BASE.code("final class Model {", "\n\n// A remark.\nfinal class Model {")),
+                argumentSet("a resource that no task reads", BASE.file("model/notes.txt", "a")),
                 argumentSet("the report", BASE.code("\"Prices\"", "\"Quotes\"")),
                 argumentSet("an argument's method that no task calls", BASE.code("\"a deal\"", "\"one deal\"")),
                 argumentSet("a constant that no task reads", BASE.code("UNUSED = 1", "UNUSED = 2")),

@@ -336,6 +336,7 @@ class ReuseTest {
                 new RunInput(files),
                 right.warnings(),
                 right.originals(),
-                right.wiringInput());
+                right.wiringInput(),
+                right.declaresSettings());
     }
 }

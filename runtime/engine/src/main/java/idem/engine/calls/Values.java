@@ -10,6 +10,7 @@ import idem.api.spi.Ready;
 import idem.api.spi.TableValues;
 import idem.engine.frames.ContinuationContext;
 import idem.verifier.outcome.Route;
+import idem.verifier.runtime.JdkValue;
 import idem.verifier.runtime.KeyOrder;
 import idem.verifier.runtime.StableMap;
 import idem.verifier.runtime.StableSet;
@@ -67,6 +68,7 @@ public final class Values {
     public static final int UNIQUE_ID = 32;
     public static final int ORDERED_SET = 33;
     public static final int ORDERED_MAP = 34;
+    public static final int JDK_VALUE = 35;
 
     /** The length of a named future, with its tag. */
     static final int NAMED_FUTURE_WORDS = 5;
@@ -172,7 +174,10 @@ public final class Values {
 
     /** Says whether a value holds no other, and names no class. */
     static boolean isPlain(int tag) {
-        return (tag >= NULL && tag <= BIG_DECIMAL) || isPrimitiveArray(tag) || (tag >= LOCAL_DATE && tag <= UNIQUE_ID);
+        return (tag >= NULL && tag <= BIG_DECIMAL)
+                || isPrimitiveArray(tag)
+                || (tag >= LOCAL_DATE && tag <= UNIQUE_ID)
+                || tag == JDK_VALUE;
     }
 
     static boolean isPrimitiveArray(int tag) {
@@ -198,6 +203,8 @@ public final class Values {
             case LOCAL_DATE -> LocalDate.ofEpochDay(in.getLong());
             case INSTANT -> Instant.ofEpochSecond(in.getLong(), in.getInt());
             case UNIQUE_ID -> new UUID(in.getLong(), in.getLong());
+            case JDK_VALUE ->
+                new JdkValue(in.getInt(), (long[]) Primitives.readArray(LONG, in), in.getString()).build();
             case ENUM -> readClass(in).constant(in.getInt());
             case RECORD -> readClass(in).readRecord(this, in);
             case ARRAY -> readArray(in);
@@ -326,7 +333,16 @@ public final class Values {
                 out.putLong(id.getMostSignificantBits());
                 out.putLong(id.getLeastSignificantBits());
             }
-            default -> throw Misuse.notAValue();
+            default -> {
+                JdkValue parts = JdkValue.of(value);
+                if (parts == null) {
+                    throw Misuse.notAValue();
+                }
+                out.putInt(JDK_VALUE);
+                out.putInt(parts.kind());
+                Primitives.writeArray(LONG, parts.numbers(), out);
+                out.putString(parts.name());
+            }
         }
     }
 

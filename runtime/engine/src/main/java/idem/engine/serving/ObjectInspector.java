@@ -79,10 +79,10 @@ public final class ObjectInspector {
         return object.suspended == null ? "" : object.suspended.frames().location();
     }
 
-    /** A halted object has lost its state, and with it its class; its interface is the next best thing. */
+    /** A lambda's class has no name that its author knows, and a halted object has lost its class. Their interfaces stand in. */
     private static String typeOf(ActiveObject object) {
         Object state = object.state;
-        if (state != null) {
+        if (state != null && !state.getClass().isSynthetic()) {
             return SHORT_NAMES.get(state.getClass());
         }
         return object.protocol == null ? "(new children)" : SHORT_NAMES.get(object.protocol.type());

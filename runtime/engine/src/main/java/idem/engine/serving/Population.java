@@ -23,6 +23,7 @@ import idem.verifier.outcome.Thrown;
 import idem.verifier.outcome.Trace;
 import idem.verifier.outcome.Traces;
 import idem.verifier.program.ObjectIds;
+import idem.verifier.program.Steps;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -65,6 +66,7 @@ public final class Population implements ChannelTable.Receivers {
     Children retired = Children.NONE;
     Thrown thrown = Thrown.NONE;
     Traces traces = Traces.NONE;
+    final ReportedSteps steps = new ReportedSteps();
     private final ChildMemory childMemory;
     private final RunAhead runAhead;
 
@@ -181,6 +183,10 @@ public final class Population implements ChannelTable.Receivers {
         return objects.size() + retired.count();
     }
 
+    public Steps steps() {
+        return steps.sum();
+    }
+
     public long requestsServed() {
         long count = 0;
         for (long earlier : servedEarlier.values()) {
@@ -260,6 +266,7 @@ public final class Population implements ChannelTable.Receivers {
             channelTable.drop(child.inboxes[0]);
             slots.remove(child.slot);
             child.retired = true;
+            steps.retire(child.id);
             child.state = null;
             child.statics = null;
             child.tracker.clear();

@@ -43,6 +43,7 @@ public final class PopulationImage {
         out.writeLong(population.retired.digest());
         out.writeBytes(THROWN.encode(population.thrown));
         out.writeBytes(TRACES.encode(population.traces));
+        population.steps.write(out);
         Map<String, Long> counts = population.requestsByMethod();
         out.writeInt(counts.size());
         counts.forEach((method, count) -> {
@@ -77,6 +78,7 @@ public final class PopulationImage {
         population.retired = new Children(in.readLong(), in.readLong(), in.readLong());
         population.thrown = THROWN.decode(in.readBytes());
         population.traces = TRACES.decode(in.readBytes());
+        population.steps.read(in);
         for (int left = in.readInt(); left > 0; left--) {
             population.servedEarlier.put(in.readString(), in.readLong());
         }

@@ -24,6 +24,7 @@ import idem.engine.tasks.TaskQueue;
 import idem.engine.trace.Traced;
 import idem.verifier.logs.LogMessage;
 import idem.verifier.program.ObjectIds;
+import idem.verifier.program.Steps;
 import idem.verifier.program.WiredPublisher;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -169,6 +170,11 @@ public final class Services extends Activity {
         spareWords = words;
         pauseSoonIf(tasks.isCrowded());
         return future;
+    }
+
+    @Override
+    public void progress(long done, long total) {
+        population.steps.put(running().id, new Steps(done, total));
     }
 
     @Override

@@ -471,7 +471,11 @@ public final class Shard {
     }
 
     public Progress progress() {
-        return new Progress(parts.population.size(), parts.population.requestsServed(), parts.tasks.finished());
+        return new Progress(
+                parts.population.size(),
+                parts.population.requestsServed(),
+                parts.tasks.finished(),
+                parts.population.steps());
     }
 
     /** Publishes its objects' tapes once the run has ended. A restored shard must do so unasked, or no other's would be saved. */

@@ -5,6 +5,7 @@ import idem.verifier.classes.Findings;
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.Method;
 import idem.verifier.classes.Site;
+import idem.verifier.resources.ResourceReads;
 import idem.verifier.rewrite.Lambdas;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -93,6 +94,7 @@ final class Reachability {
             Method method = pending.remove();
             nameDirectSuperclass(method);
             lambdas.desugar(method);
+            ResourceReads.redirectIn(method, hierarchy);
             traps.setIn(method);
             for (AbstractInsnNode instruction : method.node().instructions) {
                 follow(new Site(method, instruction));

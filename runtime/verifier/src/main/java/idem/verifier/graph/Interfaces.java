@@ -174,7 +174,7 @@ public final class Interfaces {
                 && type.getClassLoader() instanceof ProgramLoader loader
                 && loader.sourceOf(type).endsWith(".kt")) {
             return "make " + type.getSimpleName()
-                    + " a data class of vals with @JvmRecord, and compile it for JVM 17 or later";
+                    + " a data class that extends no class, and has all its fields as vals in its constructor";
         }
         return "use primitives, strings, big numbers and enums, or records, sealed interfaces of records,"
                 + " arrays, List, Set, Map, Optional and Future of them, with every type argument given";

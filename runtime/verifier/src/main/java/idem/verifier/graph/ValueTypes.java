@@ -5,6 +5,7 @@ import idem.api.Sender;
 import idem.verifier.ProgramLoader;
 import idem.verifier.classes.ApiLibrary;
 import idem.verifier.heap.Nature;
+import idem.verifier.runtime.JdkValue;
 import java.lang.reflect.GenericArrayType;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
@@ -16,8 +17,11 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -27,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * Decides whether every instance of a type is a value. A generic class is judged once, supposing that its type variables
@@ -34,35 +39,41 @@ import java.util.UUID;
  */
 public final class ValueTypes {
     /** Beside primitives, boxes, enums and a program's own types, these are what an array of copies can be made of. */
-    public static final List<Class<?>> ELEMENT_TYPES = List.of(
-            Object.class,
-            Number.class,
-            Comparable.class,
-            CharSequence.class,
-            Record.class,
-            Enum.class,
-            String.class,
-            BigInteger.class,
-            BigDecimal.class,
-            LocalDate.class,
-            Instant.class,
-            UUID.class,
-            Collection.class,
-            List.class,
-            ArrayList.class,
-            Set.class,
-            HashSet.class,
-            LinkedHashSet.class,
-            Map.class,
-            HashMap.class,
-            LinkedHashMap.class,
-            Optional.class,
-            Future.class,
-            Sender.class);
+    public static final List<Class<?>> ELEMENT_TYPES = Stream.concat(
+                    JdkValue.TYPES.stream(),
+                    Stream.of(
+                            ZoneOffset.class,
+                            EnumSet.class,
+                            EnumMap.class,
+                            Object.class,
+                            Number.class,
+                            Comparable.class,
+                            CharSequence.class,
+                            Record.class,
+                            Enum.class,
+                            String.class,
+                            BigInteger.class,
+                            BigDecimal.class,
+                            LocalDate.class,
+                            Instant.class,
+                            UUID.class,
+                            Collection.class,
+                            List.class,
+                            ArrayList.class,
+                            Set.class,
+                            HashSet.class,
+                            LinkedHashSet.class,
+                            Map.class,
+                            HashMap.class,
+                            LinkedHashMap.class,
+                            Optional.class,
+                            Future.class,
+                            Sender.class))
+            .toList();
 
     private static final Set<Class<?>> DATES_AND_IDS = Set.of(LocalDate.class, Instant.class, UUID.class);
     private static final Set<Class<?>> CONTAINERS =
-            Set.of(List.class, Set.class, Map.class, Optional.class, Future.class);
+            Set.of(List.class, Set.class, Map.class, EnumSet.class, EnumMap.class, Optional.class, Future.class);
 
     private final Map<TypeVariable<?>, Type> bindings;
 
@@ -95,6 +106,7 @@ public final class ValueTypes {
                 || type == Void.class
                 || Nature.SCALARS.contains(type)
                 || DATES_AND_IDS.contains(type)
+                || JdkValue.covers(type)
                 || (Enum.class.isAssignableFrom(type) && type != Enum.class);
     }
 

@@ -21,6 +21,7 @@ import java.util.SortedMap;
  * @param warnings the forbidden instructions in its libraries, each of which fails if it is reached
  * @param originals what {@code classes} were made from
  * @param wiringInput what the wiring was given
+ * @param declaresSettings whether it has said which keys {@code settings.csv} may have
  */
 public record CheckedProgram(
         SortedMap<String, byte[]> classes,
@@ -32,4 +33,5 @@ public record CheckedProgram(
         RunInput input,
         List<Refusal> warnings,
         Originals originals,
-        RecordedInput wiringInput) {}
+        RecordedInput wiringInput,
+        boolean declaresSettings) {}

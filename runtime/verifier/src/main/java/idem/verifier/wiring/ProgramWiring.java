@@ -1,5 +1,6 @@
 package idem.verifier.wiring;
 
+import idem.api.Csv;
 import idem.api.Input;
 import idem.api.Publisher;
 import idem.api.Sender;
@@ -53,6 +54,41 @@ final class ProgramWiring extends Anonymous implements Wiring {
     public Input input() {
         activity.requireOpen();
         return activity.input();
+    }
+
+    @Override
+    public double setting(String key, double byDefault) {
+        return settings().get(key, Double.class, byDefault, Csv::number);
+    }
+
+    @Override
+    public int setting(String key, int byDefault) {
+        return settings()
+                .get(
+                        key,
+                        Integer.class,
+                        byDefault,
+                        (row, column) -> row.integer(column, Integer.MIN_VALUE, Integer.MAX_VALUE));
+    }
+
+    @Override
+    public long setting(String key, long byDefault) {
+        return settings().get(key, Long.class, byDefault, Csv::longInteger);
+    }
+
+    @Override
+    public boolean setting(String key, boolean byDefault) {
+        return settings().get(key, Boolean.class, byDefault, Csv::bool);
+    }
+
+    @Override
+    public String setting(String key, String byDefault) {
+        return settings().get(key, String.class, byDefault, Csv::trimmed);
+    }
+
+    private Settings settings() {
+        activity.requireOpen();
+        return activity.input().settings;
     }
 
     @Override

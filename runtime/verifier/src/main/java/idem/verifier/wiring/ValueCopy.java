@@ -15,6 +15,9 @@ import idem.verifier.runtime.KeyOrder;
 import java.lang.reflect.Array;
 import java.util.AbstractMap;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -70,6 +73,8 @@ final class ValueCopy {
             return null;
         } else if (depth > Misuse.MAX_VALUE_DEPTH) {
             throw Misuse.nestedTooDeep();
+        } else if (value instanceof BitSet bits) {
+            return bits.clone();
         } else if (value == null || ValueTypes.isScalar(value.getClass()) || value instanceof WiringFuture) {
             return value;
         }
@@ -84,6 +89,8 @@ final class ValueCopy {
                     || record instanceof Sender
                     || TableValues.contains(record.getClass()) -> copyRecord(record, depth);
             case Identified _ -> reject(value);
+            case EnumSet<?> set -> set.clone();
+            case EnumMap<?, ?> map -> copyEnumMap(map, part);
             case List<?> list -> copyEach(list.size(), list, part);
             case Set<?> set -> new ListedSet(copyOrder(set, part), copyEach(set.size(), set, part));
             case Map<?, ?> map ->
@@ -93,6 +100,13 @@ final class ValueCopy {
             case Optional<?> optional -> optional.map(part);
             default -> reject(value);
         };
+    }
+
+    @SuppressWarnings({"unchecked", "NullAway"}) // A part's copy stands for it, and may be null.
+    private static Object copyEnumMap(EnumMap<?, ?> map, UnaryOperator<@Nullable Object> part) {
+        var copy = (Map<?, Object>) map.clone();
+        copy.replaceAll((_, value) -> part.apply(value));
+        return copy;
     }
 
     private List<?> copyOrder(Object table, UnaryOperator<@Nullable Object> part) {

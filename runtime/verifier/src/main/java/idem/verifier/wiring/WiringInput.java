@@ -30,6 +30,8 @@ final class WiringInput extends Anonymous implements Input, InputReader {
     /** A wiring that has read its files so many times over may well be in an endless loop. */
     private static final int MOST_PASSES = 8;
 
+    final Settings settings = new Settings(this);
+
     private final Input files;
     private final List<String> names;
     private final Map<String, List<String>> namesInAnyCapitals = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
@@ -57,6 +59,12 @@ final class WiringInput extends Anonymous implements Input, InputReader {
     public List<String> files() {
         activity.requireOpen();
         return names;
+    }
+
+    @Override
+    public void declareSettings(String... keys) {
+        activity.requireOpen();
+        settings.declare(keys);
     }
 
     @Override

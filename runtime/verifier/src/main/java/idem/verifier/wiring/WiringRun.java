@@ -19,7 +19,12 @@ import java.util.function.Supplier;
  * @param nodes in wiring order; empty if a refusal cut the wiring short
  * @param input the files that it handed to objects
  */
-public record WiringRun(List<Node> nodes, List<WiringRequest> requests, RunInput input, List<Refusal> refusals) {
+public record WiringRun(
+        List<Node> nodes,
+        List<WiringRequest> requests,
+        RunInput input,
+        boolean declaresSettings,
+        List<Refusal> refusals) {
     /**
      * Hears how the wiring uses its input.
      *
@@ -46,14 +51,22 @@ public record WiringRun(List<Node> nodes, List<WiringRequest> requests, RunInput
         WiringActivity activity = new WiringActivity(statics, findings, files, listener);
         Validations validations = new Validations(activity, findings, threads);
         ProgramWiring wiring = new ProgramWiring(statics, findings, activity, validations);
+        Settings settings = activity.input().settings;
         try (validations) {
-            if (!activity.run(() -> program.get().wire(wiring))) {
-                return new WiringRun(List.of(), List.of(), RunInput.EMPTY, findings.refusals());
+            if (!activity.run(() -> {
+                program.get().wire(wiring);
+                settings.refuseStrays();
+            })) {
+                return new WiringRun(List.of(), List.of(), RunInput.EMPTY, false, findings.refusals());
             }
             validations.await();
         }
         Consumables.refuse(statics, findings);
         return new WiringRun(
-                wiring.nodes(), activity.requests(), activity.input().handedOver(), findings.refusals());
+                wiring.nodes(),
+                activity.requests(),
+                activity.input().handedOver(),
+                settings.areDeclared(),
+                findings.refusals());
     }
 }

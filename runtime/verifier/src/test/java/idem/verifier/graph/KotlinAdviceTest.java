@@ -21,17 +21,17 @@ import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.tree.ClassNode;
 
-/** To the JVM, a Kotlin data class is a final class whose source ends in {@code .kt}. */
+/** To the JVM, a Kotlin class is a final class whose source ends in {@code .kt}. */
 class KotlinAdviceTest {
     @TempDir
     Path folder;
 
     @Test
-    void onlyAKotlinClassIsToldOfJvmRecord() throws IOException {
-        assertThat(refusalIfCompiledFrom("Claims.kt")).contains("make Claim a data class of vals with @JvmRecord");
+    void onlyAKotlinClassIsToldOfDataClasses() throws IOException {
+        assertThat(refusalIfCompiledFrom("Claims.kt")).contains("make Claim a data class");
         assertThat(refusalIfCompiledFrom("Claims.java"))
                 .contains("use primitives")
-                .doesNotContain("@JvmRecord");
+                .doesNotContain("data class");
     }
 
     private String refusalIfCompiledFrom(String source) throws IOException {

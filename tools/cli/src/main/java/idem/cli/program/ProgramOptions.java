@@ -93,6 +93,7 @@ public final class ProgramOptions {
     private @Nullable CompletableFuture<Map<String, String>> hashes;
     private @Nullable SettingsOverlay overlay;
     private boolean areSumsJudged;
+    private boolean areSettingsRecorded;
 
     /** The full name for {@code --program}, once a check has found it. */
     private volatile String chosenClass = "";
@@ -156,10 +157,26 @@ public final class ProgramOptions {
             throw e;
         }
         sums.ifPresent(this::check);
-        if (!checked.warnings().isEmpty() && !hasWarned.getAndSet(true)) {
-            RefusalReport.printWarnings(checked.warnings(), stderr());
+        if (!hasWarned.getAndSet(true)) {
+            warnOf(checked);
         }
         return checked;
+    }
+
+    private void warnOf(CheckedProgram checked) {
+        if (!checked.warnings().isEmpty()) {
+            RefusalReport.printWarnings(checked.warnings(), stderr());
+        }
+        if (areSettingsRecorded || settings.isEmpty() || checked.declaresSettings()) {
+            return;
+        }
+        List<String> added = overlay().addedKeys();
+        if (!added.isEmpty()) {
+            Errors.warn(
+                    stderr(),
+                    "--set adds " + String.join(", ", added) + " to settings.csv, which may have no effect;"
+                            + " check the spelling, or declare the program's settings with Wiring.setting");
+        }
     }
 
     /**
@@ -225,6 +242,7 @@ public final class ProgramOptions {
     /** Takes the settings of {@link InputHashes#settings} for {@code --set}, unless that was given. */
     public void setByDefault(List<String> recorded) {
         if (settings.isEmpty()) {
+            areSettingsRecorded = true;
             recorded.stream().map(setting -> setting.split("=", 2)).forEach(parts -> settings.put(parts[0], parts[1]));
         }
         // The earliest manifests name no settings, so those must be typed again as they were.

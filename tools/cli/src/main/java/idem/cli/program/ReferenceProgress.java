@@ -1,6 +1,7 @@
 package idem.cli.program;
 
 import idem.cli.report.ProgressLine;
+import idem.cli.report.Units;
 import idem.reference.Reference;
 import idem.verifier.outcome.Outcome;
 import java.io.PrintWriter;
@@ -24,6 +25,10 @@ public final class ReferenceProgress {
     }
 
     public static String served(Reference reference) {
-        return String.format(Locale.ROOT, "the reference is running; requests: %,d", reference.requestsServed());
+        return String.format(
+                Locale.ROOT,
+                "%sthe reference is running; requests: %,d",
+                Units.bar(reference.steps()),
+                reference.requestsServed());
     }
 }

@@ -39,6 +39,7 @@ public final class SettingsOverlay implements RandomAccessInput {
     private final boolean takesKeysLiterally;
     private final List<String> files;
     private final Map<String, byte[]> tables = new TreeMap<>();
+    private final List<String> addedKeys = new ArrayList<>();
 
     public SettingsOverlay(RandomAccessInput base, Map<String, String> settings) {
         this(base, settings, false);
@@ -96,6 +97,11 @@ public final class SettingsOverlay implements RandomAccessInput {
     @Override
     public FileContent open(String file) {
         return tables.containsKey(file) ? FileContent.of(tables.get(file)) : base.open(file);
+    }
+
+    /** Lists the keys for which the base's {@code settings.csv} has no row. */
+    List<String> addedKeys() {
+        return addedKeys;
     }
 
     /** Turns the hashes of the base's files into those of what a program sees. */
@@ -164,6 +170,9 @@ public final class SettingsOverlay implements RandomAccessInput {
             }
         }
         rows.addAll(unused.values());
+        if (name.equals(FILE)) {
+            addedKeys.addAll(unused.keySet());
+        }
         StringBuilder text = new StringBuilder(line(columns, separator));
         for (Map<String, String> row : rows) {
             text.append(line(

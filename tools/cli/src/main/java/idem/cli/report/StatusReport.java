@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.stream.Stream;
 
 /**
@@ -130,7 +131,8 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
                 : run.phase() == Phase.RUNNING
                         ? String.format(
                                 Locale.ROOT,
-                                "objects: %,d, requests: %,d, ",
+                                "%sobjects: %,d, requests: %,d, ",
+                                Units.bar(run.progress().steps()),
                                 run.progress().objects(),
                                 run.progress().requests())
                         : "";
@@ -190,7 +192,9 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
                                 .toList())
                 .put("submitted_ms", run.origin().submittedAtMillis());
         if (run.phase() == Phase.RUNNING) {
-            json.put("objects", run.progress().objects())
+            OptionalDouble done = run.progress().steps().share();
+            json.put("progress", done.isPresent() ? done.getAsDouble() : null)
+                    .put("objects", run.progress().objects())
                     .put("requests", run.progress().requests())
                     .put(
                             "allotted_nodes",

@@ -1,9 +1,12 @@
 package idem.cli.report;
 
+import idem.verifier.program.Steps;
 import java.util.Locale;
 
 /** Numbers as people read them. */
 public final class Units {
+    private static final int BAR_WIDTH = 20;
+
     private Units() {}
 
     public static String count(long count) {
@@ -16,6 +19,16 @@ public final class Units {
 
     static String percent(double share) {
         return Math.round(100 * share) + "%";
+    }
+
+    /** Draws how much of a run is done, with a space after it, or nothing if its program does not say. */
+    public static String bar(Steps steps) {
+        if (steps.share().isEmpty()) {
+            return "";
+        }
+        int percent = (int) (100 * steps.share().getAsDouble());
+        int filled = percent * BAR_WIDTH / 100;
+        return "[" + "#".repeat(filled) + "-".repeat(BAR_WIDTH - filled) + "] " + percent + "% ";
     }
 
     static String seconds(long ms) {

@@ -1,7 +1,7 @@
 import {chart} from './charts.js';
 import {bytes, compact, count, dot, duration, element, faint, meter, pill, show, table} from './elements.js';
 import {followLog} from './log.js';
-import {PHASE_TONES, showRuns} from './runs.js';
+import {PHASE_TONES, progressBar, showRuns} from './runs.js';
 import {fetchJson} from './server.js';
 
 const REFRESH_MS = 1000;
@@ -83,6 +83,7 @@ function showRun(run, {timeline, saving, results, ending, error, number_in_doubt
   const totals = running ? run : ending;
   const figure = (name, value) => element('div', {}, element('dt', {}, name), element('dd', {}, value));
   show('figures',
+      running && run.progress !== null && figure('Progress', progressBar(run)),
       running && figure('Running for', duration(nowMs - run.submitted_ms)),
       totals && figure('Objects', count(totals.objects)),
       totals && figure('Requests served', compact(totals.requests)),

@@ -1,9 +1,12 @@
 // The cluster's runs, and its queue.
-import {count, duration, element, faint, pill, show, table} from './elements.js';
+import {count, duration, element, faint, meter, pill, show, table} from './elements.js';
 
 const MOST_LISTED = 200;
 
 export const PHASE_TONES = {queued: 'warn', running: 'accent', finished: 'good', failed: 'bad', cancelled: 'plain'};
+
+/** Only a running program that reports its progress has one. */
+export const progressBar = run => run.progress == null ? '' : meter(run.progress, `${Math.floor(100 * run.progress)}%`);
 
 /** Lists the runs that have every word of the search, newest first. */
 export function showRuns(cluster, shown, search) {
@@ -19,6 +22,7 @@ export function showRuns(cluster, shown, search) {
       table(found.slice(-MOST_LISTED).reverse(), [
         name,
         ['Phase', run => pill(PHASE_TONES[run.phase], run.phase)],
+        ['Progress', progressBar],
         ['Program', run => run.program],
         ['Key', run => run.key],
         ['Submitted', run => new Date(run.submitted_ms).toLocaleString()],
