@@ -35,6 +35,9 @@ import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 import org.apache.commons.csv.CSVRecord;
@@ -76,6 +79,22 @@ import org.ejml.simple.SimpleMatrix;
  */
 public final class Uses {
     private Uses() {}
+
+    public static final class ZigguratDraws extends Scenario {
+        @Override
+        public Object compute() {
+            var split = new SplittableRandom(pause(1));
+            var classic = new Random(2);
+            return IntStream.range(0, 200_000)
+                    .mapToDouble(_ -> split.nextGaussian()
+                            + split.nextGaussian(1, 2)
+                            + split.nextExponential()
+                            + classic.nextGaussian()
+                            + classic.nextGaussian(1, 2)
+                            + classic.nextExponential())
+                    .sum();
+        }
+    }
 
     /** Its direction numbers are a resource of the library's. */
     public static final class SobolSequence extends Scenario {

@@ -23,7 +23,8 @@ import org.objectweb.asm.tree.MethodNode;
 /** A rewrite of calls by which a program can compute other numbers than it does in plain Java. */
 public enum NumericRewrite {
     STRICT_MATH("Math's functions are StrictMath's, so their last bit may differ"),
-    DRAWS("nextGaussian and nextExponential use other formulas, so they draw other numbers"),
+    DRAWS(
+            "nextGaussian and nextExponential test their points with StrictMath.exp, so under one draw in 10^15 may differ"),
     INSERTION_ORDER("hash collections iterate in insertion order, so a sum over one may round differently"),
     SEQUENTIAL_STREAMS("parallel streams are sequential, so their sums may round differently"),
     IDENTITY_HASHES("the hash codes of enums and of objects without their own are the same in every run"),

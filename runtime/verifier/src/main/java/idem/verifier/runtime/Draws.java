@@ -12,7 +12,7 @@ public final class Draws {
 
     /** Only {@link Random}'s own method is strict. */
     public static double nextGaussian(RandomGenerator random) {
-        return random instanceof Random strict ? strict.nextGaussian() : boxMuller(random);
+        return random instanceof Random strict ? strict.nextGaussian() : Ziggurat.gaussian(random);
     }
 
     public static double nextGaussian(RandomGenerator random, double mean, double deviation) {
@@ -29,19 +29,10 @@ public final class Draws {
         if (deviation < 0) {
             throw new IllegalArgumentException("standard deviation must be non-negative");
         }
-        return mean + deviation * (random instanceof Identified ? boxMuller(random) : nextGaussian(random));
+        return mean + deviation * Ziggurat.gaussian(random);
     }
 
     public static double inheritedNextExponential(RandomGenerator random) {
-        return -StrictMath.log1p(-uniform(random));
-    }
-
-    private static double boxMuller(RandomGenerator random) {
-        return Math.sqrt(2 * inheritedNextExponential(random)) * StrictMath.cos(2 * Math.PI * uniform(random));
-    }
-
-    /** Of a subclass's methods, the JDK's formulas call only {@code nextLong}. Another override may rely on that. */
-    private static double uniform(RandomGenerator random) {
-        return random instanceof Identified ? (random.nextLong() >>> 11) * 0x1.0p-53 : random.nextDouble();
+        return Ziggurat.exponential(random);
     }
 }

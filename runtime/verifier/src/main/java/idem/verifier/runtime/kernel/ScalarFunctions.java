@@ -2,9 +2,19 @@ package idem.verifier.runtime.kernel;
 
 import idem.verifier.vectorizer.trace.ElementaryFunctions;
 
-/** What a node's scalar code calls in place of these methods of {@link StrictMath}, which allocate arrays on every call. */
+/** What a node's scalar code calls in place of these methods of {@link StrictMath}, which allocate arrays on every call, or take branches that are hard to predict. */
 public final class ScalarFunctions {
     private ScalarFunctions() {}
+
+    public static double exp(double x) {
+        double common = ElementaryFunctions.exp(x);
+        return Double.isNaN(common) ? StrictMath.exp(x) : common;
+    }
+
+    public static double log(double x) {
+        double common = ElementaryFunctions.log(x);
+        return Double.isNaN(common) ? StrictMath.log(x) : common;
+    }
 
     public static double sin(double x) {
         double common = ElementaryFunctions.sin(x);
