@@ -63,6 +63,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [incremental-images](incremental-images.md): storing only what has changed.
 - [large-state](large-state.md): checkpoints of millions of small objects that cost what has changed.
 - [what-checkpoints-cost](what-checkpoints-cost.md): their disk and time, and the remedies.
+- [room-for-logs](room-for-logs.md): why a run with little state keeps more of its logs, and what checkpoints and moves cost a million policies.
 - [bounding-the-replay](bounding-the-replay.md): timing checkpoints so that a loss at any moment is soon made good.
 - [interim-checkpoints](interim-checkpoints.md): moves that copy first, hubs that checkpoint by themselves, and the other waits after a fault.
 - [successors](successors.md): sending changes to another node's memory, and starting it before the verdict; five designs, all built and measured.
@@ -78,6 +79,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [a-local-gate](a-local-gate.md): why a loss withheld results for so long, one round of answers, and a design that asks only witnesses.
 - [one-slow-path](one-slow-path.md): why one sick node delayed every detour, and what a fetch after a cut waits for.
 - [one-scheduler](one-scheduler.md): order, trials, suspension, weights and allotments as built, and a design that keeps programs out of the voter's heap.
+- [two-processes](two-processes.md): how a voter's programs got a process of their own behind the same port, and which nodes have one.
 - [stragglers](stragglers.md): how a node that was always slow is told from heavy shards, and why it gets none.
 - [workers-and-zones](workers-and-zones.md): checkpoints that outlive every worker, seats spread over zones, and when a node is forgotten.
 - [partial-commits](partial-commits.md): committing the survivors' checkpoints while machines keep going, and why that is safe.

@@ -97,6 +97,7 @@ public final class ProgramOptions {
     private @Nullable CompletableFuture<Map<String, String>> hashes;
     private @Nullable SettingsOverlay overlay;
     private boolean areSumsJudged;
+    private boolean areSettingsRecorded;
 
     /** The full name for {@code --program}, once a check has found it. */
     private volatile String chosenClass = "";
@@ -160,7 +161,7 @@ public final class ProgramOptions {
             throw e;
         }
         sums.ifPresent(this::check);
-        warnOnce(checked.warnings());
+        warnOnce(checked.warnings(), checked.declaresSettings());
         return checked;
     }
 
@@ -173,7 +174,7 @@ public final class ProgramOptions {
     SubmittedProgram.Unwired checkCode() {
         PassedCode code = passCode();
         InputSums.of(files(), _ -> false).ifPresent(this::check);
-        warnOnce(code.warnings());
+        warnOnce(code.warnings(), false);
         return new SubmittedProgram.Unwired(code, inputAsSeen());
     }
 
@@ -183,9 +184,22 @@ public final class ProgramOptions {
         return Verifier.pass(source);
     }
 
-    private void warnOnce(List<Refusal> warnings) {
-        if (!warnings.isEmpty() && !hasWarned.getAndSet(true)) {
+    private void warnOnce(List<Refusal> warnings, boolean declaresSettings) {
+        if (hasWarned.getAndSet(true)) {
+            return;
+        }
+        if (!warnings.isEmpty()) {
             RefusalReport.printWarnings(warnings, stderr());
+        }
+        if (areSettingsRecorded || settings.isEmpty() || declaresSettings) {
+            return;
+        }
+        List<String> added = overlay().addedKeys();
+        if (!added.isEmpty()) {
+            Errors.warn(
+                    stderr(),
+                    "--set adds " + String.join(", ", added) + " to settings.csv, which may have no effect;"
+                            + " check the spelling, or declare the program's settings with Wiring.setting");
         }
     }
 
@@ -252,6 +266,7 @@ public final class ProgramOptions {
     /** Takes the settings of {@link InputHashes#settings} for {@code --set}, unless that was given. */
     public void setByDefault(List<String> recorded) {
         if (settings.isEmpty()) {
+            areSettingsRecorded = true;
             recorded.stream().map(setting -> setting.split("=", 2)).forEach(parts -> settings.put(parts[0], parts[1]));
         }
         // The earliest manifests name no settings, so those must be typed again as they were.
