@@ -90,16 +90,24 @@ class DocumentsTest {
 
     @Test
     void theKnownIssuesAreTheBugsThatTestsMarkAsOpen() {
-        List<String> rows = matches("(?m)^\\| `([^`]+)` \\|", read(ROOT.resolve("docs/known-issues.md")));
-        List<String> lines = matches("(?m)^- `([^`]+)`: ", read(ROOT.resolve("README.md")));
         assertThat(SOURCES.stream()
                         .filter(source -> !source.startsWith(ROOT.resolve("testing/bugs")))
                         .flatMap(source -> matches("@OpenBug\\(\\s*name = \"([^\"]+)", read(source)).stream())
                         .distinct())
-                .as("the marks, against docs/known-issues.md")
-                .containsExactlyInAnyOrderElementsOf(rows)
-                .as("the marks, against README.md")
-                .containsExactlyInAnyOrderElementsOf(lines);
+                .containsExactlyInAnyOrderElementsOf(bugsIn(read(ROOT.resolve("docs/known-issues.md"))));
+    }
+
+    @Test
+    void theReadmeNamesEachOpenLossAndWrongAnswer() {
+        String page = read(ROOT.resolve("docs/known-issues.md"));
+        String section = page.substring(page.indexOf("**Lost data and wrong answers**"), page.indexOf("**Access**"));
+
+        assertThat(matches("(?m)^- `([^`]+)`: ", read(ROOT.resolve("README.md"))))
+                .containsExactlyInAnyOrderElementsOf(bugsIn(section));
+    }
+
+    private static List<String> bugsIn(String tables) {
+        return matches("(?m)^\\| `([^`]+)` \\|", tables);
     }
 
     /** Spells each heading as a link to it must. */
