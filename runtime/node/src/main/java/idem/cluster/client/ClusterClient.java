@@ -222,6 +222,18 @@ public final class ClusterClient implements AutoCloseable {
             byte[] jar,
             Supplier<InputHashes> inputHashes,
             Consumer<UploadProgress> onProgress) {
+        return submit(identity, booking, name, new SubmittedProgram.Wired(program), jar, inputHashes, onProgress);
+    }
+
+    /** Does the same for a program that may be left for a node to wire, and then throws {@link UnfitProgramException} if that refuses it. */
+    public long submit(
+            UUID identity,
+            RunOptions booking,
+            String name,
+            SubmittedProgram program,
+            byte[] jar,
+            Supplier<InputHashes> inputHashes,
+            Consumer<UploadProgress> onProgress) {
         return submitter.submit(awaitMembers(1), identity, booking, name, program, jar, inputHashes, onProgress);
     }
 
@@ -344,7 +356,7 @@ public final class ClusterClient implements AutoCloseable {
         }
         ShardMap layout = layouts.computeIfAbsent(run, _ -> ShardMap.inPlan(fetch(status.plan())));
         int owner = status.owners().get(layout.shardOf(object));
-        return cluster.nodes().stream().filter(node -> node.node() == owner).findAny();
+        return cluster.processes().stream().filter(node -> node.node() == owner).findAny();
     }
 
     /** Returns the serial of the run that this client's latest submission has yielded. */
@@ -416,7 +428,8 @@ public final class ClusterClient implements AutoCloseable {
     /** Returns what each live node has counted, for its transport and for a running run. A silent node is left out. */
     public Map<NodeRecord, Map<String, Long>> counters(long run) {
         Map<NodeRecord, Map<String, Long>> counters = new LinkedHashMap<>();
-        ScatterGather.ask(calls, status().live(), new Request.Counters(run), Reply.Counters.class, COUNTERS_WAIT)
+        ScatterGather.ask(
+                        calls, status().liveProcesses(), new Request.Counters(run), Reply.Counters.class, COUNTERS_WAIT)
                 .forEach((node, reply) -> counters.put(node, reply.counters()));
         return counters;
     }
