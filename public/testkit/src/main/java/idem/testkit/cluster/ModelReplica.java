@@ -218,8 +218,14 @@ final class ModelReplica implements Replica {
         return new HardState(fence, term(), state().log().index());
     }
 
-    @Override
-    public byte[] deliver(Request.Raft request) throws IOException {
+    /** The model sends a whole log in one call, so a replica that is catching up has taken none of it. */
+@Override
+public long bytesTakenBy(VoterId follower) {
+return 0;
+}
+
+@Override
+public byte[] deliver(Request.Raft request) throws IOException {
         RaftCall call = RaftCall.CALLS.decode(request.body());
         boolean admitted = switch (call) {
             case RaftCall.Vote vote -> fence.admitsCandidate(vote.term(), vote.log(), vote.trial());

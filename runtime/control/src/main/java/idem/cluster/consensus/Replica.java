@@ -71,7 +71,10 @@ public interface Replica extends AutoCloseable {
     /** Returns an index that each follower is known to have reached, by the replicas' ids, if this one leads. */
     Map<String, Long> followersProgress();
 
-    /** Says whether it has synced its log up to an index, and has applied as much of that as is committed. */
+    /** Returns a count that grows whenever a follower has taken some of this leader's log or snapshot. */
+long bytesTakenBy(VoterId follower);
+
+/** Says whether it has synced its log up to an index, and has applied as much of that as is committed. */
     boolean hasDealtWith(long index);
 
     /** Says whether it leads, or has lately heard from a leader. */

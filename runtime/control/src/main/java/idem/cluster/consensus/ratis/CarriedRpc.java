@@ -73,6 +73,8 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     private final Supplier<Set<Long>> draws;
     private final UnknownCandidates unknownCandidates;
     private final AppendSerializer appendSerializer = new AppendSerializer();
+private final EntryParts parts = new EntryParts();
+private final Map<String, Long> takenBytes = new ConcurrentHashMap<>();
     private final Function<RaftPeerId, Optional<Address>> configured;
     /** Ratis names a replica here before it joins the configuration. */
     private final Map<RaftPeerId, Address> introduced = new ConcurrentHashMap<>();
@@ -121,11 +123,8 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
                 }
                 yield answer;
             }
-            case APPEND -> {
-                AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(call.body());
-                follow(request.getServerRequest(), request.getLeaderTerm());
-                yield promising(request, appendSerializer.append(request, server));
-            }
+            case APPEND -> appendForLeader(AppendEntriesRequestProto.parseFrom(call.body()), server);
+case APPEND_PART -> parts.receive(call.body(), request -> appendForLeader(request, server));
             case SNAPSHOT -> {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(call.body());
                 follow(request.getServerRequest(), request.getLeaderTerm());
@@ -153,7 +152,12 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
                 beat, server, () -> fit.test(own.get().log()), () -> appendSerializer.append(request, server));
     }
 
-    boolean isLogInDoubt() {
+    /** See {@link idem.cluster.consensus.Replica#bytesTakenBy}. */
+long bytesTakenBy(VoterId follower) {
+return takenBytes.getOrDefault(follower.id(), 0L);
+}
+
+boolean isLogInDoubt() {
         return appendSerializer.isInDoubt();
     }
 
@@ -174,16 +178,22 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto batch) throws IOException {
         AppendEntriesRequestProto request = startOf(batch);
         lead(request.getLeaderTerm());
-        return promising(
-                request,
-                AppendEntriesReplyProto.parseFrom(call(request.getServerRequest(), Request.Raft.Kind.APPEND, request)));
+        RaftRpcRequestProto header = request.getServerRequest();
+EntryParts.Exchange sent = EntryParts.areNeededFor(request)
+? parts.send(request, part -> call(header, Request.Raft.Kind.APPEND_PART, part))
+: new EntryParts.Exchange(request, AppendEntriesReplyProto.parseFrom(call(header, Request.Raft.Kind.APPEND, request)));
+if (request.getEntriesCount() > 0) {
+noteTaken(header, Math.min(request.getSerializedSize(), RatisSettings.CALL_BYTES));
+}
+return promising(sent.request(), sent.reply());
     }
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
         lead(request.getLeaderTerm());
-        return InstallSnapshotReplyProto.parseFrom(
-                call(request.getServerRequest(), Request.Raft.Kind.SNAPSHOT, request));
+        byte[] reply = call(request.getServerRequest(), Request.Raft.Kind.SNAPSHOT, request);
+noteTaken(request.getServerRequest(), request.getSerializedSize());
+return InstallSnapshotReplyProto.parseFrom(reply);
     }
 
     @Override
@@ -225,7 +235,16 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     @Override
     public void close() {}
 
-    private InstallSnapshotReplyProto installRelayed(InstallSnapshotRequestProto chunk, RaftServer server)
+    private AppendEntriesReplyProto appendForLeader(AppendEntriesRequestProto request, RaftServer server) throws IOException {
+follow(request.getServerRequest(), request.getLeaderTerm());
+return promising(request, appendSerializer.append(request, server));
+}
+
+private void noteTaken(RaftRpcRequestProto header, long bytes) {
+takenBytes.merge(header.getReplyId().toStringUtf8(), bytes, Long::sum);
+}
+
+private InstallSnapshotReplyProto installRelayed(InstallSnapshotRequestProto chunk, RaftServer server)
             throws IOException {
         TermIndexProto last = chunk.getSnapshotChunk().getTermIndex();
         var end = new LogPosition(last.getTerm(), last.getIndex());

@@ -17,7 +17,7 @@ public final class RatisSettings {
     public static final int MOST_ENTRY_BYTES = (4 << 20) - 1024;
 
     /**
-     * How much of a log or a snapshot goes in one call, unless one entry is larger. A call must be answered in about two seconds, or a new
+     * How much of a log or a snapshot goes in one call. A larger entry goes in {@link EntryParts}. A call must be answered in about two seconds, or a new
      * replica is given up. Less would suit a slower link, but each call costs a round trip and a sync.
      */
     static final int CALL_BYTES = 512 << 10;

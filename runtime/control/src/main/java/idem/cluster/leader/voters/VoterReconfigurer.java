@@ -60,9 +60,6 @@ public final class VoterReconfigurer {
     private static final long ABANDON_AFTER_MS =
             Timeouts.SLOW_ANSWER.plus(Timeouts.ANSWER).toMillis();
 
-    /** A replica catches up in about a second. One whose disk hangs would still say that it serves. */
-    private static final long MOST_CATCH_UP_MS = 60_000;
-
     /** A node that is only silent may be paused or cut off, and could still help the group if it woke. */
     private static final long DEAD_AFTER_MS = 60_000;
 
@@ -114,8 +111,7 @@ public final class VoterReconfigurer {
     /** Completes when the node has answered the latest offer. */
     private volatile CompletableFuture<?> offerAnswered = CompletableFuture.completedFuture(null);
 
-    private long offeredAtMs;
-    private long offeredServedAtMs;
+    private CatchUpWatch catchUp = new CatchUpWatch(0, ABANDON_AFTER_MS, 0);
     private long retryAtMs;
     private @Nullable Idle idle;
 
@@ -199,10 +195,8 @@ public final class VoterReconfigurer {
     }
 
     private void heard(Address node, List<String> servingReplicas) {
-        if (offered != null
-                && servingReplicas.contains(offered.id())
-                && clock.millis() - offeredAtMs < MOST_CATCH_UP_MS - ABANDON_AFTER_MS) {
-            offeredServedAtMs = clock.millis();
+        if (offered != null && servingReplicas.contains(offered.id())) {
+catchUp.serves(clock.millis(), term.voter().bytesTakenBy(offered));
         }
         for (VoterId replica : replicas) {
             if (replica.address().equals(node)) {
@@ -433,9 +427,8 @@ public final class VoterReconfigurer {
             // Until the node has answered, nothing is logged, and the offer can simply be given up.
             offerAnswered.completeExceptionally(new IOException(offered.address() + " is suspected"));
         }
-        if (offered != null && clock.millis() - offeredServedAtMs > stretched(ABANDON_AFTER_MS, offered)) {
+        if (offered != null && catchUp.expires(clock.millis(), stretched(0, offered))) {
             LOG.info("the new replica at {} does not serve, so this leader steps down", offered.address());
-            offeredServedAtMs = clock.millis();
             var _ = term.loop()
                     .limit(countForfeits(offered, roster, forfeits -> forfeits + 1), Timeouts.ANSWER)
                     .whenComplete((_, _) -> {
@@ -590,8 +583,8 @@ public final class VoterReconfigurer {
                 : offer(in);
         changing = true;
         offered = in;
-        offeredAtMs = clock.millis();
-        offeredServedAtMs = offeredAtMs;
+        int forfeits = Optional.ofNullable(in).flatMap(replica -> term.ledger().roster().serverAt(replica.address())).map(NodeRecord::forfeits).orElse(0);
+catchUp = new CatchUpWatch(clock.millis(), ABANDON_AFTER_MS, forfeits);
         var _ = taken.thenComposeAsync(
                         _ -> term.voter().reconfigure(term.leader().term(), next), term.loop())
                 .whenCompleteAsync((_, failure) -> changed(next, failure), term.loop());

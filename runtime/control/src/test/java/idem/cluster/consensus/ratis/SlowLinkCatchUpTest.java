@@ -22,7 +22,7 @@ class SlowLinkCatchUpTest extends RatisGroup {
     }
 
     @Test
-    @OpenBug(name = "slow-link-never-seats-a-voter", symptom = SEATED)
+    
     void itGetsOneLargeEntry() throws Exception {
         seatAfter(1, 3_000_000);
     }
