@@ -1,7 +1,6 @@
 package idem.engine.partition;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -22,12 +21,11 @@ public final class Colocation {
     private Colocation() {}
 
     /**
-     * Says whether a graph, as {@link Partition#of} takes it, should start on one node of so many {@code cores}.
+     * Says whether a graph should start on one node of so many {@code cores}.
      *
      * @param started the receiver of each of the wiring's requests
      */
-    public static boolean suits(List<int[]> sendersByObject, int[] started, int cores) {
-        Graph graph = new Graph(sendersByObject);
+    public static boolean suits(Graph graph, int[] started, int cores) {
         return isSparse(graph) && breadth(graph, started) < 2L * cores;
     }
 
@@ -35,8 +33,7 @@ public final class Colocation {
      * Says whether a graph is little else than a ring with a few tokens. Such a program waits for every hop, also to and from
      * its children, so even one core serves it better than many nodes.
      */
-    public static boolean isRing(List<int[]> sendersByObject, int[] started) {
-        Graph graph = new Graph(sendersByObject);
+    public static boolean isRing(Graph graph, int[] started) {
         return isSparse(graph) && breadth(graph, started) <= Math.min(MOST_BUSY_IN_RING, graph.size() / 2);
     }
 
@@ -44,8 +41,8 @@ public final class Colocation {
      * Returns the most shards that a graph which starts on one node is worth cutting into. A token pays for each shard on its way,
      * so a ring must not be cut finer just because there are more cores.
      */
-    public static int mostShards(List<int[]> sendersByObject, int[] started, int nodes) {
-        return Math.max(SHARDS_PER_BUSY_OBJECT * breadth(new Graph(sendersByObject), started), 2 * nodes);
+    public static int mostShards(Graph graph, int[] started, int nodes) {
+        return Math.max(SHARDS_PER_BUSY_OBJECT * breadth(graph, started), 2 * nodes);
     }
 
     private static boolean isSparse(Graph graph) {

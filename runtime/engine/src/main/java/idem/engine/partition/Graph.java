@@ -2,46 +2,48 @@ package idem.engine.partition;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
-/** Who can call whom, leaving out the wiring and an object's calls to itself. */
-final class Graph {
+/** Who can call whom, leaving out the wiring and an object's calls to itself. It is immutable, so several cuts may share it. */
+public final class Graph {
     /** What an object is taken to cost, beside 2 for each sender to choose among and 1 for each receiver. */
     private static final int OWN_WEIGHT = 8;
 
-    private final int[][] senders;
+    /** Each object's senders, end to end. */
+    private final int[] senders;
+
+    /** By object, and then once more: where its senders start. */
+    private final int[] starts;
+
     private final int[] fanOut;
     private final int[] lastReceiver;
-    private long edges;
+    private final BitSet central = new BitSet();
 
-    Graph(List<int[]> sendersByObject) {
-        senders = new int[sendersByObject.size()][];
-        fanOut = new int[senders.length];
-        lastReceiver = new int[senders.length];
+    /** {@code sendersByObject.get(i)} are the ids of those who can call object i, ascending. */
+    public Graph(List<int[]> sendersByObject) {
+        starts = new int[sendersByObject.size() + 1];
+        fanOut = new int[sendersByObject.size()];
+        lastReceiver = new int[fanOut.length];
+        int[] listed = new int[fanOut.length];
         int object = 0;
         for (int[] given : sendersByObject) {
-            int[] others = new int[given.length];
-            int count = 0;
-            for (int sender : given) {
-                if (sender >= 0 && sender != object) {
-                    others[count++] = sender;
-                    fanOut[sender]++;
-                    lastReceiver[sender] = object;
-                }
+            if (listed.length - starts[object] < given.length) {
+                listed = Arrays.copyOf(listed, Math.addExact(listed.length / 2, starts[object] + given.length));
             }
-            senders[object++] = count == others.length ? others : Arrays.copyOf(others, count);
-            edges += count;
+            list(object++, given, listed);
         }
+        senders = listed;
+        // One hop fewer upstream, or each collector of a wide layer would count the few sources above it again and again.
+        markCentral(paths(3, true));
+        markCentral(paths(2, false));
     }
 
     int size() {
-        return senders.length;
+        return fanOut.length;
     }
 
     int fanIn(int object) {
-        return senders[object].length;
+        return starts[object + 1] - starts[object];
     }
 
     int fanOut(int object) {
@@ -49,12 +51,17 @@ final class Graph {
     }
 
     long edges() {
-        return edges;
+        return starts[size()];
+    }
+
+    /** Says whether most of the graph is a few calls upstream or downstream of an object. */
+    boolean isCentral(int object) {
+        return central.get(object);
     }
 
     /** {@return the only object that can call this one, or -1} */
     int soleSender(int object) {
-        return fanIn(object) == 1 ? senders[object][0] : -1;
+        return fanIn(object) == 1 ? senders[starts[object]] : -1;
     }
 
     /** {@return the only object that this one can call, or -1} */
@@ -66,8 +73,10 @@ final class Graph {
     long mutualWithin(int[] shardOf) {
         long count = 0;
         for (int object = 0; object < size(); object++) {
-            for (int sender : senders[object]) {
-                if (shardOf[sender] == shardOf[object] && Arrays.binarySearch(senders[sender], object) >= 0) {
+            for (int at = starts[object]; at < starts[object + 1]; at++) {
+                int sender = senders[at];
+                if (shardOf[sender] == shardOf[object]
+                        && Arrays.binarySearch(senders, starts[sender], starts[sender + 1], object) >= 0) {
                     count++;
                 }
             }
@@ -76,31 +85,53 @@ final class Graph {
     }
 
     /** Counts the pairs of shards in which the first can call the second. */
-    long links(int[] shardOf) {
-        Map<Integer, BitSet> sendersByShard = new HashMap<>();
+    long links(Partition cut) {
+        int[] shardOf = cut.shardOf();
+        BitSet[] sendersByShard = new BitSet[cut.shards()];
+        Arrays.setAll(sendersByShard, _ -> new BitSet());
         for (int object = 0; object < size(); object++) {
-            BitSet sending = sendersByShard.computeIfAbsent(shardOf[object], _ -> new BitSet());
-            for (int sender : senders[object]) {
-                sending.set(shardOf[sender]);
+            for (int at = starts[object]; at < starts[object + 1]; at++) {
+                if (shardOf[senders[at]] != shardOf[object]) {
+                    sendersByShard[shardOf[object]].set(shardOf[senders[at]]);
+                }
             }
-            sending.clear(shardOf[object]);
         }
-        return sendersByShard.values().stream().mapToLong(BitSet::cardinality).sum();
+        return Arrays.stream(sendersByShard).mapToLong(BitSet::cardinality).sum();
     }
 
     long weight(int object) {
         return OWN_WEIGHT + 2L * fanIn(object) + fanOut[object];
     }
 
+    private void list(int object, int[] given, int[] listed) {
+        int end = starts[object];
+        for (int sender : given) {
+            if (sender >= 0 && sender != object) {
+                listed[end++] = sender;
+                fanOut[sender]++;
+                lastReceiver[sender] = object;
+            }
+        }
+        starts[object + 1] = end;
+    }
+
+    private void markCentral(int[] paths) {
+        for (int object = 0; object < paths.length; object++) {
+            if (paths[object] > paths.length / 2) {
+                central.set(object);
+            }
+        }
+    }
+
     /** Counts the paths of up to {@code hops} calls that start at each object, or else end there, up to {@link #size}. */
-    int[] paths(int hops, boolean starting) {
+    private int[] paths(int hops, boolean starting) {
         int[] shorter = new int[size()];
         for (int hop = 0; hop < hops; hop++) {
             int[] longer = new int[size()];
             for (int receiver = 0; receiver < size(); receiver++) {
-                for (int sender : senders[receiver]) {
-                    int near = starting ? sender : receiver;
-                    int far = starting ? receiver : sender;
+                for (int at = starts[receiver]; at < starts[receiver + 1]; at++) {
+                    int near = starting ? senders[at] : receiver;
+                    int far = starting ? receiver : senders[at];
                     longer[near] = Math.min(size(), longer[near] + 1 + shorter[far]);
                 }
             }

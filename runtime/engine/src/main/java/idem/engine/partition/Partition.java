@@ -3,7 +3,6 @@ package idem.engine.partition;
 import idem.engine.partition.Roles.Role;
 import java.math.BigInteger;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * Which shard each wired object is in. It affects speed alone, never a result.
@@ -26,12 +25,7 @@ public record Partition(int shards, int[] shardOf, PlacementOrder line) {
 
     private static final double GOLDEN_SHARE = 0.618;
 
-    /** Partitions the graph in which {@code sendersByObject.get(i)} are the ids of those who can call object i. */
-    public static Partition of(List<int[]> sendersByObject, int wantedShards, int nodes) {
-        return of(new Graph(sendersByObject), wantedShards, nodes);
-    }
-
-    static Partition of(Graph graph, int wantedShards, int nodes) {
+    public static Partition of(Graph graph, int wantedShards, int nodes) {
         if (wantedShards < 1) {
             throw new IllegalArgumentException("a run needs a shard, but " + wantedShards + " were asked for");
         }
@@ -44,9 +38,7 @@ public record Partition(int shards, int[] shardOf, PlacementOrder line) {
         LocalityOrder walk = LocalityOrder.of(roles.parents());
         int shards = 0;
         for (Role role : Role.values()) {
-            int[] order = Arrays.stream(walk.order())
-                    .filter(object -> roles.roles()[object] == role)
-                    .toArray();
+            int[] order = roles.having(role, walk.order());
             int count = Math.min(order.length, roles.mostShards(role, wantedShards));
             cut(
                     graph,

@@ -58,14 +58,22 @@ record Roles(Role[] roles, int[] merges, int[] parents, boolean joinsMerges) {
         return Math.ceilDiv((joinsMerges && role == Role.DISPATCHER ? 2 : 1) * workerShards, role.workerShardsEach);
     }
 
+    /** Returns those of some objects that have a role, in the same order. */
+    int[] having(Role role, int[] objects) {
+        int[] found = new int[objects.length];
+        int count = 0;
+        for (int object : objects) {
+            if (roles[object] == role) {
+                found[count++] = object;
+            }
+        }
+        return Arrays.copyOf(found, count);
+    }
+
     static Roles of(Graph graph, int shards, int nodes) {
         Role[] roles = new Role[graph.size()];
         Arrays.fill(roles, Role.WORKER);
-        int[] downstream = graph.paths(3, true);
-        // One hop fewer, or each collector of a wide layer would count the few sources above it again and again.
-        int[] upstream = graph.paths(2, false);
-        int most = graph.size() / 2;
-        markIfRare(roles, Role.CENTRAL, object -> downstream[object] > most || upstream[object] > most);
+        markIfRare(roles, Role.CENTRAL, graph::isCentral);
 
         int[] merges = mergesFed(graph, roles, nodes);
         int[] parents = new int[graph.size()];
@@ -95,18 +103,18 @@ record Roles(Role[] roles, int[] merges, int[] parents, boolean joinsMerges) {
     }
 
     private static int[] mergesFed(Graph graph, Role[] roles, int nodes) {
-        int[] merges = IntStream.range(0, graph.size())
-                .map(object -> {
-                    int receiver = graph.soleReceiver(object);
-                    // Everything feeds a central merge, so nothing can be near it. And a reply is no reason to move.
-                    boolean feeds = receiver >= 0
-                            && receiver != graph.soleSender(object)
-                            && graph.fanIn(receiver) > 1
-                            && roles[receiver] != Role.CENTRAL;
-                    return feeds ? receiver : -1;
-                })
-                .toArray();
-        long feeders = IntStream.of(merges).filter(merge -> merge >= 0).count();
+        int[] merges = new int[graph.size()];
+        long feeders = 0;
+        for (int object = 0; object < merges.length; object++) {
+            int receiver = graph.soleReceiver(object);
+            // Everything feeds a central merge, so nothing can be near it. And a reply is no reason to move.
+            boolean feeds = receiver >= 0
+                    && receiver != graph.soleSender(object)
+                    && graph.fanIn(receiver) > 1
+                    && roles[receiver] != Role.CENTRAL;
+            merges[object] = feeds ? receiver : -1;
+            feeders += feeds ? 1 : 0;
+        }
         if (2 * feeders < graph.size() || (isInBulk(feeders, nodes) && nodes < MANY_NODES)) {
             Arrays.fill(merges, -1);
         }

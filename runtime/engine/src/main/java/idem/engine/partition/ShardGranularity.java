@@ -1,7 +1,5 @@
 package idem.engine.partition;
 
-import java.util.List;
-
 /**
  * Chooses between many small shards and a few large ones.
  *
@@ -30,9 +28,8 @@ public final class ShardGranularity {
 
     private ShardGranularity() {}
 
-    /** Returns one of three rising numbers of shards, for a graph as {@link Partition#of} takes it, with its senders ascending. */
-    public static int choose(List<int[]> sendersByObject, int few, int forShuffle, int many) {
-        Graph graph = new Graph(sendersByObject);
+    /** Returns one of three rising numbers of shards. */
+    public static int choose(Graph graph, int few, int forShuffle, int many) {
         if (suitsFew(graph, few, many)) {
             return few;
         }
@@ -44,7 +41,7 @@ public final class ShardGranularity {
             return false;
         }
         Partition small = Partition.of(graph, many, 1);
-        return graph.links(small.shardOf()) >= (long) LINKS_IN_SHUFFLE * small.shards();
+        return graph.links(small) >= (long) LINKS_IN_SHUFFLE * small.shards();
     }
 
     private static boolean suitsFew(Graph graph, int few, int many) {
@@ -54,9 +51,9 @@ public final class ShardGranularity {
         if (few >= many || (!linksMatter && graph.mutualWithin(new int[graph.size()]) <= enough)) {
             return false;
         }
-        int[] large = Partition.of(graph, few, 1).shardOf();
-        int[] small = Partition.of(graph, many, 1).shardOf();
-        boolean keepsCalls = graph.mutualWithin(large) - graph.mutualWithin(small) > enough;
+        Partition large = Partition.of(graph, few, 1);
+        Partition small = Partition.of(graph, many, 1);
+        boolean keepsCalls = graph.mutualWithin(large.shardOf()) - graph.mutualWithin(small.shardOf()) > enough;
         // One link a shard is the least that any connected graph has, and says nothing of rounds.
         long worthwhileLinks = Math.max(graph.size() / 2, 3L * (many - few) / 2);
         boolean savesLinks = linksMatter && graph.links(small) - graph.links(large) > worthwhileLinks;

@@ -2,6 +2,7 @@ package idem.engine.plan;
 
 import idem.engine.calls.Stubs;
 import idem.engine.partition.Colocation;
+import idem.engine.partition.Graph;
 import idem.engine.partition.Partition;
 import idem.engine.partition.PlacementOrder;
 import idem.engine.partition.ShardGranularity;
@@ -73,28 +74,32 @@ public record Submission(
             Supplier<SortedMap<String, List<BlobRef>>> input) {
         int many = Math.clamp((long) cores * SHARDS_PER_CORE, SHARDS_PER_CORE, MOST_SHARDS);
         int few = Math.min(Math.max(cores, Math.max(nodes, 1) * LEAST_SHARDS_PER_NODE), MOST_SHARDS);
-        List<int[]> senders = sendersIn(program);
+        Graph graph = graphOf(program);
         int[] started =
                 program.requests().stream().mapToInt(WiringRequest::receiver).toArray();
         // A lost node's work can still spread, and each core has a shard to turn to while another waits.
         int forShuffle = Math.min(many, Math.max(2 * cores, cores + (SHARDS_PER_CORE - 1) * Math.max(nodes, 1)));
         boolean hasStages = stageWorkersIn(program).length > 0;
-        // Choosing takes as long as cutting does, and a large graph mostly gets many shards.
-        var inMany = CompletableFuture.supplyAsync(() -> Partition.of(senders, many, nodes));
-        int wanted = Math.max(ShardGranularity.choose(senders, few, forShuffle, many), hasStages ? forShuffle : 0);
+        // Choosing takes as long as cutting does, so the cuts that a large graph is likely to get are made meanwhile.
+        var inMany = CompletableFuture.supplyAsync(() -> Partition.of(graph, many, nodes));
+        var inShuffle = CompletableFuture.supplyAsync(() -> Partition.of(graph, forShuffle, nodes));
+        int wanted = Math.max(ShardGranularity.choose(graph, few, forShuffle, many), hasStages ? forShuffle : 0);
         Together together = hasStages
                 ? Together.NONE
-                : wanted <= MOST_COLOCATED_SHARDS && Colocation.isRing(senders, started)
+                : wanted <= MOST_COLOCATED_SHARDS && Colocation.isRing(graph, started)
                         ? Together.ALL
-                        : Colocation.suits(senders, started, cores / Math.max(nodes, 1))
+                        : Colocation.suits(graph, started, cores / Math.max(nodes, 1))
                                 ? Together.FILLED
                                 : Together.NONE;
         int filled =
-                together == Together.NONE ? wanted : Math.min(wanted, Colocation.mostShards(senders, started, nodes));
+                together == Together.NONE ? wanted : Math.min(wanted, Colocation.mostShards(graph, started, nodes));
+        Supplier<Partition> cut = filled == many
+                ? inMany::join
+                : filled == forShuffle ? inShuffle::join : () -> Partition.of(graph, filled, nodes);
         return inShards(
                 program,
                 wanted,
-                () -> (filled == many ? inMany.join() : Partition.of(senders, filled, nodes)).paddedTo(wanted),
+                () -> cut.get().paddedTo(wanted),
                 together,
                 onPack,
                 input);
@@ -108,7 +113,7 @@ public record Submission(
         return inShards(
                 program,
                 wantedShards,
-                () -> Partition.of(sendersIn(program), wantedShards, wantedShards),
+                () -> Partition.of(graphOf(program), wantedShards, wantedShards),
                 Together.NONE,
                 _ -> {},
                 () -> unstoredInput(program));
@@ -195,8 +200,8 @@ public record Submission(
         return input;
     }
 
-    private static List<int[]> sendersIn(CheckedProgram program) {
-        return program.objects().stream().map(WiredObject::senders).toList();
+    private static Graph graphOf(CheckedProgram program) {
+        return new Graph(program.objects().stream().map(WiredObject::senders).toList());
     }
 
     /** The stages of a parallel collection work one after another, so each needs all the cores. */

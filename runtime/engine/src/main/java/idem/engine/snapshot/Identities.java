@@ -9,11 +9,14 @@ import java.util.Arrays;
 final class Identities {
     private static final int INITIAL_CAPACITY = 64;
 
+    /** So many are simply looked through. Giving an object its first hash is a call into the JVM, and most graphs are tiny. */
+    private static final int MOST_UNHASHED = 16;
+
     private Object[] objects = new Object[INITIAL_CAPACITY];
     private int count;
 
     /**
-     * Open addressing, at most half full. The low bits of a slot hold an object's number plus one, and the rest the top
+     * Open addressing, at most half full, and empty while the objects are few. The low bits of a slot hold an object's number plus one, and the rest the top
      * of its hash, which spares most probes a cache miss.
      */
     private int[] slots = new int[2 * INITIAL_CAPACITY];
@@ -32,6 +35,9 @@ final class Identities {
      */
     @SuppressWarnings("ReferenceEquality") // Identity is the point.
     int findOrAdd(Object object, int near) {
+        if (count <= MOST_UNHASHED) {
+            return findOrAddAmongFew(object);
+        }
         if (near > 0 && objects[near - 1] == object) {
             return near - 1;
         }
@@ -60,14 +66,32 @@ final class Identities {
             slots = new int[2 * INITIAL_CAPACITY];
         } else {
             Arrays.fill(objects, 0, count, null);
-            Arrays.fill(slots, 0);
+            Arrays.fill(slots, 0, count > MOST_UNHASHED ? slots.length : 0, 0);
         }
         count = 0;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private int findOrAddAmongFew(Object object) {
+        for (int number = 0; number < count; number++) {
+            if (objects[number] == object) {
+                return number;
+            }
+        }
+        objects[count++] = object;
+        if (count > MOST_UNHASHED) {
+            fillSlots();
+        }
+        return -1;
     }
 
     private void grow() {
         objects = Arrays.copyOf(objects, 2 * count);
         slots = new int[4 * count];
+        fillSlots();
+    }
+
+    private void fillSlots() {
         int mask = slots.length - 1;
         for (int number = 0; number < count; number++) {
             int hash = hash(objects[number]);

@@ -22,39 +22,39 @@ class ColocationTest {
 
     @Test
     void aFewObjectsStartTogetherIfANodeHasAboutACoreForEach() {
-        assertThat(Colocation.suits(star(8), FIRST, 8)).isTrue();
-        assertThat(Colocation.suits(star(8), FIRST, 4)).isFalse();
-        assertThat(Colocation.suits(star(1), FIRST, 1)).isFalse();
+        assertThat(Colocation.suits(new Graph(star(8)), FIRST, 8)).isTrue();
+        assertThat(Colocation.suits(new Graph(star(8)), FIRST, 4)).isFalse();
+        assertThat(Colocation.suits(new Graph(star(1)), FIRST, 1)).isFalse();
     }
 
     @Test
     void aRingCountsByItsTokens() {
         List<int[]> ring = graph(500, object -> IntStream.of((object + 1) % 500));
-        assertThat(Colocation.suits(ring, FIRST, 2)).isTrue();
-        assertThat(Colocation.mostShards(ring, FIRST, 1)).isEqualTo(6);
-        assertThat(Colocation.mostShards(ring, FIRST, 50))
+        assertThat(Colocation.suits(new Graph(ring), FIRST, 2)).isTrue();
+        assertThat(Colocation.mostShards(new Graph(ring), FIRST, 1)).isEqualTo(6);
+        assertThat(Colocation.mostShards(new Graph(ring), FIRST, 50))
                 .as("enough to use every node's memory")
                 .isEqualTo(100);
-        assertThat(Colocation.suits(ring, IntStream.range(0, 100).toArray(), 8)).isFalse();
+        assertThat(Colocation.suits(new Graph(ring), IntStream.range(0, 100).toArray(), 8)).isFalse();
     }
 
     @Test
     void onlyARingWithFewTokensIsWorthASingleCore() {
         List<int[]> ring = graph(24, object -> IntStream.of((object + 1) % 24));
-        assertThat(Colocation.isRing(ring, new int[3])).isTrue();
-        assertThat(Colocation.isRing(ring, new int[4])).isFalse();
-        assertThat(Colocation.isRing(star(2), FIRST)).isFalse();
+        assertThat(Colocation.isRing(new Graph(ring), new int[3])).isTrue();
+        assertThat(Colocation.isRing(new Graph(ring), new int[4])).isFalse();
+        assertThat(Colocation.isRing(new Graph(star(2)), FIRST)).isFalse();
     }
 
     @Test
     void aPipelineDoesNot() {
-        assertThat(Colocation.suits(graph(500, object -> IntStream.of(object - 1)), FIRST, 8))
+        assertThat(Colocation.suits(new Graph(graph(500, object -> IntStream.of(object - 1))), FIRST, 8))
                 .isFalse();
     }
 
     @Test
     void objectsThatAllCallEachOtherStartApart() {
-        assertThat(Colocation.suits(graph(6, _ -> IntStream.range(0, 6)), FIRST, 8))
+        assertThat(Colocation.suits(new Graph(graph(6, _ -> IntStream.range(0, 6))), FIRST, 8))
                 .isFalse();
     }
 }

@@ -51,7 +51,7 @@ class PartitionTest {
                 c -> IntStream.range(0, 800).map(k -> firstWorker + 500 * k + c).toArray()));
         graph.add(IntStream.range(firstCollector, firstCollector + 500).toArray());
 
-        Partition partition = Partition.of(graph, wanted, nodes);
+        Partition partition = Partition.of(new Graph(graph), wanted, nodes);
 
         int[] shardOf = partition.shardOf();
         assertEven(graph, partition, wanted);
@@ -65,7 +65,7 @@ class PartitionTest {
     void theSendersOfAMergeShareFewShardsWhileTheirDispatchersKeepApart() {
         List<int[]> graph = Graphs.scatterAndMerge(200, 40_000, 100);
 
-        Partition partition = Partition.of(graph, 400, 400);
+        Partition partition = Partition.of(new Graph(graph), 400, 400);
 
         int[] shardOf = partition.shardOf();
         for (int[] senders : graph.subList(graph.size() - 101, graph.size() - 1)) {
@@ -87,7 +87,7 @@ class PartitionTest {
         int wanted = 256;
         List<int[]> graph = Graphs.scatterAndMerge(3_000, workers, merges);
 
-        int[] shardOf = Partition.of(graph, wanted, 16).shardOf();
+        int[] shardOf = Partition.of(new Graph(graph), wanted, 16).shardOf();
 
         int largest = graph.size() - 1 - merges;
         long apart = IntStream.range(largest, largest + merges)
@@ -99,7 +99,7 @@ class PartitionTest {
 
     @Test
     void onFewNodesWorkersStayWithTheirOnlySender() {
-        Partition partition = Partition.of(Graphs.scatterAndMerge(200, 40_000, 100), 48, 8);
+        Partition partition = Partition.of(new Graph(Graphs.scatterAndMerge(200, 40_000, 100)), 48, 8);
         assertThat(Arrays.copyOfRange(partition.shardOf(), 201, 40_201)).isSorted();
         assertThat(partition.line().shards()).isEmpty();
     }
@@ -108,7 +108,7 @@ class PartitionTest {
     void smallSubtreesAreNotSplit() {
         Random random = new Random(1);
         List<int[]> graph = graph(10_000, i -> i < 1000 ? new int[0] : new int[] {random.nextInt(1000)});
-        Partition partition = Partition.of(graph, 16, 16);
+        Partition partition = Partition.of(new Graph(graph), 16, 16);
         assertEven(graph, partition, 16);
         assertThat(referencesCut(graph, partition)).isZero();
     }
@@ -116,7 +116,7 @@ class PartitionTest {
     @Test
     void aLongRingIsCutOncePerShard() {
         List<int[]> ring = graph(400_000, i -> new int[] {(i + 1) % 400_000});
-        Partition partition = Partition.of(ring, 100, 100);
+        Partition partition = Partition.of(new Graph(ring), 100, 100);
         assertEven(ring, partition, 100);
         assertThat(referencesCut(ring, partition)).isEqualTo(100);
     }
@@ -128,7 +128,7 @@ class PartitionTest {
                 i -> IntStream.of(i - 100, i - 1, i + 1, i + 100)
                         .map(neighbour -> Math.floorMod(neighbour, 10_000))
                         .toArray());
-        Partition partition = Partition.of(grid, 10, 10);
+        Partition partition = Partition.of(new Graph(grid), 10, 10);
         assertThat(partition.shards()).isEqualTo(10);
         assertThat(partition.shardOf()).isSorted();
         assertEven(grid, partition, 10);
@@ -137,7 +137,7 @@ class PartitionTest {
     @Test
     void aDenseGraphHasNoHubs() {
         List<int[]> dense = graph(200, _ -> IntStream.range(-1, 200).toArray());
-        Partition partition = Partition.of(dense, 8, 8);
+        Partition partition = Partition.of(new Graph(dense), 8, 8);
         assertThat(partition.shards()).isEqualTo(8);
         assertEven(dense, partition, 8);
     }
@@ -148,12 +148,11 @@ class PartitionTest {
         for (int trial = 0; trial < 2000; trial++) {
             int size = random.nextInt(200);
             int wanted = 1 + random.nextInt(60);
-            Partition partition = Partition.of(
-                    graph(
+            Partition partition = Partition.of(new Graph(graph(
                             size,
                             _ -> random.ints(random.nextInt(20) == 0 ? size : random.nextInt(3), 0, size)
                                     .distinct()
-                                    .toArray()),
+                                    .toArray())),
                     wanted,
                     wanted);
             assertThat(partition.shards()).isGreaterThanOrEqualTo(wanted);

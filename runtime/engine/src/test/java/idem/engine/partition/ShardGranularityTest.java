@@ -21,7 +21,7 @@ class ShardGranularityTest {
                         .sorted()
                         .toArray())
                 .toList();
-        return ShardGranularity.choose(graph, FEW, FOR_SHUFFLE, MANY);
+        return ShardGranularity.choose(new Graph(graph), FEW, FOR_SHUFFLE, MANY);
     }
 
     @Test
@@ -58,9 +58,9 @@ class ShardGranularityTest {
     @Test
     void aFewHundredThatAreToldOfEachRoundGetLargeShardsOnlyIfTheyAlsoFeedAMerge() {
         List<int[]> graph = new ArrayList<>(Collections.nCopies(401, new int[] {0}));
-        assertThat(ShardGranularity.choose(graph, FEW, FOR_SHUFFLE, MANY)).isEqualTo(MANY);
+        assertThat(ShardGranularity.choose(new Graph(graph), FEW, FOR_SHUFFLE, MANY)).isEqualTo(MANY);
         graph.add(IntStream.range(0, 401).toArray());
-        assertThat(ShardGranularity.choose(graph, FEW, FOR_SHUFFLE, MANY)).isEqualTo(FEW);
+        assertThat(ShardGranularity.choose(new Graph(graph), FEW, FOR_SHUFFLE, MANY)).isEqualTo(FEW);
     }
 
     private static int shardsForMerges(int senders, int merges) {
@@ -68,7 +68,7 @@ class ShardGranularityTest {
         List<int[]> graph = IntStream.range(0, senders + merges)
                 .mapToObj(object -> object < senders ? new int[0] : all)
                 .toList();
-        return ShardGranularity.choose(graph, FEW, FOR_SHUFFLE, MANY);
+        return ShardGranularity.choose(new Graph(graph), FEW, FOR_SHUFFLE, MANY);
     }
 
     @Test

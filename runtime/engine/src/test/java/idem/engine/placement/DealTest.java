@@ -3,6 +3,7 @@ package idem.engine.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.partition.Graphs;
+import idem.engine.partition.Graph;
 import idem.engine.partition.Partition;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -21,7 +22,7 @@ class DealTest {
     @ValueSource(ints = {3, 8, 64, 600, 1000})
     void aNodeFeedsFewMergesAndHasItsShareOfWorkers(int nodes) {
         List<int[]> graph = Graphs.scatterAndMerge(DISPATCHERS, WORKERS, MERGES);
-        Partition partition = Partition.of(graph, 6 * nodes, Math.max(nodes, 64));
+        Partition partition = Partition.of(new Graph(graph), 6 * nodes, Math.max(nodes, 64));
 
         int[] owners = new ModelRun(nodes, partition.shards(), 1, partition.line()).owners;
 
@@ -49,7 +50,7 @@ class DealTest {
     void centralShardsStartApartThoughOneNodeHasRoomForThem() {
         int nodes = 16;
         List<int[]> graph = Graphs.scatterAndMerge(DISPATCHERS, WORKERS, MERGES);
-        Partition partition = Partition.of(graph, 16 * nodes, nodes);
+        Partition partition = Partition.of(new Graph(graph), 16 * nodes, nodes);
 
         int[] owners = new ModelRun(nodes, partition.shards(), 1, partition.line()).owners;
 

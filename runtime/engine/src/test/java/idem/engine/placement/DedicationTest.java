@@ -3,6 +3,7 @@ package idem.engine.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.partition.Graphs;
+import idem.engine.partition.Graph;
 import idem.engine.partition.Partition;
 import idem.engine.ports.Member;
 import java.util.List;
@@ -15,7 +16,7 @@ class DedicationTest {
     private static final int NODES = 96;
 
     private final List<int[]> graph = Graphs.scatterAndMerge(600, 39_000, 100);
-    private final Partition partition = Partition.of(graph, 6 * NODES, NODES);
+    private final Partition partition = Partition.of(new Graph(graph), 6 * NODES, NODES);
     private final int[] hubs = partition.line().dedicated();
     private final List<Member> members =
             IntStream.range(0, NODES).mapToObj(node -> member(node, false)).toList();
