@@ -9,9 +9,11 @@ import idem.cli.command.Setup;
 import idem.cli.manifest.InputHasher;
 import idem.cli.report.ProgressLine;
 import idem.cli.report.RefusalReport;
+import idem.cluster.bucket.BucketInput;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.HashCache;
 import idem.cluster.client.ResultsInput;
+import idem.cluster.client.SubmittedProgram;
 import idem.cluster.ledger.InputHashes;
 import idem.engine.run.SavedResult;
 import idem.verifier.FolderInput;
@@ -23,6 +25,8 @@ import idem.verifier.input.RandomAccessInput;
 import idem.verifier.input.RunInput;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.Originals;
+import idem.verifier.program.PassedCode;
+import idem.verifier.refusal.Refusal;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,6 +97,7 @@ public final class ProgramOptions {
     private @Nullable CompletableFuture<Map<String, String>> hashes;
     private @Nullable SettingsOverlay overlay;
     private boolean areSumsJudged;
+    private boolean areSettingsRecorded;
 
     /** The full name for {@code --program}, once a check has found it. */
     private volatile String chosenClass = "";
@@ -156,10 +161,46 @@ public final class ProgramOptions {
             throw e;
         }
         sums.ifPresent(this::check);
-        if (!checked.warnings().isEmpty() && !hasWarned.getAndSet(true)) {
-            RefusalReport.printWarnings(checked.warnings(), stderr());
-        }
+        warnOnce(checked.warnings(), checked.declaresSettings());
         return checked;
+    }
+
+    /** Says whether {@link #leaveInputInBucket} has done so. */
+    synchronized boolean staysInBucket() {
+        return listed instanceof BucketInput;
+    }
+
+    /** Checks the program's code and the input's sums, and leaves the wiring to a node. */
+    SubmittedProgram.Unwired checkCode() {
+        PassedCode code = passCode();
+        InputSums.of(files(), _ -> false).ifPresent(this::check);
+        warnOnce(code.warnings(), false);
+        return new SubmittedProgram.Unwired(code, inputAsSeen());
+    }
+
+    private PassedCode passCode() {
+        ProgramSource source = source();
+        chosenClass = entry == null ? "" : source.entryClass();
+        return Verifier.pass(source);
+    }
+
+    private void warnOnce(List<Refusal> warnings, boolean declaresSettings) {
+        if (hasWarned.getAndSet(true)) {
+            return;
+        }
+        if (!warnings.isEmpty()) {
+            RefusalReport.printWarnings(warnings, stderr());
+        }
+        if (areSettingsRecorded || settings.isEmpty() || declaresSettings) {
+            return;
+        }
+        List<String> added = overlay().addedKeys();
+        if (!added.isEmpty()) {
+            Errors.warn(
+                    stderr(),
+                    "--set adds " + String.join(", ", added) + " to settings.csv, which may have no effect;"
+                            + " check the spelling, or declare the program's settings with Wiring.setting");
+        }
     }
 
     /**
@@ -225,6 +266,7 @@ public final class ProgramOptions {
     /** Takes the settings of {@link InputHashes#settings} for {@code --set}, unless that was given. */
     public void setByDefault(List<String> recorded) {
         if (settings.isEmpty()) {
+            areSettingsRecorded = true;
             recorded.stream().map(setting -> setting.split("=", 2)).forEach(parts -> settings.put(parts[0], parts[1]));
         }
         // The earliest manifests name no settings, so those must be typed again as they were.
