@@ -33,7 +33,8 @@ public final class Graph {
             list(object++, given, listed);
         }
         senders = listed;
-        // One hop fewer upstream, or each collector of a wide layer would count the few sources above it again and again.
+        // One hop fewer upstream, or each collector of a wide layer would count the few sources above it again and
+        // again.
         markCentral(paths(3, true));
         markCentral(paths(2, false));
     }

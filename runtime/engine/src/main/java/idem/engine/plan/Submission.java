@@ -96,13 +96,7 @@ public record Submission(
         Supplier<Partition> cut = filled == many
                 ? inMany::join
                 : filled == forShuffle ? inShuffle::join : () -> Partition.of(graph, filled, nodes);
-        return inShards(
-                program,
-                wanted,
-                () -> cut.get().paddedTo(wanted),
-                together,
-                onPack,
-                input);
+        return inShards(program, wanted, () -> cut.get().paddedTo(wanted), together, onPack, input);
     }
 
     /**

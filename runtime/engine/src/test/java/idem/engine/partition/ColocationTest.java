@@ -35,7 +35,8 @@ class ColocationTest {
         assertThat(Colocation.mostShards(new Graph(ring), FIRST, 50))
                 .as("enough to use every node's memory")
                 .isEqualTo(100);
-        assertThat(Colocation.suits(new Graph(ring), IntStream.range(0, 100).toArray(), 8)).isFalse();
+        assertThat(Colocation.suits(new Graph(ring), IntStream.range(0, 100).toArray(), 8))
+                .isFalse();
     }
 
     @Test

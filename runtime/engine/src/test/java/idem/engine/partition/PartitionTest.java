@@ -148,7 +148,8 @@ class PartitionTest {
         for (int trial = 0; trial < 2000; trial++) {
             int size = random.nextInt(200);
             int wanted = 1 + random.nextInt(60);
-            Partition partition = Partition.of(new Graph(graph(
+            Partition partition = Partition.of(
+                    new Graph(graph(
                             size,
                             _ -> random.ints(random.nextInt(20) == 0 ? size : random.nextInt(3), 0, size)
                                     .distinct()

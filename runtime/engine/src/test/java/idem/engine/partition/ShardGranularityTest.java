@@ -58,9 +58,11 @@ class ShardGranularityTest {
     @Test
     void aFewHundredThatAreToldOfEachRoundGetLargeShardsOnlyIfTheyAlsoFeedAMerge() {
         List<int[]> graph = new ArrayList<>(Collections.nCopies(401, new int[] {0}));
-        assertThat(ShardGranularity.choose(new Graph(graph), FEW, FOR_SHUFFLE, MANY)).isEqualTo(MANY);
+        assertThat(ShardGranularity.choose(new Graph(graph), FEW, FOR_SHUFFLE, MANY))
+                .isEqualTo(MANY);
         graph.add(IntStream.range(0, 401).toArray());
-        assertThat(ShardGranularity.choose(new Graph(graph), FEW, FOR_SHUFFLE, MANY)).isEqualTo(FEW);
+        assertThat(ShardGranularity.choose(new Graph(graph), FEW, FOR_SHUFFLE, MANY))
+                .isEqualTo(FEW);
     }
 
     private static int shardsForMerges(int senders, int merges) {

@@ -2,8 +2,8 @@ package idem.engine.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.engine.partition.Graphs;
 import idem.engine.partition.Graph;
+import idem.engine.partition.Graphs;
 import idem.engine.partition.Partition;
 import idem.engine.ports.Member;
 import java.util.List;
