@@ -1,5 +1,6 @@
 package idem.cluster.index;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.Tombstones;
@@ -29,25 +30,24 @@ record Reading(List<IndexUpdate> updates, boolean damaged, boolean wasDamaged, b
         return new Reading(updates, rest.damaged, rest.wasDamaged, rest.unreadable);
     }
 
-    /** Hands the updates over instead of keeping them, since together they take several times the file's size. */
+    /** Hands the updates over instead of keeping them, since together they take the file's size. */
     static Reading oneByOne(RecordLog file, Consumer<IndexUpdate> taker) {
         try {
-            RecordLog.Contents contents = file.readAll();
-            boolean damaged = contents.damaged();
-            boolean wasDamaged = false;
-            for (byte[] record : contents.records()) {
-                try {
-                    IndexUpdate update = ResultIndex.UPDATES.decode(record);
-                    wasDamaged |= update.doubt() == IndexUpdate.Doubt.UNNAMED;
-                    taker.accept(update);
-                } catch (MalformedException e) {
-                    damaged = true;
-                }
-            }
+var isMalformed = new AtomicBoolean();
+var wasDamaged = new AtomicBoolean();
+RecordLog.Contents contents = file.readEach(record -> {
+try {
+IndexUpdate update = ResultIndex.UPDATES.decode(record);
+wasDamaged.compareAndSet(false, update.doubt() == IndexUpdate.Doubt.UNNAMED);
+taker.accept(update);
+} catch (MalformedException e) {
+isMalformed.set(true);
+}
+});
             if (contents.unreadable()) {
                 ResultIndex.ERRORS.report(file + " can't all be read; check this node's disk");
             }
-            return new Reading(List.of(), damaged, wasDamaged, contents.unreadable());
+            return new Reading(List.of(), contents.damaged() || isMalformed.get(), wasDamaged.get(), contents.unreadable());
         } catch (IOException e) {
             ResultIndex.ERRORS.report(file + " can't be read; check this node's disk: " + e);
             return new Reading(List.of(), false, false, true);

@@ -1,5 +1,7 @@
 package idem.cluster.index;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 import idem.cluster.consensus.ratis.SealedFile;
 import idem.cluster.store.FreeSpace;
 import java.io.BufferedOutputStream;
@@ -28,7 +30,7 @@ final class RecordFile implements RecordLog {
     private static final int MARK = 0xF11D_E8A5;
     private static final int HEADER_BYTES = 3 * Integer.BYTES;
 
-    private static final int SECTOR_BYTES = 4096;
+    
 
     /** A new copy must not take all the room that is left for the control group's log. */
     private static final int MOST_SPARED_BYTES = 8 << 20;
@@ -99,63 +101,59 @@ final class RecordFile implements RecordLog {
         return path.toString();
     }
 
-    @Override
-    public synchronized Contents readAll() throws IOException {
-        if (Files.notExists(path)) {
-            return new Contents(List.of(), false, false);
-        }
-        long notedBefore = synced.get();
-        try (FileChannel file = FileChannel.open(path, StandardOpenOption.READ)) {
-            // Another process may be replacing the file, and only one of these notes need be of the one that was
-            // opened.
-            long least = Math.min(notedBefore, synced.get());
-            byte[] bytes = new byte[Math.toIntExact(file.size())];
-            return recordsIn(bytes, least, !fill(bytes, 0, bytes.length, file));
-        }
-    }
+@Override
+public Contents readAll() throws IOException {
+List<byte[]> records = new ArrayList<>();
+Contents rest = readEach(records::add);
+return new Contents(records, rest.damaged(), rest.unreadable());
+}
 
-    /** Reads around the sectors that give an error, and says whether none did. */
-    static boolean fill(byte[] bytes, int start, int length, SeekableByteChannel file) {
-        try {
-            ByteBuffer part = ByteBuffer.wrap(bytes, start, length);
-            file.position(start);
-            while (part.hasRemaining()) {
-                if (file.read(part) < 0) {
-                    return false;
-                }
-            }
-            return true;
-        } catch (IOException e) {
-            if (length <= SECTOR_BYTES) {
-                return false;
-            }
-            int half = Math.ceilDiv(length / 2, SECTOR_BYTES) * SECTOR_BYTES;
-            boolean first = fill(bytes, start, half, file);
-            return fill(bytes, start + half, length - half, file) && first;
-        }
-    }
+/** Reads the file as it was when the reading began, and holds up nobody who appends. */
+@Override
+public Contents readEach(Consumer<byte[]> taker) throws IOException {
+if (Files.notExists(path)) {
+return new Contents(List.of(), false, false);
+}
+long notedBefore = synced.get();
+try (FileChannel file = FileChannel.open(path, StandardOpenOption.READ)) {
+// Another process may be replacing the file, and only one of these notes need be of the one that was
+// opened.
+long least = Math.min(notedBefore, synced.get());
+long length = lengthOf(file);
+var window = new FileWindow(file, length);
+long soundBytes = 0;
+for (long at = 0; at + HEADER_BYTES <= length; ) {
+byte[] record = recordAt(at, window, length);
+if (record == null) {
+at++;
+} else {
+taker.accept(record);
+at += HEADER_BYTES + record.length;
+soundBytes += HEADER_BYTES + record.length;
+}
+}
+// Bytes too few for a header count as damage, and must be read to see whether they give an error.
+var _ = window.over(Math.max(0, length - HEADER_BYTES), (int) Math.min(length, HEADER_BYTES));
+return new Contents(List.of(), soundBytes < Math.max(length, least), window.hasMetAnError());
+}
+}
 
-    private static Contents recordsIn(byte[] bytes, long leastLength, boolean unreadable) {
-        ByteBuffer in = ByteBuffer.wrap(bytes);
-        List<byte[]> records = new ArrayList<>();
-        for (int at = 0; at + HEADER_BYTES <= bytes.length; ) {
-            int start = at + HEADER_BYTES;
-            int length = in.getInt(at + Integer.BYTES);
-            if (in.getInt(at) == MARK
-                    && length > 0
-                    && length <= bytes.length - start
-                    && in.getInt(at + 2 * Integer.BYTES) == checksum(bytes, start, length)) {
-                records.add(Arrays.copyOfRange(bytes, start, start + length));
-                at = start + length;
-            } else {
-                at++;
-            }
-        }
-        long soundBytes = records.stream()
-                .mapToLong(record -> HEADER_BYTES + record.length)
-                .sum();
-        return new Contents(records, soundBytes < Math.max(bytes.length, leastLength), unreadable);
-    }
+/** No append is half done while this holds the lock. */
+private synchronized long lengthOf(FileChannel file) throws IOException {
+return file.size();
+}
+
+private static byte @Nullable [] recordAt(long at, FileWindow window, long fileLength) {
+ByteBuffer header = window.over(at, HEADER_BYTES);
+int length = header.getInt(Integer.BYTES);
+int checksum = header.getInt(2 * Integer.BYTES);
+if (header.getInt(0) != MARK || length <= 0 || length > fileLength - at - HEADER_BYTES) {
+return null;
+}
+byte[] record = new byte[length];
+window.over(at, HEADER_BYTES + length).get(HEADER_BYTES, record);
+return checksum == checksum(record, 0, length) ? record : null;
+}
 
     private static int checksum(byte[] bytes, int start, int length) {
         CRC32C crc = new CRC32C();

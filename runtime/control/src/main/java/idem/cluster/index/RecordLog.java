@@ -1,5 +1,6 @@
 package idem.cluster.index;
 
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,6 +17,13 @@ public interface RecordLog {
     void sync() throws IOException;
 
     Contents readAll() throws IOException;
+
+/** Hands the records over one by one, and lists none in what it returns. A large log is then never in memory as a whole. */
+default Contents readEach(Consumer<byte[]> taker) throws IOException {
+Contents all = readAll();
+all.records().forEach(taker);
+return new Contents(List.of(), all.damaged(), all.unreadable());
+}
 
     /** Puts these in the place of all that there are, durably. A crash leaves either the old ones or the new. */
     void replaceAll(List<byte[]> contents) throws IOException;

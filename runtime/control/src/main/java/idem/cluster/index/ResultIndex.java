@@ -1,5 +1,6 @@
 package idem.cluster.index;
 
+import java.util.AbstractList;
 import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.KnownRun;
@@ -351,7 +352,7 @@ public final class ResultIndex implements ResultNames {
     /** A record may be both in the reading and among those that came meanwhile, which does no harm. */
     private synchronized Set<String> rewrite(Reading reading, List<IndexUpdate> meanwhile) throws IOException {
         learn(noting(reading.tombstones()));
-        List<byte[]> records = new ArrayList<>(List.of(UPDATES.encode(noting(tombstones))));
+        List<IndexUpdate> records = new ArrayList<>(List.of(noting(tombstones)));
         List<RunListing> kept = new ArrayList<>();
         List<RunListing> gone = new ArrayList<>();
         for (IndexUpdate update :
@@ -361,7 +362,7 @@ public final class ResultIndex implements ResultNames {
             } else if (!update.listing().identity().equals(NO_RUN)
                     || update.listing().number() > lastRun()) {
                 kept.add(update.listing());
-                records.add(UPDATES.encode(update));
+                records.add(update);
             }
         }
         if (reading.damaged()) {
@@ -370,11 +371,11 @@ public final class ResultIndex implements ResultNames {
         Set<String> named = hashesIn(kept);
         unnamed.removeAll(named);
         unnamed.removeAll(hashesIn(gone));
-        unnamed.asRecord().map(UPDATES::encode).ifPresent(records::add);
+        unnamed.asRecord().ifPresent(records::add);
         // The blobs go first, since there may be no room for the new file until they have.
         file.sync();
         hashes.retainAll(named);
-        file.replaceAll(records);
+        file.replaceAll(encoded(records));
         if (reading.damaged()) {
             // The damage may have come since the positions were read, so the leader must send all again.
             positions.replaceAll((_, _) -> IndexUpdate.Position.START);
@@ -383,7 +384,22 @@ public final class ResultIndex implements ResultNames {
         return gone.stream().map(RunListing::identity).collect(Collectors.toSet());
     }
 
-    private static Set<String> hashesIn(List<RunListing> runs) {
+    /** Encodes each update as it is asked for, or the heap would hold the index twice. */
+private static List<byte[]> encoded(List<IndexUpdate> updates) {
+return new AbstractList<>() {
+@Override
+public byte[] get(int place) {
+return UPDATES.encode(updates.get(place));
+}
+
+@Override
+public int size() {
+return updates.size();
+}
+};
+}
+
+private static Set<String> hashesIn(List<RunListing> runs) {
         return runs.stream().flatMap(RunListing::blobs).map(BlobRef::sha256).collect(Collectors.toSet());
     }
 
@@ -430,12 +446,10 @@ public final class ResultIndex implements ResultNames {
             unnamed.add(hashesIn(List.of(listing)));
         } else if (!listing.identity().equals(NO_RUN)) {
             listing.blobs().forEach(blob -> hashes.add(blob.sha256()));
-            listing.confirmed()
-                    .forEach(result -> labelled.remove(new ResultLabel(
-                            listing.number(),
-                            listing.identity(),
-                            listing.lifecycle().serial(),
-                            result.name())));
+            if (!labelled.isEmpty()) {
+RunSerial serial = listing.lifecycle().serial();
+listing.confirmed().forEach(result -> labelled.remove(new ResultLabel(listing.number(), listing.identity(), serial, result.name())));
+}
             Knowledge run = knowledge.computeIfAbsent(listing.identity(), _ -> new Knowledge());
             if (update.doubt() == IndexUpdate.Doubt.DISPUTED) {
                 run.dispute(listing.unconfirmed(), hasCopy);

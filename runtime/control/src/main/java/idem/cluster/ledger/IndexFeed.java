@@ -19,8 +19,8 @@ public final class IndexFeed {
     /** A digest is kept for each so many results, and the others are worked out from it. */
     private static final int STRIDE = 128;
 
-    /** So many results in packs take about the room of one with a blob of its own, and far less time. */
-    private static final int PACKED_PER_ROOM = 4;
+    /** What a result with a blob of its own is taken to cost. Some ten in a pack take no more. */
+private static final int ROOM_BYTES = 450;
 
     private Map<String, Digests> byRun = Map.of();
 
@@ -89,7 +89,8 @@ public final class IndexFeed {
             end = positionAt(results.size());
             endWithoutCuts = new Position(
                     results.size(), end.digest() - sumsAt(results.size()).cuts(), end.stopped());
-            resultsPerRoom = results.blobs().count() * PACKED_PER_ROOM < results.size() ? PACKED_PER_ROOM : 1;
+            long bytes = results.entryBytes() + ROOM_BYTES * results.blobs().count();
+resultsPerRoom = (int) Math.max(1, (long) ROOM_BYTES * results.size() / Math.max(1, bytes));
         }
 
         boolean endAt(Position known) {

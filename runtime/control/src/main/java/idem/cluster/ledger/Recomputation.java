@@ -70,6 +70,6 @@ final class Recomputation {
     }
 
     private static long countMissing(RunRecord run) {
-        return run.state().results().stream().filter(SavedResult::isMissing).count();
+        return run.state().lacksBytes() ? run.state().results().stream().filter(SavedResult::isMissing).count() : 0;
     }
 }

@@ -152,14 +152,13 @@ public record RunListing(
         Map<String, SavedResult> lost = confirmed.stream()
                 .filter(SavedResult::isMissing)
                 .collect(Collectors.toMap(SavedResult::name, result -> result, (one, _) -> one));
-        return others.stream()
-                .map(other -> {
+        return lost.isEmpty() ? others : ResultList.of(others.stream()
+.map(other -> {
                     SavedResult own = lost.get(other.name());
                     return own != null && own.sha256().equals(other.sha256()) && own.cutDigest() != other.cutDigest()
                             ? other.withChunks(chunk -> new BlobRef(chunk.sha256(), chunk.size(), List.of()))
                             : other;
-                })
-                .toList();
+}));
     }
 
     /** Lists every blob that it names. */
@@ -180,7 +179,12 @@ public record RunListing(
         return stop != null && stop.phase == Phase.CANCELLED;
     }
 
-    public RunListing withoutStop() {
+    /** Has its end count only the results beyond so many, which are known and are not listed. */
+RunListing beyond(int known) {
+return stop == null ? this : withStop(new Stop(stop.phase, stop.outcome, stop.why, stop.results - known, stop.isConfirmed));
+}
+
+public RunListing withoutStop() {
         return withStop(null);
     }
 
@@ -194,7 +198,7 @@ public record RunListing(
     }
 
     public RunListing withBlobs(UnaryOperator<BlobRef> change) {
-        UnaryOperator<SavedResult> result = old -> old.withChunks(change);
+        
         return new RunListing(
                 number,
                 identity,
@@ -202,8 +206,8 @@ public record RunListing(
                 stop == null || stop.outcome == null
                         ? stop
                         : new Stop(stop.phase, change.apply(stop.outcome), stop.why, stop.results, stop.isConfirmed),
-                confirmed.stream().map(result).toList(),
-                unconfirmed.stream().map(result).toList(),
+                ResultList.of(confirmed).withBlobs(change),
+ResultList.of(unconfirmed).withBlobs(change),
                 lifecycle);
     }
 

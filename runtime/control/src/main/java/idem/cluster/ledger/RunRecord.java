@@ -1,5 +1,7 @@
 package idem.cluster.ledger;
 
+import idem.engine.run.ResultList;
+import java.util.function.Predicate;
 import idem.cluster.transport.RunSerial;
 import idem.cluster.transport.RunTag;
 import idem.engine.ports.BlobRef;
@@ -172,10 +174,8 @@ public record RunRecord(
     }
 
     public RunListing listing() {
-        Map<Boolean, List<SavedResult>> doubtful = unconfirmed.isEmpty()
-                ? Map.of(false, state.results())
-                : state.results().stream()
-                        .collect(Collectors.partitioningBy(result -> unconfirmed.contains(result.name())));
+List<SavedResult> all = state.results();
+Predicate<SavedResult> isDoubtful = result -> unconfirmed.contains(result.name());
         var stop = new RunListing.Stop(
                 isRepeat() ? Phase.FINISHED : state.phase(),
                 state.outcome(),
@@ -186,8 +186,8 @@ public record RunRecord(
                 identity,
                 origin.equals(Origin.UNKNOWN) ? null : origin,
                 (isRunning() && !isRepeat()) || cutShort ? null : stop,
-                doubtful.getOrDefault(false, List.of()),
-                doubtful.getOrDefault(true, List.of()),
+                unconfirmed.isEmpty() ? all : ResultList.of(all.stream().filter(isDoubtful.negate())),
+unconfirmed.isEmpty() ? List.of() : all.stream().filter(isDoubtful).toList(),
                 lifecycle);
     }
 
@@ -324,9 +324,17 @@ public record RunRecord(
         return stoppedAs(found);
     }
 
-    RunRecord stoppedAs(RunListing found) {
-        RunRecord merged = restored(id, RunListing.merge(List.of(listing(), found)));
-        return merged.with(state.stoppedAs(merged.state)).disputedBy(disputer);
+    /** A recovery adds a run a page at a time, so the results that a page does not name are left out of the merge. */
+RunRecord stoppedAs(RunListing found) {
+RunListing own = listing();
+ResultList confirmed = ResultList.of(own.confirmed());
+List<SavedResult> named = ResultList.find(
+found.results().stream().map(SavedResult::name).collect(Collectors.toSet()), confirmed);
+int others = confirmed.size() - named.size();
+RunRecord merged = restored(id, RunListing.merge(List.of(
+own.withResults(named, own.unconfirmed()).beyond(others), found.beyond(others))));
+RunState whole = merged.state.withResults(confirmed.merging(merged.state.results(), (_, later) -> later));
+return merged.with(state.stoppedAs(whole)).disputedBy(disputer);
     }
 
     private RunState namingBuildsIfFailed(RunState next) {

@@ -1,5 +1,6 @@
 package idem.engine.coordinator;
 
+import idem.engine.run.ResultList;
 import idem.engine.protocol.Ordinal;
 import idem.engine.run.SavedResult;
 import idem.verifier.program.WiredPublisher;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
  * it publishes them, so a new one must come after all of that object's that are saved.
  */
 final class SavedNames {
-    private final NavigableSet<String> names = new TreeSet<>();
+    private final SortedNames names = new SortedNames();
 
     private final Map<Long, List<String>> patternsByObject = new HashMap<>();
 
@@ -46,27 +47,28 @@ final class SavedNames {
         if (offered.isEmpty()) {
             return Optional.empty();
         }
-        saved.subList(names.size(), saved.size()).forEach(result -> names.add(result.name()));
+        ResultList known = ResultList.of(saved);
+known.from(names.size()).forEach(result -> names.add(result.name()));
         return offered.entrySet().stream()
-                .filter(result -> !names.contains(result.getKey()))
+                .filter(result -> known.named(result.getKey()) == null)
                 .filter(result ->
-                        result.getValue().earlier() < count(result.getValue().object(), saved))
+                        result.getValue().earlier() < count(result.getValue().object(), known))
                 .map(Map.Entry::getKey)
                 .findFirst();
     }
 
     /** Looks at the results that are new since the last count, or at the object's own if those are fewer. */
-    private long count(long object, List<SavedResult> saved) {
+    private long count(long object, ResultList saved) {
         List<String> patterns = patternsByObject.getOrDefault(object, List.of());
         Tally last = talliesByObject.get(object);
         long own = last == null || saved.size() - last.among > last.own
                 ? patterns.stream()
-                        .flatMap(this::matching)
+                        .flatMap(pattern -> matching(pattern, saved))
                         .filter(name -> !outOfOrder.contains(name))
                         .distinct()
                         .count()
                 : last.own
-                        + saved.subList(last.among, saved.size()).stream()
+                        + saved.from(last.among)
                                 .filter(result -> !outOfOrder.contains(result.name()))
                                 .filter(result -> patterns.stream()
                                         .anyMatch(pattern -> WiredPublisher.matches(pattern, result.name())))
@@ -75,13 +77,13 @@ final class SavedNames {
         return own;
     }
 
-    private Stream<String> matching(String pattern) {
+    private Stream<String> matching(String pattern, ResultList saved) {
         int star = pattern.indexOf('*');
         if (star < 0) {
-            return Stream.of(pattern).filter(names::contains);
+            return Stream.of(pattern).filter(name -> saved.named(name) != null);
         }
         String prefix = pattern.substring(0, star);
-        return names.subSet(prefix, prefix + Character.MAX_VALUE).stream()
+        return names.startingWith(prefix)
                 .filter(name -> WiredPublisher.matches(pattern, name));
     }
 }

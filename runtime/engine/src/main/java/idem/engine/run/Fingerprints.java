@@ -18,7 +18,9 @@ import java.util.stream.LongStream;
 public final class Fingerprints {
     public static final Fingerprints NONE = new Fingerprints(List.of());
 
-    private static final int GROWTH = 8;
+    private static final long GOLDEN_RATIO = 0x9E37_79B9_7F4A_7C15L;
+private static final int GROWTH = 8;
+private static final int FIRST_STEP = 64;
 
     private final List<long[]> levels;
 
@@ -26,15 +28,15 @@ public final class Fingerprints {
         this.levels = levels;
     }
 
-    /** Returns the first 64 bits of a text's SHA-256. */
-    public static long of(String text) {
-        try {
-            return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8)))
-                    .getLong();
-        } catch (NoSuchAlgorithmException e) {
-            throw new AssertionError("every JDK has SHA-256", e);
-        }
-    }
+/** Returns 64 bits that stand for a text. They are never stored, and are no defence against somebody who looks for a collision. */
+public static long of(String text) {
+long hash = GOLDEN_RATIO * (text.length() + 1);
+for (int at = 0; at < text.length(); at++) {
+hash = (hash ^ text.charAt(at)) * GOLDEN_RATIO;
+hash ^= hash >>> 32;
+}
+return hash * GOLDEN_RATIO;
+}
 
     public int size() {
         return levels.stream().mapToInt(level -> level.length).sum();
@@ -42,7 +44,8 @@ public final class Fingerprints {
 
     public boolean contain(long value) {
         for (long[] level : levels) {
-            if (Arrays.binarySearch(level, value) >= 0) {
+            int place = placeOf(value, level);
+if (place < level.length && level[place] == value) {
                 return true;
             }
         }
@@ -50,7 +53,8 @@ public final class Fingerprints {
     }
 
     public Fingerprints plus(LongStream more) {
-        long[] sorted = more.filter(value -> !contain(value)).sorted().toArray();
+        long[] sorted = more.filter(value -> !contain(value)).toArray();
+Arrays.sort(sorted);
         // A stream's own distinct() would box them all.
         long[] last = IntStream.range(0, sorted.length)
                 .filter(at -> at == 0 || sorted[at] != sorted[at - 1])
@@ -76,15 +80,31 @@ public final class Fingerprints {
     List<Long> between(long least, long greatest) {
         List<Long> found = new ArrayList<>(0);
         for (long[] level : levels) {
-            int place = Arrays.binarySearch(level, least);
-            for (int at = place < 0 ? -place - 1 : place; at < level.length && level[at] <= greatest; at++) {
+            for (int at = placeOf(least, level); at < level.length && level[at] <= greatest; at++) {
                 found.add(level[at]);
             }
         }
         return found;
     }
 
-    private static long[] merged(long[] one, long[] other) {
+    /** Finds the first that is no less than a value. Hashes are spread evenly, so it looks near where that should be, and misses the cache less. */
+private static int placeOf(long value, long[] level) {
+int guess = (int) Math.unsignedMultiplyHigh(value - Long.MIN_VALUE, level.length);
+int from = guess;
+int to = guess;
+for (long step = FIRST_STEP; from > 0 && level[from - 1] >= value; step *= 2) {
+to = from;
+from = (int) Math.max(0, from - step);
+}
+for (long step = FIRST_STEP; to < level.length && level[to] < value; step *= 2) {
+from = to;
+to = (int) Math.min(level.length, to + step);
+}
+int found = Arrays.binarySearch(level, from, to, value);
+return found < 0 ? -found - 1 : found;
+}
+
+private static long[] merged(long[] one, long[] other) {
         long[] both = new long[one.length + other.length];
         for (int i = 0, j = 0; i + j < both.length; ) {
             both[i + j] = j == other.length || (i < one.length && one[i] < other[j]) ? one[i++] : other[j++];

@@ -1,5 +1,6 @@
 package idem.engine.run;
 
+import java.util.function.BinaryOperator;
 import idem.engine.ports.BlobRef;
 import idem.engine.wire.MalformedException;
 import idem.engine.wire.Paged;
@@ -67,8 +68,13 @@ public final class ResultList extends AbstractList<SavedResult> {
         if (results instanceof ResultList list) {
             return list;
         }
-        return results.isEmpty() ? EMPTY : new ResultList(pagesOf(results.stream()), null);
-    }
+        return results.isEmpty() ? EMPTY : of(results.stream());
+}
+
+/** Never has all the results as objects at once. */
+public static ResultList of(Stream<SavedResult> results) {
+return new ResultList(pagesOf(results), null);
+}
 
     /** Finds those of some names that are among {@code results}. */
     public static List<SavedResult> find(Set<String> names, List<SavedResult> results) {
@@ -83,12 +89,27 @@ public final class ResultList extends AbstractList<SavedResult> {
         return found == null ? null : found.result();
     }
 
-    /** Lists the blobs that hold the results. A pack is listed once for each page that has some of it. */
+    /** Lists the results from a place on. */
+public Stream<SavedResult> from(int first) {
+if (first == size()) {
+return Stream.empty();
+}
+return pages.subList(first / ResultPage.RESULTS, pages.size()).stream()
+.flatMap(page -> page.results().stream())
+.skip(first % ResultPage.RESULTS);
+}
+
+/** Lists the blobs that hold the results. A pack is listed once for each page that has some of it. */
     public Stream<BlobRef> blobs() {
         return pages.stream().flatMap(page -> page.blobs().stream());
     }
 
-    /** Changes the references to the blobs, which must go on naming the same bytes. */
+    /** Counts the bytes that it takes, without its references to blobs. */
+public long entryBytes() {
+return pages.stream().mapToLong(page -> page.entries().length).sum();
+}
+
+/** Changes the references to the blobs, which must go on naming the same bytes. */
     public ResultList withBlobs(UnaryOperator<BlobRef> change) {
         return new ResultList(pages.stream().map(page -> page.withBlobs(change)).toList(), places);
     }
@@ -103,28 +124,30 @@ public final class ResultList extends AbstractList<SavedResult> {
         return same * ResultPage.RESULTS;
     }
 
-    /** See {@link RunState#adding}. */
-    ResultList adding(List<SavedResult> more) {
-        Map<String, SavedResult> added = new LinkedHashMap<>();
-        Map<Integer, List<SavedResult>> mendedPages = new TreeMap<>();
-        for (SavedResult result : more) {
-            Placed known = lookUp(result.name());
-            if (known == null) {
-                added.merge(result.name(), result, SavedResult::orMended);
-            } else if (known.result().isMendedBy(result)) {
-                int place = known.place();
-                List<SavedResult> page = mendedPages.computeIfAbsent(
-                        place / ResultPage.RESULTS, at -> pages.get(at).results());
-                page.set(
-                        place % ResultPage.RESULTS,
-                        page.get(place % ResultPage.RESULTS).orMended(result));
-            }
-        }
-        if (added.isEmpty() && mendedPages.isEmpty()) {
+/** See {@link RunState#adding}. */
+ResultList adding(List<SavedResult> more) {
+return merging(more, SavedResult::orMended);
+}
+
+/** Adds the results whose names are new. For any other, it keeps in the same place what {@code choice} makes of the old and the new. */
+public ResultList merging(List<SavedResult> more, BinaryOperator<SavedResult> choice) {
+Map<String, SavedResult> added = new LinkedHashMap<>();
+Map<Integer, List<SavedResult>> changedPages = new TreeMap<>();
+for (SavedResult result : more) {
+Placed known = lookUp(result.name());
+if (known == null) {
+added.merge(result.name(), result, choice);
+} else if (!choice.apply(known.result(), result).equals(known.result())) {
+List<SavedResult> page = changedPages.computeIfAbsent(known.place() / ResultPage.RESULTS, at -> pages.get(at).results());
+int place = known.place() % ResultPage.RESULTS;
+page.set(place, choice.apply(page.get(place), result));
+}
+}
+        if (added.isEmpty() && changedPages.isEmpty()) {
             return this;
         }
         List<ResultPage> next = new ArrayList<>(pages);
-        mendedPages.forEach((at, results) -> next.set(at, ResultPage.of(results)));
+        changedPages.forEach((at, results) -> next.set(at, ResultPage.of(results)));
         List<SavedResult> open =
                 size() % ResultPage.RESULTS == 0 ? List.of() : next.removeLast().results();
         next.addAll(pagesOf(Stream.concat(open.stream(), added.values().stream())));
@@ -145,7 +168,7 @@ public final class ResultList extends AbstractList<SavedResult> {
 
     @Override
     public Iterator<SavedResult> iterator() {
-        return resultsFrom(0).iterator();
+        return from(0).iterator();
     }
 
     @Override
@@ -155,11 +178,14 @@ public final class ResultList extends AbstractList<SavedResult> {
 
     /** Shares the pages if it goes from the start of one to the end of the list. */
     @Override
-    public ResultList subList(int from, int to) {
-        Objects.checkFromToIndex(from, to, size());
-        return from % ResultPage.RESULTS == 0 && to == size()
-                ? new ResultList(pages.subList(from / ResultPage.RESULTS, pages.size()), null)
-                : new ResultList(pagesOf(resultsFrom(from).limit(to - from)), null);
+    public ResultList subList(int first, int to) {
+Objects.checkFromToIndex(first, to, size());
+if (first == to) {
+return EMPTY;
+}
+return first % ResultPage.RESULTS == 0 && to == size()
+? new ResultList(pages.subList(first / ResultPage.RESULTS, pages.size()), null)
+                : of(from(first).limit(to - first));
     }
 
     @Override
@@ -184,12 +210,6 @@ public final class ResultList extends AbstractList<SavedResult> {
         return results.gather(Gatherers.windowFixed(ResultPage.RESULTS))
                 .map(ResultPage::of)
                 .toList();
-    }
-
-    private Stream<SavedResult> resultsFrom(int first) {
-        return pages.subList(first / ResultPage.RESULTS, pages.size()).stream()
-                .flatMap(page -> page.results().stream())
-                .skip(first % ResultPage.RESULTS);
     }
 
     private @Nullable Placed lookUp(String name) {

@@ -42,7 +42,7 @@ public final class SealedFile {
 
     public static byte[] seal(byte[] content) {
         return ByteBuffer.allocate(Integer.BYTES + content.length)
-                .putInt(checksum(content))
+                .putInt(checksum(content, 0))
                 .put(content)
                 .array();
     }
@@ -55,16 +55,16 @@ public final class SealedFile {
     }
 
     private static boolean isSealed(byte[] bytes) {
-        return bytes.length >= Integer.BYTES && ByteBuffer.wrap(bytes).getInt() == checksum(contentOf(bytes));
+        return bytes.length >= Integer.BYTES && ByteBuffer.wrap(bytes).getInt() == checksum(bytes, Integer.BYTES);
     }
 
     private static byte[] contentOf(byte[] sealed) {
         return Arrays.copyOfRange(sealed, Integer.BYTES, sealed.length);
     }
 
-    private static int checksum(byte[] content) {
+    private static int checksum(byte[] bytes, int start) {
         CRC32C crc = new CRC32C();
-        crc.update(content);
+        crc.update(bytes, start, bytes.length - start);
         return (int) crc.getValue();
     }
 }
