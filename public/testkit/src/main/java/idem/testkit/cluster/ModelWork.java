@@ -19,4 +19,10 @@ record ModelWork(Core core) implements FixedWork {
                 () -> timed.complete(new Timing(wholeNs, wholeNs)));
         return timed;
     }
+
+    /** A simulated core is slow, but never withheld. */
+    @Override
+    public long cpuNs() {
+        return core.nanoTime();
+    }
 }

@@ -12,4 +12,7 @@ public interface FixedWork {
 
     /** Does so many of the {@link #PIECES}, or as many as it can begin within the {@link #LONGEST} time. It may block for as long. */
     CompletableFuture<Timing> time(int pieces);
+
+    /** Returns the CPU time that all the node's threads have had. */
+    long cpuNs();
 }

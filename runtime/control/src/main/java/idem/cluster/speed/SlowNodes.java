@@ -53,6 +53,9 @@ final class SlowNodes {
     /** A node that is on trial is asked again after so long. Its answer counts however late it is. */
     private static final long ASK_AGAIN_MS = 1_000;
 
+    /** One that has raised an alarm repeats its test unasked, and would have reported that by then if it were well. */
+    private static final long ALARM_CONFIRMED_MS = 600;
+
     private static final Timing SILENCE = new Timing(Long.MAX_VALUE, Long.MAX_VALUE);
 
     /** A new leader, or a node that has just joined, gets so long before a missing time is held against the node. */
@@ -70,6 +73,12 @@ final class SlowNodes {
 
     /** It needs twice as many passes each time that it is slow again within this time. */
     private static final long RELAPSE_MS = 60_000;
+
+    /**
+     * It stays slow for at least so long for each node of the cluster, unless its place is needed. A machine that has stalled
+     * once is the likeliest to do so again, and a large cluster hardly misses it.
+     */
+    private static final long LEAST_SLOW_MS_PER_NODE = 20;
 
     private static final int LEAST_PASSES = 2;
     private static final int MOST_PASSES = 64;
@@ -164,9 +173,7 @@ final class SlowNodes {
         byNumber.keySet().removeIf(number -> !numbers.contains(number) && !suspected.contains(number));
         trials.entrySet()
                 .removeIf(trial -> !numbers.contains(trial.getKey().number)
-                        && !(trial.getKey().timing != null
-                                && trial.getValue().silenceFails
-                                && suspected.contains(trial.getKey().number)));
+                        && !(isAlarmed(trial.getKey(), trial.getValue()) && suspected.contains(trial.getKey().number)));
         hasNews = true;
     }
 
@@ -195,6 +202,7 @@ final class SlowNodes {
             Trial trial = trials.computeIfAbsent(node, _ -> new Trial());
             trial.unweighed.add(report.timing());
             trial.silenceFails = isAlarm;
+            ratings = new Ratings(ratings.speedsByNode(), ratings.slow(), alarmed());
         } else if (!isAnswer) {
             node.dueMs = nowMs;
             node.respiteMs = LEAST_RESPITE_MS;
@@ -205,7 +213,7 @@ final class SlowNodes {
     void tick() {
         nowMs += TICK_MS;
         trials.forEach((node, trial) -> {
-            if (nowMs - trial.askedMs >= ASK_AGAIN_MS) {
+            if (nowMs - trial.askedMs >= (isAlarmed(node, trial) ? ALARM_CONFIRMED_MS : ASK_AGAIN_MS)) {
                 if (trial.silenceFails && trial.unweighed.isEmpty()) {
                     trial.unweighed.add(SILENCE);
                 }
@@ -344,11 +352,15 @@ final class SlowNodes {
     private void review(Node slow, Report report) {
         if (median == null || isBehindTheMedian(slow)) {
             slow.streak = 0;
-        } else if (report.request() != SpeedMessage.UNASKED && ++slow.streak >= slow.passesNeeded) {
+        } else if (report.request() != SpeedMessage.UNASKED && ++slow.streak >= slow.passesNeeded && mayReturn(slow)) {
             readmit(slow, "is no longer slow");
         } else {
             slow.dueMs = Math.min(slow.dueMs, nowMs + LEAST_RETEST_MS);
         }
+    }
+
+    private boolean mayReturn(Node slow) {
+        return nowMs - slow.changedMs >= LEAST_SLOW_MS_PER_NODE * live.size() || roomAmong(live.size()) < FEW;
     }
 
     private void readmit(Node node, String why) {
@@ -396,7 +408,19 @@ final class SlowNodes {
                 byNumber.values().stream()
                         .filter(node -> node.slow)
                         .map(node -> node.number)
-                        .collect(Collectors.toSet()));
+                        .collect(Collectors.toSet()),
+                alarmed());
+    }
+
+    private static boolean isAlarmed(Node node, Trial trial) {
+        return trial.silenceFails && node.timing != null;
+    }
+
+    private Set<Integer> alarmed() {
+        return trials.entrySet().stream()
+                .filter(trial -> isAlarmed(trial.getKey(), trial.getValue()))
+                .map(trial -> trial.getKey().number)
+                .collect(Collectors.toSet());
     }
 
     /** Counts the tests that a node could take in a minute. */

@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when a node times the {@link FixedWork}, and reports the times. Only its loop may call it.
  *
- * <p>A run whose every round waits for all its nodes would wait for each of their tests. So while there are runs, a node does only
- * one piece of the work now and then, as a <em>sample</em>. It takes the whole test when its samples keep ending late, or when the
- * leader asks.
+ * <p>A run whose every round waits for all its nodes would wait for each of their tests. So a node does only one piece of the work
+ * now and then, as a <em>sample</em>. It takes the whole test when its samples keep ending late, or when the leader asks.
+ * The leader needs two bad times for a verdict. The samples of a node that {@linkplain Starvation starves} stand for the first.
  */
 final class SpeedProbe {
     /** The gaps are random, since equal ones could all end in the part of a throttle's period in which the node may run. */
@@ -24,8 +24,14 @@ final class SpeedProbe {
     /** A late sample is followed by the next so many times as soon, since the run may be waiting for this node. */
     private static final int HASTE = 5;
 
+    /** A node without runs samples so many times as seldom. It is then found while a run is being submitted, and is given none of it. */
+    private static final int IDLE_LEISURE = 6;
+
     /** A time that is so many times the last is confirmed at once. The leader's request would be slow to get through. */
     private static final double ALARMING = 3;
+
+    /** A busy node's tests take up to three times as long as its best. */
+    private static final int ALARMING_SINCE_BEST = 4;
 
     /** One collection makes one sample late, and a throttle most of them. */
     private static final int LATE_SAMPLES = 3;
@@ -49,9 +55,11 @@ final class SpeedProbe {
     private static final double NEWS = 1.5;
 
     private final FixedWork work;
+    private final Starvation starvation;
     private final Loop loop;
     private final Consumer<Report> toLeader;
     private @Nullable Timing latest;
+    private long bestNetNs = Long.MAX_VALUE;
     private long reportedNetNs;
     private int request = SpeedMessage.UNASKED;
     private int lastRequest = SpeedMessage.UNASKED;
@@ -60,7 +68,6 @@ final class SpeedProbe {
     private boolean slow;
     private boolean testing;
     private boolean hasRuns;
-    private boolean sampling;
 
     /** A bit for each of the latest samples, which is set if it was late. */
     private int lateSamples;
@@ -71,6 +78,7 @@ final class SpeedProbe {
 
     SpeedProbe(FixedWork work, Loop loop, Consumer<Report> toLeader) {
         this.work = work;
+        starvation = new Starvation(work::cpuNs);
         this.loop = loop;
         this.toLeader = toLeader;
         restedNs = loop.nanoTime();
@@ -78,16 +86,14 @@ final class SpeedProbe {
 
     void start() {
         test();
+        sampleLater();
         loop.every(() -> idleGap, this::testIfIdle);
     }
 
     /** Hears whether the cluster has any runs. */
     void setHasRuns(boolean any) {
+        latePieces = hasRuns && !any ? LEAST_LATE_PIECES : latePieces;
         hasRuns = any;
-        latePieces = any ? latePieces : LEAST_LATE_PIECES;
-        if (!sampling) {
-            sampleLater();
-        }
     }
 
     void hear(Retest asked) {
@@ -127,18 +133,19 @@ final class SpeedProbe {
     private void tested(Timing timing) {
         testing = false;
         latest = timing;
+        bestNetNs = Math.clamp(timing.netNs(), 1, bestNetNs);
         boolean worse = (double) timing.netNs() > NEWS * (double) reportedNetNs;
         boolean better = NEWS * (double) timing.netNs() < (double) reportedNetNs;
-        boolean wasLate = Integer.bitCount(lateSamples) >= LATE_SAMPLES;
+        boolean wasLate = !confirming && Integer.bitCount(lateSamples) >= LATE_SAMPLES;
         if (wasLate && !worse) {
             latePieces = Math.min(2 * latePieces, MOST_LATE_PIECES);
             restedNs = loop.nanoTime() + RESTS_PER_TEST * timing.elapsedNs();
         }
         lateSamples = 0;
         boolean isAlarm = confirming || (wasLate && worse);
-        confirming = wasLate && !confirming && (double) timing.netNs() > ALARMING * (double) reportedNetNs;
+        confirming = wasLate && (double) timing.netNs() > ALARMING * (double) reportedNetNs;
         if (isAlarm || worse || better || request != SpeedMessage.UNASKED) {
-            reportedNetNs = timing.netNs();
+            reportedNetNs = isAlarm ? Math.max(reportedNetNs, timing.netNs()) : timing.netNs();
             toLeader.accept(new Report(request, timing, slow, isAlarm ? ++alarms : 0));
         }
         request = SpeedMessage.UNASKED;
@@ -148,16 +155,24 @@ final class SpeedProbe {
     }
 
     private void sampleLater() {
-        sampling = hasRuns;
-        if (sampling) {
-            long gapNs = loop.random().nextLong(LEAST_SAMPLE_GAP.toNanos(), MOST_SAMPLE_GAP.toNanos())
-                    / ((lateSamples & 1) == 0 ? 1 : HASTE);
-            long dueNs = loop.nanoTime() + gapNs;
-            loop.after(Duration.ofNanos(gapNs), () -> sample(dueNs));
-        }
+        long usualNs = loop.random().nextLong(LEAST_SAMPLE_GAP.toNanos(), MOST_SAMPLE_GAP.toNanos());
+        boolean hastens = (lateSamples & 1) != 0 || starvation.isSuspected();
+        long gapNs = hastens ? usualNs / HASTE : hasRuns ? usualNs : IDLE_LEISURE * usualNs;
+        long dueNs = loop.nanoTime() + gapNs;
+        loop.after(Duration.ofNanos(gapNs), () -> sample(dueNs));
     }
 
     private void sample(long dueNs) {
+        // Only a node that has runs is in a hurry, and one whose last test was bad has said so already.
+        boolean isWatched = hasRuns && !slow && !testing && reportedNetNs / bestNetNs < ALARMING_SINCE_BEST;
+        long slowdown = starvation.observe(isWatched ? loop.nanoTime() - dueNs : 0, loop.nanoTime());
+        if (slowdown > 1) {
+            long starvedNs = slowdown * bestNetNs;
+            reportedNetNs = starvedNs;
+            confirming = true;
+            toLeader.accept(new Report(SpeedMessage.UNASKED, new Timing(starvedNs, starvedNs), false, ++alarms));
+            test();
+        }
         Timing usual = latest;
         if (usual == null || slow || testing || dueNs - restedNs < 0) {
             sampleLater();

@@ -12,7 +12,6 @@ import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -122,7 +121,7 @@ public final class SpeedRating implements AutoCloseable {
     private void share(Set<Integer> slow) {
         if (!slow.equals(shared.slow()) || (!slow.isEmpty() && ticksSinceShared >= TICKS_PER_REPEAT)) {
             ticksSinceShared = 0;
-            shared = new Ratings(Map.of(), slow);
+            shared = Ratings.ofSlow(slow);
             var message = new SpeedMessage.Verdicts(slow.stream().sorted().toList());
             voters.stream().filter(voter -> !voter.equals(leaderAddress())).forEach(voter -> send(voter, message));
         }
@@ -137,7 +136,7 @@ public final class SpeedRating implements AutoCloseable {
         } else if (message instanceof SpeedMessage.Retest retest && isFromLeader) {
             probe.hear(retest);
         } else if (message instanceof SpeedMessage.Verdicts(List<Integer> slow) && isFromLeader) {
-            shared = new Ratings(Map.of(), Set.copyOf(slow));
+            shared = Ratings.ofSlow(Set.copyOf(slow));
         }
     }
 

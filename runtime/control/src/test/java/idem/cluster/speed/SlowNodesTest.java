@@ -31,7 +31,7 @@ class SlowNodesTest {
     private int retests;
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3, 4, 20, 1000})
+    @ValueSource(ints = {2, 3, 4, 20, 300})
     void aNodeThatSlowsDownIsFoundWithinASecondAndComesBackWhenItIsWell(int nodes) {
         start(nodes);
 
@@ -45,6 +45,22 @@ class SlowNodesTest {
     }
 
     @Test
+    void aLargeClusterDoesWithoutItForLongerUnlessManyAreSlow() {
+        start(1000);
+        report(1, SLOW);
+        assertThat(pass(1)).containsExactly(1);
+        timings.put(1, USUAL);
+        assertThat(pass(15)).containsExactly(1);
+        assertThat(pass(6)).isEmpty();
+
+        report(2, SLOW);
+        assertThat(pass(1)).containsExactly(2);
+        timings.put(2, USUAL);
+        IntStream.range(10, 72).forEach(node -> report(node, SLOW));
+        assertThat(pass(4)).hasSize(62).doesNotContain(2);
+    }
+
+    @Test
     void twoAlarmsNeedOnlyAPanelsAnswerAndACopyOfOneIsNoSecond() {
         start(20);
         silent.add(1);
@@ -55,6 +71,17 @@ class SlowNodesTest {
         alarm(1, 2);
 
         assertThat(leader.ratings().slow()).containsExactly(1);
+    }
+
+    @Test
+    void runsHearOfAnAlarmAtOnceAndUntilItsTrialEnds() {
+        start(20);
+
+        alarm(1, 1);
+        assertThat(leader.ratings().alarmed()).containsExactly(1);
+
+        assertThat(pass(1)).isEmpty();
+        assertThat(leader.ratings().alarmed()).isEmpty();
     }
 
     @Test

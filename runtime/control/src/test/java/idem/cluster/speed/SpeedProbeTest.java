@@ -16,7 +16,11 @@ class SpeedProbeTest {
 
     private final ModelNode node = new ModelNode();
     private final List<Report> reports = new ArrayList<>();
-    private final SpeedProbe probe = new SpeedProbe(node, node, reports::add);
+    private final List<Integer> testsBeforeReports = new ArrayList<>();
+    private final SpeedProbe probe = new SpeedProbe(node, node, report -> {
+        reports.add(report);
+        testsBeforeReports.add(node.tests);
+    });
 
     SpeedProbeTest() {
         probe.start();
@@ -49,6 +53,39 @@ class SpeedProbeTest {
         node.pass(500);
 
         assertThat(reports).extracting(Report::alarm).containsExactly(0, 1, 2);
+    }
+
+    @Test
+    void theFirstOfThoseNeedsNoTest() {
+        node.periodMs = 50;
+        node.runsForMs = 5;
+
+        node.pass(1_000);
+
+        assertThat(reports).extracting(Report::alarm).containsExactly(0, 1, 2);
+        assertThat(testsBeforeReports).containsExactly(1, 1, 2);
+        assertThat(reports.get(1).timing().netNs()).isGreaterThan(5 * WHOLE_NS);
+    }
+
+    @Test
+    void oneWithoutRunsNoticesBeforeARunCanBeSubmitted() {
+        probe.setHasRuns(false);
+        node.pass(200_000);
+        node.periodMs = 50;
+        node.runsForMs = 5;
+
+        node.pass(1_200);
+
+        assertThat(reports).extracting(Report::alarm).containsExactly(0, 1, 2);
+    }
+
+    @Test
+    void oneThatHadItsCoreWhileItsSamplesWereLateRaisesNoAlarm() {
+        node.wakingNs = 60 * MS;
+
+        node.pass(10_000);
+
+        assertThat(reports).hasSize(1);
     }
 
     @Test
@@ -91,6 +128,12 @@ class SpeedProbeTest {
             }
             long elapsedNs = (nowNs - startNs) * PIECES / done;
             return CompletableFuture.completedFuture(new Timing(elapsedNs, elapsedNs));
+        }
+
+        /** Its threads use every turn. */
+        @Override
+        public long cpuNs() {
+            return nowNs / periodMs * runsForMs;
         }
 
         @Override

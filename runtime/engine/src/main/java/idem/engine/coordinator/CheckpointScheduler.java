@@ -89,6 +89,10 @@ final class CheckpointScheduler {
         calledNs = nowNs;
     }
 
+    long sinceCallNs(long nowNs) {
+        return nowNs - calledNs;
+    }
+
     /**
      * Hears that all the checkpoints are stored. They held the run up for the longest snapshot, or, where cores are
      * scarce, for all the time that they took. Sizes say little: on a small machine most of that goes on packets, files

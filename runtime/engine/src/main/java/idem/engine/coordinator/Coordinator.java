@@ -72,6 +72,7 @@ public final class Coordinator {
 
     private TerminationDetector termination = TerminationDetector.UNKNOWN;
     private volatile Skipping skipping = Skipping.NONE;
+    private Set<Integer> alarmed = Set.of();
     private boolean checkpointWanted;
     private boolean mayFinish = true;
     private boolean isCommitAwaited;
@@ -300,6 +301,14 @@ public final class Coordinator {
         }
     }
 
+    /** Hears which nodes say that they have just slowed down, and prepares as for the {@link #accused}. */
+    public synchronized void alarmed(Set<Integer> nodes) {
+        if (known != null && !alarmed.containsAll(nodes)) {
+            mover.accused(known, nodes);
+        }
+        alarmed = nodes;
+    }
+
     public synchronized Progress progress() {
         return pool.progress();
     }
@@ -373,7 +382,8 @@ public final class Coordinator {
                 scheduler.lost(nanoClock.getAsLong());
             }
             // Survivors that were at rest have nothing to keep, and a partial commit could not find the end.
-            mover.recover(now, !wasAtRest || movedSinceCommit(now.execution()));
+            boolean mayCarry = !wasAtRest || movedSinceCommit(now.execution());
+            mover.recover(now, mayCarry && haveCheckpointsBegun(now));
         } else if (mover.hasSealedShards(now)) {
             mover.finishHandovers(now);
         } else if (now.execution().ended()) {
@@ -388,6 +398,14 @@ public final class Coordinator {
                 moveOrCall(now);
             }
         }
+    }
+
+    /** The hosts of a large cluster take seconds to say that they have heard a call. */
+    private boolean haveCheckpointsBegun(EpochContext now) {
+        return now.epoch().hasBegunCheckpoints()
+                || (checkpointWanted
+                        && scheduler.sinceCallNs(nanoClock.getAsLong())
+                                < now.views().routineReportNs());
     }
 
     private void finish(ExecutionState execution) {
@@ -406,7 +424,9 @@ public final class Coordinator {
         boolean yields = results.awaitsReplays() && scheduler.yieldsToReplay(pool.meanInflowBytes(), nowNs);
         // A shard is busy just after its restore, so a run that was at rest is given time to come to rest again.
         boolean awaitsRest = wasAtRest && movedSinceCommit(now.execution());
-        boolean hurries = !awaitsRest && (seemsOver || (!yields && churn.wantsCheckpoint()));
+        // With hubs, a checkpoint costs more than the next loss would, and a large cluster always has losses.
+        boolean fearsLoss = churn.wantsCheckpoint() && now.views().dedicated().isEmpty();
+        boolean hurries = !awaitsRest && (seemsOver || (!yields && fearsLoss));
         boolean due = hurries || isCommitAwaited || now.epoch().isUrgent() || (!yields && scheduler.isDue(nowNs));
         // A move would begin the search for the end again.
         boolean isEnding = seemsOver && termination.census().held() == 0;

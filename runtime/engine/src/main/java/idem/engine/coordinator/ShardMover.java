@@ -148,7 +148,7 @@ final class ShardMover {
     /**
      * Gives up the moves that are being prepared, and replaces the owners that are lost, slow or set aside.
      *
-     * @param mayCarry whether the survivors should keep the checkpoints that are under way
+     * @param mayCarry whether checkpoints are under way, which the survivors should keep
      */
     void recover(EpochContext now, boolean mayCarry) {
         abandonMoves();
@@ -157,7 +157,6 @@ final class ShardMover {
                 now.execution().epoch(),
                 moves,
                 mayCarry
-                        && now.epoch().hasBegunCheckpoints()
                         && now.epoch().hasSurvivorsOf(moves)
                         && !now.epoch().hasFrailLayer(NodePool.disksOf(pool.hosts())),
                 false,

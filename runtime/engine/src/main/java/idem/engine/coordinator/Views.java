@@ -23,6 +23,7 @@ final class Views {
     private static final long REPORTS_PER_SECOND = 1000;
 
     private static final long LEAST_REPORT_GAP_NS = 20_000_000;
+    private static final int GAPS_PER_ROUTINE_REPORT = 6;
 
     private final RunState state;
     private final List<Member> hosts;
@@ -54,6 +55,11 @@ final class Views {
         this.slow = slow;
         spared = latestSpared();
         reportGapNs = Math.max(LEAST_REPORT_GAP_NS, hosts.size() * 1_000_000_000L / REPORTS_PER_SECOND);
+    }
+
+    /** Returns about how long a host's routine report takes to fall due, and to get through to a busy leader. */
+    long routineReportNs() {
+        return GAPS_PER_ROUTINE_REPORT * reportGapNs;
     }
 
     List<Integer> dedicated() {

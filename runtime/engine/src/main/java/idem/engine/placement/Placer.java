@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Chooses a node for each shard. Each answer is by shard, and names a position among the forecast's nodes. */
 final class Placer {
     /** Every node must hear of a round of moves, and those that move pause, so a round must gain this much. */
-    private static final double WORTHWHILE = 0.05;
+    static final double WORTHWHILE = 0.05;
 
     /** The run waits for the busiest node that can't be relieved, so it gains nothing from those well below that. */
     private static final double NEAR_PEAK = 0.8;
@@ -54,6 +54,19 @@ final class Placer {
     private int weighed;
 
     private record Choice(Assignment.Departure departure, int to) {}
+
+    private record Baseline(double cost, double time) {
+        Baseline(Assignment before) {
+            this(before.cost(), before.peak() + before.waiting());
+        }
+
+        /** Among hundreds of nodes, relieving the one that the run waits for hardly shows in the norm. */
+        double gainOf(Assignment after) {
+            return Math.max(
+                    (cost - after.cost()) / Math.max(1, cost),
+                    (time - after.peak() - after.waiting()) / Math.max(1, time));
+        }
+    }
 
     private Placer(PlacementProblem problem) {
         assignment = new Assignment(problem);
@@ -203,8 +216,7 @@ final class Placer {
         var placer = new Placer(problem);
         Assignment assignment = placer.assignment;
         int[] before = assignment.nodes();
-        double costBefore = assignment.cost();
-        double timeBefore = assignment.peak() + assignment.waiting();
+        var baseline = new Baseline(assignment);
         placer.search();
         // Shards that seldom meet twice show few of their ties, so no small step leads to where none of them crosses.
         if (placer.waits) {
@@ -212,17 +224,25 @@ final class Placer {
             assignment =
                     together.gather() && together.cost() < (1 + WORTHWHILE) * assignment.cost() ? together : assignment;
         }
-        // Among hundreds of nodes, relieving the one that the run waits for hardly shows in the norm.
-        double gain = Math.max(
-                (costBefore - assignment.cost()) / Math.max(1, costBefore),
-                (timeBefore - assignment.peak() - assignment.waiting()) / Math.max(1, timeBefore));
         int[] after = assignment.nodes();
-        double repaying = Assignment.STALL_PER_REPLAY * stallSeconds(problem, after) / Assignment.HORIZON_SECONDS;
-        return gain > Math.max(WORTHWHILE, repaying) ? after : before;
+        double repaying = priceSeconds(problem, after) / Assignment.HORIZON_SECONDS;
+        return baseline.gainOf(assignment) > Math.max(WORTHWHILE, repaying) ? after : before;
+    }
+
+    /** Returns the share of its time that the run would save with its shards on other nodes. */
+    static double gainOf(PlacementProblem problem, int[] after) {
+        var assignment = new Assignment(problem);
+        var baseline = new Baseline(assignment);
+        for (int shard = 0; shard < after.length; shard++) {
+            if (after[shard] != problem.shards().get(shard).node()) {
+                assignment.new Departure(List.of(shard)).moveTo(after[shard]);
+            }
+        }
+        return baseline.gainOf(assignment);
     }
 
     /** The run waits for the node that has most to replay. Many small shards cost it as much as one large one. */
-    private static double stallSeconds(PlacementProblem problem, int[] after) {
+    static double priceSeconds(PlacementProblem problem, int[] after) {
         double[] byNode = new double[problem.nodes().size()];
         for (int shard = 0; shard < after.length; shard++) {
             PlacementProblem.Shard needs = problem.shards().get(shard);
@@ -231,7 +251,7 @@ final class Placer {
                         needs.stallSeconds() / problem.nodes().get(after[shard]).cores();
             }
         }
-        return Arrays.stream(byNode).max().orElse(0);
+        return Assignment.STALL_PER_REPLAY * Arrays.stream(byNode).max().orElse(0);
     }
 
     /** Always makes the best move away from the busiest node that may still have one. */

@@ -66,6 +66,7 @@ public final class Rebalancer {
     private final Effort effort;
     private final LoadEstimator loads;
     private final Bottlenecks bottlenecks = new Bottlenecks();
+    private final MoveDamper damper = new MoveDamper();
     private final Traffic[] traffic;
     private final long[] stateBytes;
     private final long[] waitingBytes;
@@ -255,7 +256,11 @@ public final class Rebalancer {
                 : 0;
         // Parting shards would only add to what they spend on taking in batches.
         PlacementProblem relievable = isGathered(owners) ? problem.withoutPackets() : problem;
-        Map<Integer, Integer> moves = moves(owners, Placer.improve(relievable.withWait(waitSeconds)), willing);
+        int[] found = Placer.improve(relievable.withWait(waitSeconds));
+        // A run that waits for its hops learns what they cost only by moving.
+        boolean goesAhead = waitSeconds > 0
+                || damper.allows(problem, willing.stream().map(Member::node).toList(), found, nowNs);
+        Map<Integer, Integer> moves = goesAhead ? moves(owners, found, willing) : Map.of();
         balancedNs = moves.isEmpty() ? balancedNs : nowNs;
         return moves;
     }

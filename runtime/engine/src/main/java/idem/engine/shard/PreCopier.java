@@ -171,7 +171,7 @@ final class PreCopier {
     long moveStallNs(long replayNs, long stateBytes, long moreBytes) {
         return mayFit(stateBytes, moreBytes)
                 ? STALL_PER_COST * costNs(nextImageBytes(stateBytes) + moreBytes)
-                : recoveryNs(replayNs);
+                : replayNs + SENDING_NS_PER_BYTE * (inflow.bytes() + stateBytes);
     }
 
     /** Returns what the next one may build on. */

@@ -23,8 +23,11 @@ final class QueueCycle {
     private static final int MOST_CYCLES = 2;
     private static final long MOST_WAIT_NS = 10_000_000_000L;
 
-    /** Rounds that overlap may have no trough at all. */
-    private static final long MOST_OVERLAPPING_WAIT_NS = 1_500_000_000;
+    /** Rounds that overlap may have no trough at all, and nor may queues that a program keeps filled. */
+    private static final long SHORT_WAIT_NS = 1_500_000_000;
+
+    /** A longer wait makes every shard's replay longer, so it may last only about ten times as long as storing the queues would. */
+    private static final long WAIT_NS_PER_BYTE = 200;
 
     /** Queues that stand still for this part of a cycle may be waiting for the very commit. */
     private static final int STILL_DIVISOR = 2;
@@ -41,8 +44,7 @@ final class QueueCycle {
     private long changedNs;
     private boolean falling;
 
-    /** Whether the shard was restored, and may still be catching up. */
-    private boolean replaying;
+    private boolean restored;
 
     /** Whether its objects have ever held much. */
     private boolean overlaps;
@@ -64,8 +66,8 @@ final class QueueCycle {
         this.largeBytes = largeBytes;
     }
 
-    void start(long nowNs, boolean restored) {
-        replaying = restored;
+    void start(long nowNs, boolean isRestored) {
+        restored = isRestored;
         startNs = nowNs;
         troughNs = nowNs;
     }
@@ -84,20 +86,20 @@ final class QueueCycle {
             cycleNs = Math.max(nowNs - troughNs, cycleNs - cycleNs / 8);
             troughNs = nowNs;
             peakBytes = bytes;
-            replaying &= bytes > largeBytes || nowNs - startNs < MOST_WAIT_NS;
         }
     }
 
     /** Says whether a checkpoint that was called for at {@code calledNs} should go on waiting for a trough. */
     boolean isWorthWaiting(long calledNs, long nowNs) {
-        if (replaying && queuedBytes > largeBytes) {
-            return nowNs - changedNs < MOST_STILL_NS && nowNs - calledNs < MOST_WAIT_NS;
+        long mostWaitNs = Math.clamp(WAIT_NS_PER_BYTE * peakBytes, SHORT_WAIT_NS, MOST_WAIT_NS);
+        boolean mayBeReplaying = restored && calledNs - startNs < 2 * mostWaitNs;
+        if (mayBeReplaying && queuedBytes > largeBytes) {
+            return nowNs - changedNs < MOST_STILL_NS && nowNs - calledNs < mostWaitNs;
         }
         // What objects hold stands still until their future comes, which is for most of a cycle.
         long mostStillNs = heldBytes > lowBytes ? MOST_STILL_NS : Math.min(cycleNs / STILL_DIVISOR, MOST_STILL_NS);
         return queuedBytes > (falling ? leastBytes : lowBytes)
                 && nowNs - changedNs < mostStillNs
-                && nowNs - calledNs
-                        < Math.min(MOST_CYCLES * cycleNs, overlaps ? MOST_OVERLAPPING_WAIT_NS : MOST_WAIT_NS);
+                && nowNs - calledNs < Math.min(MOST_CYCLES * cycleNs, overlaps ? SHORT_WAIT_NS : mostWaitNs);
     }
 }

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class QueueCycleTest {
     private static final long MS = 1_000_000;
 
-    private final QueueCycle cycle = new QueueCycle(128 << 20);
+    private QueueCycle cycle = new QueueCycle(128 << 20);
     private long nowMs;
     private long calledMs;
     private int awaitingObjects;
@@ -56,6 +56,32 @@ class QueueCycleTest {
         riseAndFall(60_000);
         assertThat(waitsAfter(9_900, 50)).isTrue();
         assertThat(waitsAfter(200, 51)).isFalse();
+    }
+
+    @Test
+    void aRestoredShardWhoseQueuesStayFilledSoonHoldsUpNoCommit() {
+        cycle = new QueueCycle(2 << 20);
+        cycle.start(0, true);
+
+        assertThat(msWaitedWhileQueuesStayFilled()).isLessThanOrEqualTo(2_000);
+        nowMs += 6_000;
+        assertThat(msWaitedWhileQueuesStayFilled()).isZero();
+    }
+
+    @Test
+    void norDoesOneLongWhoseQueuesOnceRanDry() {
+        var _ = waitsAfter(20_000, 9);
+        var _ = waitsAfter(0, 0);
+
+        assertThat(msWaitedWhileQueuesStayFilled()).isLessThanOrEqualTo(2_000);
+    }
+
+    private long msWaitedWhileQueuesStayFilled() {
+        calledMs = nowMs + 100;
+        for (long mib = 5; waitsAfter(100, mib); ) {
+            mib = 14 - mib;
+        }
+        return nowMs - calledMs;
     }
 
     private void riseAndFall(long ms) {

@@ -138,6 +138,11 @@ final class Disks {
         return disk.address().equals(transport.self().address());
     }
 
+    /** Says whether a disk's node is slow, or is kept for a hub. */
+    boolean isSpared(Disk disk) {
+        return transport.grid().isDedicated(disk.address());
+    }
+
     /** Returns the live disks in a ring that starts after {@code own}, with its neighbours in the grid first. */
     List<Disk> around(int own) {
         Disk disk = find(own);
@@ -188,11 +193,10 @@ final class Disks {
     /** The shunned, the draining, one machine's and the dedicated come last. */
     private Comparator<Disk> fittestFirst(String avoidedMachine) {
         Set<Disk> shunned = view().liveList.stream().filter(this::isShunned).collect(Collectors.toSet());
-        Grid grid = transport.grid();
         return Comparator.<Disk, Boolean>comparing(shunned::contains)
                 .thenComparing(disk -> directory.isDraining(disk.id()))
                 .thenComparing(disk -> disk.machine().equals(avoidedMachine))
-                .thenComparing(disk -> grid.isDedicated(disk.address()));
+                .thenComparing(this::isSpared);
     }
 
     /** Among disks that are equally fit, the favoured come first, in their order. */

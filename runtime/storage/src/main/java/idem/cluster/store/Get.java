@@ -32,7 +32,7 @@ final class Get {
     private static final int PIECES_AT_ONCE = 8;
 
     /** The first rank of the holders that are unlikely to answer. */
-    private static final int SHUNNED = 2;
+    private static final int SHUNNED = 3;
 
     private final Operation<byte[]> operation;
     private final Disks disks;
@@ -137,7 +137,7 @@ final class Get {
         if (disks.isShunned(disk)) {
             return SHUNNED;
         }
-        return disks.isOwn(disk) ? 0 : 1;
+        return disks.isOwn(disk) ? 0 : disks.isSpared(disk) ? 2 : 1;
     }
 
     /**

@@ -113,6 +113,7 @@ public final class Coordinators {
     private final Set<Long> stopping = new HashSet<>();
     private final Map<Long, Integer> starvations = new HashMap<>();
     private long updatedVersion;
+    private Ratings updatedRatings = Ratings.NONE;
     private long updatedAtMs;
     private volatile boolean closed;
 
@@ -125,11 +126,14 @@ public final class Coordinators {
     }
 
     public void tick(Ledger ledger, List<Address> voters, Map<Long, RunShare> shares, long nowMs) {
+        Ratings ratings = ports.ratings();
         if (ledger.version() == updatedVersion
+                && ratings.hasVerdictsOf(updatedRatings)
                 && nowMs - updatedAtMs < ledger.roster().members() / NODES_PER_MS) {
             return;
         }
         updatedVersion = ledger.version();
+        updatedRatings = ratings;
         updatedAtMs = nowMs;
         if (pending.getAndSet(new Facts(ledger, voters, shares)) == null) {
             execute(() -> update(Objects.requireNonNull(pending.getAndSet(null))));
@@ -238,6 +242,7 @@ public final class Coordinators {
                     coordinator.setBystanders(pool.bystanders());
                     coordinator.setCommitAwaited(queue.awaitsCommit(run.id()));
                     coordinator.update(run.coordinatedState(), pool.live(), pool.suspected());
+                    coordinator.alarmed(ports.ratings().alarmed());
                     queue.hear(run.tag(), coordinator.sampleUsage());
                     Optional<String> unconfirmed = confirm(run, tagged, poolOf, ledger);
                     Optional<BlockedReason> blocked = coordinator.blockedReason();

@@ -47,6 +47,11 @@ public final class TimedDeflation implements FixedWork, AutoCloseable {
     }
 
     @Override
+    public long cpuNs() {
+        return ProcessClock.cpuNs();
+    }
+
+    @Override
     public void close() {
         deflater.close();
     }
