@@ -34,6 +34,7 @@ final class ReplayGate {
     private final Map<Integer, Owner> waiting = new TreeMap<>();
 
     private int ownersEpoch = ExecutionState.FIRST_INCARNATION;
+    private int agreedEpoch;
     private boolean open = true;
 
     /** The sum of {@link #savedByNode}. */
@@ -59,6 +60,11 @@ final class ReplayGate {
         return open;
     }
 
+    /** Returns the change of owners after which the gate last opened. No shard has anything left to compare with a replay that is no later. */
+    int agreedEpoch() {
+        return agreedEpoch;
+    }
+
     boolean isWithholding() {
         return !waiting.isEmpty();
     }
@@ -77,6 +83,7 @@ final class ReplayGate {
 
     void open() {
         open = true;
+        agreedEpoch = ownersEpoch;
         savedHashes.clear();
         waiting.forEach(this::invite);
         waiting.clear();

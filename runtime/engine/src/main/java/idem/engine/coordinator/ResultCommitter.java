@@ -114,6 +114,10 @@ final class ResultCommitter {
         return !gate.isOpen();
     }
 
+    int agreedEpoch() {
+        return gate.agreedEpoch();
+    }
+
     boolean isWithholding() {
         return gate.isWithholding();
     }

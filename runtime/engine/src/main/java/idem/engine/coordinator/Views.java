@@ -29,6 +29,7 @@ final class Views {
     private final List<Member> hosts;
     private final boolean shortHanded;
     private final boolean replaysAgreed;
+    private final int agreedEpoch;
     /** Filled when it is first needed, which it is not for a change of owners. */
     private final Map<Integer, Retention> retentionsByNode = new HashMap<>();
 
@@ -45,11 +46,12 @@ final class Views {
             RunState state,
             List<Member> hosts,
             boolean shortHanded,
-            boolean replaysAgreed,
+            ResultCommitter results,
             Supplier<List<Integer>> slow) {
         this.state = state;
         this.shortHanded = shortHanded;
-        this.replaysAgreed = replaysAgreed;
+        replaysAgreed = !results.awaitsReplays();
+        agreedEpoch = results.agreedEpoch();
         this.hosts = hosts;
         dedicated = Dedication.nodesOf(state.line(), state.execution().nodes(), hosts);
         this.slow = slow;
@@ -92,6 +94,7 @@ final class Views {
                 execution.slackWords(),
                 execution.ended(),
                 replaysAgreed,
+                agreedEpoch,
                 reportGapNs);
 
         // An abandoned epoch's layers must go before the next are stored, or they could leave no room for any commit.

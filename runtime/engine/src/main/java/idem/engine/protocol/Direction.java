@@ -126,6 +126,7 @@ public sealed interface Direction {
      * @param checkpointEpoch see {@link idem.engine.run.ExecutionState#checkpointEpoch}
      * @param checkpointWanted whether the open epoch's checkpoints are to be taken now
      * @param replaysAgreed whether all the replays of this epoch's owners had caught up when it began
+     * @param agreedEpoch the latest change of owners with which all replays are known to have caught up, or 0
      * @param reportGapNs how often a host may report when it has nothing urgent to say
      */
     record Standing(
@@ -136,9 +137,10 @@ public sealed interface Direction {
             long slackWords,
             boolean ended,
             boolean replaysAgreed,
+            int agreedEpoch,
             long reportGapNs) {
 
-        public static final Standing UNKNOWN = new Standing(0, 0, 0, false, 0, false, false, 500_000_000);
+        public static final Standing UNKNOWN = new Standing(0, 0, 0, false, 0, false, false, 0, 500_000_000);
 
         public boolean isAfter(Standing other) {
             return epoch > other.epoch || (epoch == other.epoch && checkpointWanted && !other.checkpointWanted);

@@ -36,20 +36,22 @@ final class ReplayCheck {
     }
 
     /** Doubts what came from the shards that have new owners, unless they were only handed over. */
-    void follow(List<Owner> next) {
+    void follow(List<Owner> next, int agreedEpoch) {
         if (!next.equals(owners)) {
             List<Owner> before = owners;
             owners = next;
             ownersEpoch = Owner.latestIncarnation(owners);
             if (Owner.latestReplay(owners) > Owner.latestReplay(before)) {
-                doubt(shard -> owners.get(shard).since() != before.get(shard).since());
+                IntPredicate isNew = shard -> owners.get(shard).since() != before.get(shard).since();
+                // A shard that is lost now may have passed on a value whose home was lost earlier, before comparing it.
+                doubt(isNew, isNew.or(home -> hasEverRestarted(home) && owners.get(home).since() > agreedEpoch));
             }
         }
     }
 
     /** Hears that the shard has started from an image, which does not say how far it had compared what others replay. */
     void restored() {
-        doubt(this::hasEverRestarted);
+        doubt(this::hasEverRestarted, this::hasEverRestarted);
     }
 
     /** Signs for the sightings that witnesses have sent, once the replay has agreed with them. */
@@ -107,12 +109,11 @@ final class ReplayCheck {
         return parts.futures.hasComparedSightings(parts.population::isYetToMake);
     }
 
-    private void doubt(IntPredicate senders) {
+    private void doubt(IntPredicate senders, IntPredicate isDoubtedHome) {
         parts.channelTable.doubtArrivals(senders);
         doubtedValues = parts.futures.sightings().everSeen();
-        // A shard that is lost now may have passed on a value whose home was lost earlier.
         var homes = new BitSet();
-        IntStream.range(0, owners.size()).filter(this::hasEverRestarted).forEach(homes::set);
+        IntStream.range(0, owners.size()).filter(isDoubtedHome).forEach(homes::set);
         var told = new BitSet();
         parts.futures.sightings().tell(homes, parts.world.program()::shardOf, (home, sighting) -> {
             parts.assembler.sighting(home, sighting);

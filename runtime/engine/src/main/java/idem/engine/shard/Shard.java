@@ -130,7 +130,7 @@ public final class Shard {
                 parts.sends.allowSlack(next.slackWords());
                 parts.stalls.commit();
             }
-            replays.follow(runView.owners());
+            replays.follow(runView.owners(), next.agreedEpoch());
             carryCheckpointInto(next);
         }
         calledNs = standing.checkpointWanted() && next.checkpointEpoch() == standing.checkpointEpoch()

@@ -49,7 +49,7 @@ class ReporterTest {
     }
 
     private void settle(long gapMs) {
-        reporter.see(new Direction.Standing(9, 8, 9, false, 0, false, true, gapMs * MS));
+        reporter.see(new Direction.Standing(9, 8, 9, false, 0, false, true, 0, gapMs * MS));
         reportsIn(20_000, List.of());
     }
 
