@@ -41,13 +41,17 @@ class SightingsTest {
     }
 
     private Node recover(int shard) {
-        List<Integer> owners = List.of(script.state().ownerOf(0), script.state().ownerOf(1), script.state().ownerOf(2));
+        List<Integer> owners = List.of(
+                script.state().ownerOf(0),
+                script.state().ownerOf(1),
+                script.state().ownerOf(2));
         Node empty = script.cluster.running().stream()
                 .filter(node -> !owners.contains(node.number) && node != script.leader().node)
                 .findFirst()
                 .orElseThrow();
         var move = new RunCommand.Move(shard, empty.number, RunCommand.Cause.LOST_NODE);
-        var _ = script.leader().propose(new RunCommand.Reassign(script.state().execution().epoch(), List.of(move)));
+        var _ = script.leader()
+                .propose(new RunCommand.Reassign(script.state().execution().epoch(), List.of(move)));
         long untilNs = script.cluster.timeline.nowNs() + 100 * Timeline.MS;
         script.runUntil(() -> script.cluster.timeline.nowNs() >= untilNs);
         return empty;

@@ -42,9 +42,13 @@ final class ReplayCheck {
             owners = next;
             ownersEpoch = Owner.latestIncarnation(owners);
             if (Owner.latestReplay(owners) > Owner.latestReplay(before)) {
-                IntPredicate isNew = shard -> owners.get(shard).since() != before.get(shard).since();
+                IntPredicate isNew =
+                        shard -> owners.get(shard).since() != before.get(shard).since();
                 // A shard that is lost now may have passed on a value whose home was lost earlier, before comparing it.
-                doubt(isNew, isNew.or(home -> hasEverRestarted(home) && owners.get(home).since() > agreedEpoch));
+                doubt(
+                        isNew,
+                        isNew.or(home ->
+                                hasEverRestarted(home) && owners.get(home).since() > agreedEpoch));
             }
         }
     }
