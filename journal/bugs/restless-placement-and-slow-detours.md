@@ -29,7 +29,7 @@ To have a callee probe its path as soon as it saw a detour changed nothing.
 ## An overload that keeps shifting: open
 
 When each of 20 nodes is one to four times as slow, anew in each second, the placer makes 203 moves in a minute. It remembers a node's slowness for 1.5 s, since it must relieve one that slows down within 3 s.
-To tell the two apart it would need each node's variance. A memory of 6 s was tried and undone. It still made 90 moves, where 20 are allowed, and three cases of `RebalancerTest` failed, among them the relief of a node that slows down. `RebalancerTest.anOverloadThatKeepsShiftingMovesFewShards` is expected to fail.
+To tell the two apart it would need each node's variance. A memory of 6 s was tried and undone. It still made 90 moves, where 20 are allowed, and three cases of `RebalancerTest` failed, among them the relief of a node that slows down. [Watching a plan before following it](../losses-among-hundreds.md#moves-that-dont-repay) has since brought that to 67. `RebalancerTest.anOverloadThatKeepsShiftingMovesFewShards` is expected to fail.
 
 ## A slow node with one shard: fixed
 

@@ -1,0 +1,49 @@
+# What losses and sick machines cost among hundreds
+
+**Problem.** On 64 rented machines each set of newly sick ones cost `night` 3 to 4 s. On 499, at `34a3c6416`, its critical path took 77 s without trouble and 120 s with the standard faults and sick machines.
+
+## The simulator did not show it
+We wrote a program of the job's shape, with tasks, a lag of 24 periods and seven shards for each node. On 64 simulated nodes it took 26.2 s calm, 27.3 with the faults, 29.3 with sick machines and 30.9 with both, in one run each.
+So the design met its target there, and the cost had to be in what the simulator lacks: a kernel's scheduler, stolen time, real queues and the real price of a word. A simulated second also took three real ones, which ruled out working with 500 nodes.
+Everything below was found on eight real processes that shared four cores, or in the logs of the 499 machines.
+
+## What we found, and changed
+| cause | how we knew | change |
+| --- | --- | --- |
+| **A shard that had been moved or restored held every later epoch up for 10 s.** It took its queues for a replay's until they ran dry, and a policy's never do. | Epochs took 10.4 and 10.9 s on real processes, where others took one. The next rest was then 12 s, so a loss replayed up to 23 s. | A shard waits for short queues for at most ten times as long as storing them would take, and for a replay only soon after its start (`QueueCycle`). The longest epoch of the next four runs took 3.7 s. |
+| **Once the group had been recovered, every later loss had all shards send it their hashes of its values again.** | By reading, after the trace showed waits on the way to the group after each later loss. With 3,778 shards and two epochs of indexes, that is several hundred thousand hashes for each entry. | Views say after which recovery the gate last opened. [Only later homes are told](#why-earlier-homes-need-not-be-told). |
+| **Checkpoints were called for after each loss, and abandoned at the next.** | Seven calls in ten seconds, and no commit until 27 s. No report of their beginning had got through to the leader. After the cut, a call 0.3 s into 380 replays stored 1.9 GB, and one replay took 3 s. | A call is carried through a loss if it is younger than a host's routine report. A run with dedicated hubs takes no checkpoints just because losses follow each other. |
+| **A verdict took 0.55 to 1 s, and sometimes 2.** | On a throttled node, three late samples took 0.32 s, and the two tests 0.28 and 0.21. A node that had lately raised a false alarm took no samples for a second. | A node whose timers are late while it gets under a seventh of a core raises its first alarm without a test (`Starvation`), also while it rests. That came 0.22 to 0.37 s after the throttle began, in four spells. Successors fetch at that alarm. Silence counts after 0.6 s. |
+| **Machines that fell sick at the submission were given shards.** | They were found just after the first placement, and the first result waited for replays in cold code. | Idle nodes take about three samples a second, which is a thousandth of a core by arithmetic. |
+| **A machine that stalled was back within a second, was given shards, and stalled again.** | Six machines accounted for over half of the verdicts in the calm run. | A slow node stays out for 20 ms for each node of the cluster, unless its place is needed. |
+| A successor might fetch from a slow holder. | By reading. | Slow and dedicated holders are asked last. |
+
+**None of these has been timed alone, on any machine.** Local runs that should have been alike took 47 to 68 s.
+
+**A wrong guess.** We expected false verdicts to be dear, and replays to be the largest cost. The calm run's 13 ejections had 2.5 s of its path in all, since its nodes were half idle. They did withhold results for 6 s.
+In the other run replays had about 10 s of the 43 that were lost, the wait for new owners 17, and packets that were late or sent again 17.
+
+## Why earlier homes need not be told
+A shard that is lost may have passed on a value from a home's lost history before it had compared that, so its receivers must tell that home what they have seen. Let the gate have opened after some recovery.
+Every shard had then compared all that it had seen of the homes recovered until then, and anything in a log or a checkpoint is something that such a shard had seen. So no value of those histories can still differ.
+A shard that starts from an image still tells every home that has ever been recovered, and so does everybody under a new leader, until its gate has opened. This is reasoning, and `SightingsTest` has both sides of the rule.
+
+## Moves that don't repay
+Among equal nodes, `million-short` moved shards between almost every two commits, and a cut of it took an eighth less CPU without moves. Loads are noisy, so a search nearly always finds a placement that would have been better in the last second.
+
+A run that has lately moved shards now only watches a plan, and follows it once later measurements show that staying has cost what the moves would (`MoveDamper`). A first round goes ahead at once, as does one after a node has come.
+A move that has to replay is also priced by its state and its logs, at the rate at which they are sent.
+
+| in the model | before | after |
+| --- | --- | --- |
+| Four equal nodes, each up to 2.5 times as slow anew in each second: rounds in two minutes | 38 | 5 |
+| Twenty nodes, each up to four times as slow: moves in a minute | 203 | 67 |
+
+We did not build the earlier plan, a rest that doubles whenever the pace has not risen. By reasoning, the pace rises by chance after every second round, and a rest also delays the relief of a node that has really slowed down.
+
+## Not built
+- **Asking only witnesses.** Every owner of the main job is on its loop, so a host that is slow to answer has stopped the results already.
+- **Handing over a sick node's shards.** Their images and logs would take it 2 to 3 s, by arithmetic, which is more than a replay.
+- **A second copy beside the sick one.** Each link has one receiver, so every sender would need two routes and two windows. It could overlap a replay only with the last 0.2 s of a verdict.
+- **More frequent checkpoints.** On 499 machines one costs the run about a second, and a replay grows by about a sixth of a second in each. With a loss every 5 s, Young's formula gives 8 s, and they came every 9 to 11.
+- **Lending a replay's tasks.** Only 24 periods of them exist at a time, which is under 0.2 s of work, and a loan takes a third of that to come back.
