@@ -10,12 +10,12 @@ Everything below was found on eight real processes that shared four cores, or in
 ## What we found, and changed
 | cause | how we knew | change |
 | --- | --- | --- |
-| **A shard that had been moved or restored held every later epoch up for 10 s.** It took its queues for a replay's until they ran dry, and a policy's never do. | Epochs took 10.4 and 10.9 s on real processes, where others took one. The next rest was then 12 s, so a loss replayed up to 23 s. | A shard waits for short queues for at most ten times as long as storing them would take, and for a replay only soon after its start (`QueueCycle`). The longest epoch of the next four runs took 3.7 s. |
+| **A shard that had been moved or restored held every later epoch up for 10 s.** It took its queues for a replay's until they ran dry, and a policy's never do. | Epochs took 10.4 and 10.9 s on real processes, where others took one. The next rest was then 12 s, so a loss replayed up to 23 s. | A shard waits for short queues for at most ten times as long as storing them would take, and for a replay only soon after its start (`QueueCycle`). The longest epoch of the next two runs took 3.7 s. |
 | **Once the group had been recovered, every later loss had all shards send it their hashes of its values again.** | By reading, after the trace showed waits on the way to the group after each later loss. With 3,778 shards and two epochs of indexes, that is several hundred thousand hashes for each entry. | Views say after which recovery the gate last opened. [Only later homes are told](#why-earlier-homes-need-not-be-told). |
-| **Checkpoints were called for after each loss, and abandoned at the next.** | Seven calls in ten seconds, and no commit until 27 s. No report of their beginning had got through to the leader. After the cut, a call 0.3 s into 380 replays stored 1.9 GB, and one replay took 3 s. | A call is carried through a loss if it is younger than a host's routine report. A run with dedicated hubs takes no checkpoints just because losses follow each other. |
+| **Checkpoints were called for after each loss, and abandoned at the next.** | Eight calls in ten seconds, and no commit until 27 s. We infer that no report of their beginning had got through to the leader. After the cut, a call 0.3 s into 380 replays stored 1.9 GB, and one replay took 3 s. | A call is carried through a loss if it is younger than a host's routine report. A run with dedicated hubs takes no checkpoints just because losses follow each other. |
 | **A verdict took 0.55 to 1 s, and sometimes 2.** | On a throttled node, three late samples took 0.32 s, and the two tests 0.28 and 0.21. A node that had lately raised a false alarm took no samples for a second. | A node whose timers are late while it gets under a seventh of a core raises its first alarm without a test (`Starvation`), also while it rests. That came 0.22 to 0.37 s after the throttle began, in four spells. Successors fetch at that alarm. Silence counts after 0.6 s. |
 | **Machines that fell sick at the submission were given shards.** | They were found just after the first placement, and the first result waited for replays in cold code. | Idle nodes take about three samples a second, which is a thousandth of a core by arithmetic. |
-| **A machine that stalled was back within a second, was given shards, and stalled again.** | Six machines accounted for over half of the verdicts in the calm run. | A slow node stays out for 20 ms for each node of the cluster, unless its place is needed. |
+| **A machine that stalled was back within a second, was given shards, and stalled again.** | Five machines accounted for over half of the verdicts in the calm run. | A slow node stays out for 20 ms for each node of the cluster, unless its place is needed. |
 | A successor might fetch from a slow holder. | By reading. | Slow and dedicated holders are asked last. |
 
 **None of these has been timed alone, on any machine.** Local runs that should have been alike took 47 to 68 s.
@@ -29,7 +29,7 @@ Every shard had then compared all that it had seen of the homes recovered until 
 A shard that starts from an image still tells every home that has ever been recovered, and so does everybody under a new leader, until its gate has opened. This is reasoning, and `SightingsTest` has both sides of the rule.
 
 ## Moves that don't repay
-Among equal nodes, `million-short` moved shards between almost every two commits, and a cut of it took an eighth less CPU without moves. Loads are noisy, so a search nearly always finds a placement that would have been better in the last second.
+Among equal nodes, `million-short` moved shards between almost every two commits, and a cut of it took at least an eighth less CPU without moves. Loads are noisy, so a search nearly always finds a placement that would have been better in the last second.
 
 A run that has lately moved shards now only watches a plan, and follows it once later measurements show that staying has cost what the moves would (`MoveDamper`). A first round goes ahead at once, as does one after a node has come.
 A move that has to replay is also priced by its state and its logs, at the rate at which they are sent.
