@@ -405,7 +405,7 @@ public final class Coordinator {
         return now.epoch().hasBegunCheckpoints()
                 || (checkpointWanted
                         && scheduler.sinceCallNs(nanoClock.getAsLong())
-                                < now.views().routineReportNs());
+                                < now.views().reportDelayNs());
     }
 
     private void finish(ExecutionState execution) {

@@ -59,9 +59,9 @@ final class Views {
         reportGapNs = Math.max(LEAST_REPORT_GAP_NS, hosts.size() * 1_000_000_000L / REPORTS_PER_SECOND);
     }
 
-    /** Returns about how long a host's routine report takes to fall due, and to get through to a busy leader. */
-    long routineReportNs() {
-        return GAPS_PER_ROUTINE_REPORT * reportGapNs;
+    /** Returns how much later than in a small cluster a host's routine report falls due, and gets through to a busy leader. */
+    long reportDelayNs() {
+        return GAPS_PER_ROUTINE_REPORT * (reportGapNs - LEAST_REPORT_GAP_NS);
     }
 
     List<Integer> dedicated() {
