@@ -31,14 +31,14 @@ class Reusing:
         """One client goes round each chain of jobs, at least once. Returns each run's job, and what its summary says of reuse."""
         reports: list[tuple[str, dict[str, Any]]] = []
         def follow(jobs: Sequence[str]) -> None:
-            words = ["--remember"]
+            words: list[str] = []
             for turn, job in enumerate(itertools.cycle(jobs)):
                 if turn >= len(jobs) and self.over.is_set():
                     break
                 answer = self.clients.submit(job, *words, out=True, client=f"reuser-{jobs[0]}")
                 reports.append((job, answer["json"].get("reuse") or {}))
                 if answer["rc"] == 0:
-                    words = ["--remember", f"--reuse={answer['json']['identity']}"]
+                    words = [f"--reuse={answer['json']['identity']}"]
 
         clients = [self.lab.in_background(lambda jobs=jobs: follow(jobs)) for jobs in chains]
         self.pace = 0.5

@@ -42,7 +42,6 @@ class Client:
         priority: int = 0,
         confirm: bool | None = None,
         audit: bool = False,
-        remember: bool = False,
         reuse: "Run | None" = None,
     ) -> "Run":
         """Checks a jar or a bundled example, and returns its run once the cluster has accepted it.
@@ -51,7 +50,7 @@ class Client:
         `settings` replace or add rows of the input's `settings.csv`. `entry` chooses among a jar's programs. If a run has
         `key` already, this returns that run, so a retry is safe.
         `confirm` says whether a twin must compute each result too; the default is the cluster's. `audit` keeps every object's requests.
-        `reuse` takes from a finished run the tasks that no edit has touched. It skips such objects too, if that run had `remember`.
+        `reuse` takes from a finished run the work that no edit has touched.
         """
         given = settings or {}
         flags = ["--detach", *(f"--set={row}={_with_one_reading(given[row], text)}" for row, text in as_text(given).items())]
@@ -59,8 +58,6 @@ class Client:
             flags.append("--confirm" if confirm else "--no-confirm")
         if audit:
             flags.append("--audit")
-        if remember:
-            flags.append("--remember")
         if reuse is not None:
             flags.append(f"--reuse={reuse.identity}")
         if isinstance(input_from, Mapping):

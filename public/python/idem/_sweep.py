@@ -93,7 +93,6 @@ def sweep(
                 key=key and f"{key}/{label}",
                 priority=priority,
                 confirm=confirm,
-                remember=reuse is True,
                 reuse=base,
             )
             if reuse is True and base is None:

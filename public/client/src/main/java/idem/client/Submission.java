@@ -55,12 +55,7 @@ public final class Submission {
         return with("--input-from=" + folder, earlier.identity());
     }
 
-    /** Has the run record its objects, so that a later run's {@link #reuse} can skip those. Its tasks are kept anyway. */
-    public Submission remember() {
-        return with("--remember", "true");
-    }
-
-    /** Takes from a finished run the tasks that no edit has touched. The results are those of a run from scratch. */
+    /** Takes from a finished run the work that no edit has touched. The results are those of a run from scratch. */
     public Submission reuse(Run base) {
         return with("--reuse", base.identity());
     }

@@ -32,7 +32,7 @@ class EditsInStatusTest extends OnOneNode {
         Files.writeString(in.resolve("same.csv"), "a");
         Files.writeString(in.resolve("old.csv"), "a");
         Path jar = jarOf(SOURCE);
-        node.idem(0, "submit", jar, "--input", in, "--remember");
+        node.idem(0, "submit", jar, "--input", in);
         node.idem(0, "submit", jar, "--input", in, "--reuse=1");
         Files.writeString(in.resolve("settings.csv"), "key,value\nseed,1\nscale,5\nyears,3\n");
         Files.move(in.resolve("old.csv"), in.resolve("new.csv"));

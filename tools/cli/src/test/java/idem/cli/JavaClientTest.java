@@ -120,7 +120,7 @@ class JavaClientTest {
         Path jar = folder.resolve("what-if.jar");
         Jars.pack(Path.of("target/test-classes"), "idem/samples/WhatIf", jar);
         Submission model = Submission.ofJar(jar);
-        Run base = idem.submit(model.set("last", "1").remember());
+        Run base = idem.submit(model.set("last", "1"));
         var _ = base.await();
 
         Run edit = idem.submit(model.set("last", "2").reuse(base));
@@ -148,7 +148,7 @@ class JavaClientTest {
     }
 
     @Test
-    void tasksAreRememberedUnasked() throws Exception {
+    void aRunIsRememberedUnasked() throws Exception {
         Path jar = folder.resolve("what-if.jar");
         Jars.pack(Path.of("target/test-classes"), "idem/samples/WhatIf", jar);
         Run base = idem.submit(Submission.ofJar(jar).set("last", "1"));
@@ -163,8 +163,7 @@ class JavaClientTest {
                                 "--reuse",
                                 base.identity())
                         .out())
-                .containsPattern("tasks reused from run " + base.number() + ": [1-9],")
-                .contains("no object is skipped", "--remember");
+                .containsPattern("objects skipped: (\\d+) of \\1, whose logs are those of run " + base.number());
     }
 
     private static List<Path> rememberedFiles(Run run) throws IOException {

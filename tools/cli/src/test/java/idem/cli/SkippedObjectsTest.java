@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Timeout;
 class SkippedObjectsTest extends OnOneNode {
     @Test
     void aDealIsChangedInsertedOrRemoved() {
-        node.idem(0, "submit", "deals", "--input", generate("deals-small", "in"), "--remember");
+        node.idem(0, "submit", "deals", "--input", generate("deals-small", "in"));
 
         for (String edit : List.of("change", "insert", "remove")) {
             String summary = reusing(1, "deals", generate("deals-small", edit, "--edit", edit));
@@ -30,7 +30,7 @@ class SkippedObjectsTest extends OnOneNode {
 
     @Test
     void aRunStartsAgainWithAllItsObjectsIfItsGuessFailsOrATapeIsLost() throws IOException {
-        node.idem(0, "submit", "catloss", "--input", generate("small", "in"), "--remember");
+        node.idem(0, "submit", "catloss", "--input", generate("small", "in"));
         Path treaty = halving(generate("small", "treaty"), "books.csv", 1);
         Path policy = halving(generate("small", "policy"), "policies.csv", 3);
 
@@ -49,7 +49,7 @@ class SkippedObjectsTest extends OnOneNode {
     @Test
     void aLineOfEditsSkipsNothingOnceItsFirstRunIsDeleted() {
         Path in = generate("deals-small", "in");
-        node.idem(0, "submit", "deals", "--input", in, "--remember");
+        node.idem(0, "submit", "deals", "--input", in);
         node.idem(0, "submit", "deals", "--input", in, "--reuse=1");
 
         assertThat(field(reusing(2, "deals", in), "compared_with")).isEqualTo("1");

@@ -1,5 +1,6 @@
 package idem.testkit.simulation;
 
+import idem.engine.plan.Fingerprinting;
 import idem.engine.plan.Submission;
 import idem.reference.Reference;
 import idem.verifier.outcome.Outcome;
@@ -9,7 +10,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -56,7 +56,7 @@ public final class Subject {
         Submission plain = inShards(shards).submission();
         return recordedLayouts.computeIfAbsent(
                 List.of((long) shards, pooledBytes),
-                _ -> new Layout(plain.fingerprinted(program, OptionalLong.of(pooledBytes)), program.input()));
+                _ -> new Layout(Fingerprinting.begin(program, pooledBytes).apply(plain), program.input()));
     }
 
     boolean isTape(String result) {

@@ -1,12 +1,15 @@
 package idem.cluster.ledger;
 
+import idem.engine.plan.Fingerprinting;
 import idem.engine.plan.Submission;
+import idem.engine.skipping.Taping;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.stored.Tag;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
- * What a run does with remembered tasks. A client asks, and the ledger {@linkplain Bases#grant decides}.
+ * What a run does with remembered tasks and objects. A client asks, and the ledger {@linkplain Bases#grant decides}.
  *
  * @param base the identity of the run that it was asked to reuse, or empty
  * @param sources the identities of the runs whose tasks it may take: the base, and those that the base could take from
@@ -22,22 +25,14 @@ public record Reuse(
         @Tag(6) boolean recordsObjects) {
     public static final Reuse NONE = asking(false, "");
 
-    /** What a submission asks for unless it is told otherwise. */
-    public static final Reuse TASKS_ONLY = new Reuse(true, "", 0, List.of(), "", false);
-
     /** Asks to keep all that a later run can reuse, or nothing. */
     public static Reuse asking(boolean remembers, String base) {
         return new Reuse(remembers, base, 0, List.of(), "", remembers);
     }
 
-    /** Returns the same for a run that skips objects, but leaves no record of them. */
-    public Reuse withoutRecord() {
-        return new Reuse(remembers, base, baseNumber, sources, whyNot, false);
-    }
-
-    /** Adds what a run needs to skip objects, or to record them, if it is to do either. */
-    public Submission prepare(Submission plain, CheckedProgram program) {
-        return recordsObjects || !base.isEmpty() ? plain.fingerprinted(program, recordsObjects) : plain;
+    /** Begins to make what a run needs to skip objects and to record them, if it is to. The result adds that to its submission. */
+    public UnaryOperator<Submission> preparation(CheckedProgram program) {
+        return recordsObjects ? Fingerprinting.begin(program, Taping.POOLED_BYTES) : UnaryOperator.identity();
     }
 
     Reuse granted(long number, List<String> runs) {

@@ -143,15 +143,20 @@ public final class Inbox extends BlockQueue {
                 : blocks.mentioned(block, 0).name();
     }
 
-    /** Removes the first request if it has this method and these words, and says whether it did. No mark may be before it. */
-    public boolean takeIfEqual(int method, int[] expected, int from, int to) {
+    /** Judges a request's words. */
+    public interface Expectation {
+        boolean isMetBy(int[] words, int from, int to);
+    }
+
+    /** Removes the first request if it has this method and such words, and says whether it did. No mark may be before it. */
+    public boolean takeIf(int method, Expectation expected) {
         boolean isRun = startsWithRun();
         int[] words = array();
         int start = isRun ? Entry.payload(words, at) : Entry.start(words, at);
         int stop = isRun ? start + Entry.stride(words[at]) : Entry.end(words, at);
         if (Entry.code(words[at]) != method
                 || (isRun && Entry.carriesFuture(words[at]))
-                || !Arrays.equals(words, start, stop, expected, from, to)) {
+                || !expected.isMetBy(words, start, stop)) {
             return false;
         }
         if (isRun) {

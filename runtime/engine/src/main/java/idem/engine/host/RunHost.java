@@ -163,6 +163,9 @@ public final class RunHost implements AutoCloseable {
                         settings.tuning(),
                         cache),
                 workers);
+        if (cache != null) {
+            var _ = world.thenAccept(surroundings -> cache.loaded(surroundings.program()));
+        }
         stateFetcher = new StateFetcher(world, blobs, nanoClock, settings.standbyBytes());
         starter = new ShardStarter(world, stateFetcher, network, backlog, settings, this::outOfMemory);
         var oversight = new Oversight();

@@ -2,6 +2,7 @@ package idem.engine.host;
 
 import idem.engine.channels.Surges;
 import idem.engine.checkpoint.Layer;
+import idem.engine.plan.LoadedProgram;
 import idem.engine.plan.Pack;
 import idem.engine.ports.BlobGoneException;
 import idem.engine.ports.BlobRef;
@@ -9,6 +10,7 @@ import idem.engine.ports.Blobs;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.protocol.StandbyState;
+import idem.engine.serving.InitialState;
 import idem.engine.shard.RunView;
 import idem.engine.shard.Shard;
 import idem.engine.shard.ShardEnvironment;
@@ -20,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /** Fetches the state that a node's new shards start from. The host calls it under its own lock. */
 final class StateFetcher {
@@ -218,13 +221,25 @@ final class StateFetcher {
         }
         List<BlobRef> all = packs;
         return world.thenCompose(surroundings -> {
-            List<CompletableFuture<byte[]>> parts = surroundings.program().packsOf(index, all).stream()
-                    .map(this::pack)
-                    .toList();
-            return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
-                    .thenApply(_ -> Pack.imageOf(
-                            index, parts.stream().map(CompletableFuture::join).toList()));
+            LoadedProgram program = surroundings.program();
+            if (program.skips() == null) {
+                return image(index, program, all);
+            }
+            return allOf(IntStream.of(program.imagesFor(index))
+                            .mapToObj(home -> image(home, program, all))
+                            .toList())
+                    .thenApply(InitialState::gather);
         });
+    }
+
+    private CompletableFuture<byte[]> image(int index, LoadedProgram program, List<BlobRef> all) {
+        return allOf(program.packsOf(index, all).stream().map(this::pack).toList())
+                .thenApply(parts -> Pack.imageOf(index, parts));
+    }
+
+    private static CompletableFuture<List<byte[]>> allOf(List<CompletableFuture<byte[]>> parts) {
+        return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> parts.stream().map(CompletableFuture::join).toList());
     }
 
     /** Shards that are in one pack share the fetch, but only while it lasts, so that the pack is not kept. */

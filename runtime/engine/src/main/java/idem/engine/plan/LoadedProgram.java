@@ -7,6 +7,7 @@ import idem.engine.frames.ContinuationContext;
 import idem.engine.frames.ResumePoints;
 import idem.engine.ports.BlobRef;
 import idem.engine.reuse.ProgramCode;
+import idem.engine.skipping.Role;
 import idem.engine.skipping.Skips;
 import idem.engine.skipping.Taping;
 import idem.engine.trace.Naming;
@@ -14,12 +15,14 @@ import idem.verifier.heap.StaticObjects;
 import idem.verifier.logs.LogMessage;
 import idem.verifier.program.ObjectIds;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -109,6 +112,25 @@ public final class LoadedProgram implements Naming {
     /** Picks, from all of a run's packs, those that hold a shard's initial state. */
     public <T> List<T> packsOf(int shard, List<T> packs) {
         return packs.subList(firstPack[shard], lastPack[shard] + 1);
+    }
+
+    /** Lists the shards from whose first images one takes its objects. */
+    public int[] imagesFor(int shard) {
+        return skips == null ? new int[] {shard} : skips.imagesFor(shard, shardOf);
+    }
+
+    /** Says whether the object that has a name with this hash may start a task or read a tape. It errs towards yes. */
+    public IntPredicate mayAskCache() {
+        if (skips == null) {
+            return _ -> true;
+        }
+        var hashes = new BitSet();
+        for (int id = 0; id < names.size(); id++) {
+            if (skips.roleOf(id) != Role.ABSENT) {
+                hashes.set((char) names.get(id).hashCode());
+            }
+        }
+        return hash -> hashes.get((char) hash);
     }
 
     /** Returns the empty string for a child or the wiring. */

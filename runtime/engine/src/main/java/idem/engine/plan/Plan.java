@@ -62,20 +62,20 @@ public record Plan(
 
     /** Returns the plan of a run that leaves a record of its objects. */
     Plan with(Taping nextTaping) {
-        return with(nextTaping, null);
+        return with(shardOf, nextTaping, null);
     }
 
     /** Returns the plan of a run that skips some objects. It leaves no record. */
-    public Plan smaller(Skips nextSkips) {
-        return with(null, nextSkips);
+    public Plan smaller(Skips nextSkips, int[] nextShardOf) {
+        return with(nextShardOf, null, nextSkips);
     }
 
-    private Plan with(@Nullable Taping nextTaping, @Nullable Skips nextSkips) {
+    private Plan with(int[] nextShardOf, @Nullable Taping nextTaping, @Nullable Skips nextSkips) {
         return new Plan(
                 checked,
                 runnable,
                 names,
-                shardOf,
+                nextShardOf,
                 childShards,
                 firstPack,
                 lastPack,

@@ -6,14 +6,11 @@ import idem.engine.partition.Partition;
 import idem.engine.partition.PlacementOrder;
 import idem.engine.partition.ShardGranularity;
 import idem.engine.ports.BlobRef;
-import idem.engine.skipping.Fingerprinter;
-import idem.engine.skipping.Taping;
 import idem.verifier.classes.ApiLibrary;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.WiredObject;
 import idem.verifier.program.WiringRequest;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * plan names their chunks.
  *
  * @param originals what a leader needs for its {@link SecondCheck}
- * @param fingerprints null unless it is {@link #fingerprinted}
+ * @param fingerprints null unless it has had its {@link Fingerprinting}
  */
 public record Submission(
         byte[] plan,
@@ -119,24 +116,8 @@ public record Submission(
         return new Submission(Plan.decode(plan).audited().encode(), packs, originals, shards, line, fingerprints);
     }
 
-    /** Lets the run be compared with a base, unless it has too many objects. If it {@code records} them, it can be a base itself. */
-    public Submission fingerprinted(CheckedProgram program, boolean records) {
-        return fingerprinted(program, records ? OptionalLong.of(Taping.POOLED_BYTES) : OptionalLong.empty());
-    }
-
-    /** Does the same for a run that records its objects if it is given {@link Taping#pooledBytes}. */
-    public Submission fingerprinted(CheckedProgram program, OptionalLong pooledBytes) {
-        Plan whole = Plan.decode(plan);
-        return Fingerprinter.of(program, whole.input())
-                .map(wiring -> {
-                    byte[] encoded = wiring.encode();
-                    byte[] next = pooledBytes.isEmpty()
-                            ? plan
-                            : whole.with(Taping.of(wiring, encoded, pooledBytes.getAsLong()))
-                                    .encode();
-                    return new Submission(next, packs, originals, shards, line, encoded);
-                })
-                .orElse(this);
+    Submission fingerprinted(byte[] nextPlan, byte[] encoded) {
+        return new Submission(nextPlan, packs, originals, shards, line, encoded);
     }
 
     /** Returns the {@link idem.engine.run.RunState#packs} of a run on a cluster. */

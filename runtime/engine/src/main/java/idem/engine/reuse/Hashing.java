@@ -48,7 +48,7 @@ public final class Hashing {
         return add(words, 0, words.length);
     }
 
-    Hashing add(int[] words, int start, int end) {
+    public Hashing add(int[] words, int start, int end) {
         addLength(end - start);
         for (int from = start; from < end; from += WORDS_AT_ONCE) {
             int count = Math.min(WORDS_AT_ONCE, end - from);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /**
  * Finds the replies of a run's bases on one disk. It is an open-addressed table of two longs for each, and never changes once it is made.
@@ -30,13 +31,13 @@ final class ReplyIndex {
     private long[] table = new long[2 * 16];
     private int size;
 
-    /** Reads the heads of all the segments, and leaves out the replies for which {@code mostBytes} of the heap are too little. */
-    ReplyIndex(CacheDisk.Bases disk, long mostBytes) {
+    /** Reads the heads of all the segments, and leaves out other callers' replies, and those for which {@code mostBytes} of the heap are too little. */
+    ReplyIndex(CacheDisk.Bases disk, long mostBytes, IntPredicate isWantedCaller) {
         mostSlots = Math.clamp(mostBytes / SLOT_BYTES, 16, MOST_SLOTS);
         Map<Long, Long> costNsByFunction = new TreeMap<>();
         Set<Integer> callers = new HashSet<>();
         for (String file : disk.files()) {
-            Segment.readHead(disk, file)
+            Segment.readHead(disk, file, isWantedCaller)
                     .filter(head ->
                             files.size() < MOST_FILES && makeRoom(head.rows().size()))
                     .ifPresent(head -> {

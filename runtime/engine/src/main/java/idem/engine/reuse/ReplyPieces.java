@@ -22,6 +22,7 @@ public final class ReplyPieces {
     private static final int PACKED = Integer.MAX_VALUE;
 
     private static final int HEAD_WORDS = 3;
+    private static final int USUAL_SHRINKING = 8;
 
     private int[] words = {};
     private int gathered;
@@ -32,24 +33,23 @@ public final class ReplyPieces {
         return replyWords >= LEAST_PACKED_WORDS;
     }
 
-    /** Returns how many words a reply's pieces have in all. */
-    public static int wordsOf(int[] reply) {
-        return isPacked(reply.length) ? HEAD_WORDS + Zeros.packedWords(reply, reply.length) : reply.length;
-    }
-
-    /** Takes a reply, and its {@link #wordsOf}. */
-    public static List<int[]> cut(int[] reply, int packedWords) {
+    /** Returns the pieces of a reply, with its zeros left out if it is large. */
+    public static List<int[]> cut(int[] reply) {
         if (!isPacked(reply.length)) {
             return List.of(reply);
         }
-        int[] packed = new int[packedWords + 1];
+        int[] packed = new int[reply.length / USUAL_SHRINKING];
+        int end = Zeros.pack(reply, 0, reply.length, packed, HEAD_WORDS, packed.length);
+        if (end < 0) {
+            packed = new int[HEAD_WORDS + Zeros.mostPackedWords(reply.length)];
+            end = Zeros.pack(reply, 0, reply.length, packed, HEAD_WORDS, packed.length);
+        }
         packed[0] = PACKED;
         packed[1] = reply.length;
-        packed[2] = packedWords;
-        Zeros.pack(reply, reply.length, packed, HEAD_WORDS);
+        packed[2] = end;
         List<int[]> pieces = new ArrayList<>();
-        for (int from = 0; from < packedWords; from += SealedReply.MOST_WORDS) {
-            pieces.add(Arrays.copyOfRange(packed, from, Math.min(packedWords, from + SealedReply.MOST_WORDS)));
+        for (int from = 0; from < end; from += SealedReply.MOST_WORDS) {
+            pieces.add(Arrays.copyOfRange(packed, from, Math.min(end, from + SealedReply.MOST_WORDS)));
         }
         return pieces;
     }
@@ -76,7 +76,7 @@ public final class ReplyPieces {
             return words;
         }
         int[] reply = new int[words[1]];
-        Zeros.unpack(words, HEAD_WORDS, reply, 0, reply.length);
+        Zeros.unpack(words, HEAD_WORDS, words.length, reply);
         return reply;
     }
 }

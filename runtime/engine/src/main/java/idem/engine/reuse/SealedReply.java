@@ -19,12 +19,13 @@ public record SealedReply(byte[] bytes) {
     static final int HEAD_BYTES = Hashing.BYTES + Integer.BYTES;
     static final int MOST_BYTES = HEAD_BYTES + Integer.BYTES * MOST_WORDS;
 
-    public static SealedReply of(byte[] key, int[] reply, long costNs, Hashing hashing) {
-        var sealed = new SealedReply(new byte[HEAD_BYTES + Integer.BYTES * reply.length]);
+    /** Seals the first {@code count} words of a reply. */
+    public static SealedReply of(byte[] key, int[] reply, int count, long costNs, Hashing hashing) {
+        var sealed = new SealedReply(new byte[HEAD_BYTES + Integer.BYTES * count]);
         sealed.from(Hashing.BYTES)
                 .putInt(Math.clamp(Math.ceilDiv(costNs, 1000), 1, Integer.MAX_VALUE))
                 .asIntBuffer()
-                .put(reply);
+                .put(reply, 0, count);
         sealed.from(0).put(sealed.sealFor(key, hashing));
         return sealed;
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /**
  * A file of replies. Its head only says where to look, so that needs no checksum.
@@ -36,7 +37,7 @@ final class Segment {
     private int replyBytes;
 
     /** Is empty if the file is no segment, or its head makes no sense. */
-    static Optional<Head> readHead(CacheDisk.Bases disk, String file) {
+    static Optional<Head> readHead(CacheDisk.Bases disk, String file, IntPredicate isWantedCaller) {
         ByteBuffer counts = ByteBuffer.wrap(file.endsWith(ENDING) ? disk.read(file, 0, COUNTS_BYTES) : new byte[0]);
         if (counts.remaining() < COUNTS_BYTES) {
             return Optional.empty();
@@ -51,7 +52,7 @@ final class Segment {
         if (in.remaining() < headBytes) {
             return Optional.empty();
         }
-        var head = new Head(new TreeMap<>(), new ArrayList<>(replies));
+        var head = new Head(new TreeMap<>(), new ArrayList<>());
         for (int left = functions; left > 0; left--) {
             head.costNsByFunction.put(in.getLong(), in.getLong());
         }
@@ -60,7 +61,9 @@ final class Segment {
             if (row.bytes <= 0 || row.bytes > SealedReply.MOST_BYTES || position > 2 * FULL_BYTES) {
                 return Optional.empty();
             }
-            head.rows.add(row);
+            if (isWantedCaller.test(row.caller)) {
+                head.rows.add(row);
+            }
             position += row.bytes;
         }
         return Optional.of(head);

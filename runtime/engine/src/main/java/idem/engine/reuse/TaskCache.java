@@ -3,6 +3,7 @@ package idem.engine.reuse;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.ports.CacheDisk;
 import idem.engine.ports.Network;
+import idem.engine.skipping.Digests;
 import idem.engine.skipping.TapeBudget;
 import java.util.List;
 import java.util.Map;
@@ -26,11 +27,13 @@ public final class TaskCache {
     private final CacheSettings settings;
     private final Tally tally;
     private final TapeBudget tapeBudget;
+    private final Digests digests;
     private final Recorder recorder;
     private final Seeker seeker;
     private final AtomicLong hits;
     private final LargeArguments largeArguments;
     private final Map<Long, AtomicLong> missesByFunction = new ConcurrentHashMap<>();
+    private final CompletableFuture<LoadedProgram> loaded = new CompletableFuture<>();
     private @Nullable CompletableFuture<ReplyIndex> index;
 
     /** Takes a number that differs from one host to the next, which decides which hits are rechecked. */
@@ -49,9 +52,15 @@ public final class TaskCache {
         this.tally = tally;
         recorder = new Recorder(disk);
         tapeBudget = new TapeBudget(() -> liveNodes.get().size());
+        digests = new Digests(settings.indexBytes() / 8);
         seeker = new Seeker(liveNodes, this::send, chance);
         hits = new AtomicLong(chance);
         largeArguments = new LargeArguments(settings.indexBytes() / 2);
+    }
+
+    /** It answers nothing until it has heard which objects the run has. */
+    public void loaded(LoadedProgram program) {
+        loaded.complete(program);
     }
 
     public TaskKeys newKeys(LoadedProgram program) {
@@ -91,6 +100,10 @@ public final class TaskCache {
 
     public TapeBudget tapeBudget() {
         return tapeBudget;
+    }
+
+    public Digests digests() {
+        return digests;
     }
 
     public String build() {
@@ -172,7 +185,8 @@ public final class TaskCache {
 
     private synchronized CompletableFuture<ReplyIndex> index() {
         if (index == null) {
-            index = disk.read(bases -> new ReplyIndex(bases, settings.indexBytes()));
+            index = loaded.thenCompose(
+                    program -> disk.read(bases -> new ReplyIndex(bases, settings.indexBytes(), program.mayAskCache())));
         }
         return index;
     }

@@ -78,7 +78,7 @@ public final class TaskKeys {
 
     /** Binds a reply to its key. */
     public SealedReply seal(Key key, int[] reply, long costNs) {
-        return SealedReply.of(key.sha256, reply, costNs, hashing);
+        return SealedReply.of(key.sha256, reply, reply.length, costNs, hashing);
     }
 
     /** Says whether a reply was sealed with this very key, and is unchanged. */

@@ -3,50 +3,61 @@ package idem.engine.reuse;
 import java.util.Arrays;
 
 /**
- * Leaves the zeros out of words. Arrays by year or by event are often nearly empty, and sealing a word costs more than looking at it.
+ * Leaves the zeros out of words. Arrays by year or by event are often nearly empty, and storing a word costs far more than looking at it.
  *
  * <pre>
- * for each 32 words: a bit for each that is not 0: int | those
+ * for each stretch: zeros:16, other words:16 | those other words
  * </pre>
  */
 public final class Zeros {
+    private static final int COUNT_BITS = 16;
+    private static final int LONGEST = 1 << 12;
+    private static final int[] ALL_ZEROS = new int[LONGEST];
+
     private Zeros() {}
 
-    /** Returns how many words the first {@code count} take once they are packed. */
-    public static int packedWords(int[] words, int count) {
-        int kept = Math.ceilDiv(count, Integer.SIZE);
-        for (int i = 0; i < count; i++) {
-            kept += oneUnlessZero(words[i]);
-        }
-        return kept;
+    /** Returns how many words so many may take once they are packed. */
+    public static int mostPackedWords(int count) {
+        return count + count / LONGEST + 2;
     }
 
-    /** Each word is written before it is known to be wanted, so there must be room for one more. */
-    public static void pack(int[] words, int count, int[] into, int offset) {
-        for (int from = 0, end = offset; from < count; from += Integer.SIZE) {
-            int maskAt = end++;
-            int mask = 0;
-            for (int bit = 0, bits = Math.min(Integer.SIZE, count - from); bit < bits; bit++) {
-                int word = words[from + bit];
-                into[end] = word;
-                end += oneUnlessZero(word);
-                mask |= oneUnlessZero(word) << bit;
+    /** Packs the words from {@code from} up to {@code to}, and returns where they end, or -1 if that would be beyond {@code limit}. */
+    public static int pack(int[] words, int from, int to, int[] into, int offset, int limit) {
+        int end = offset;
+        for (int at = from; at < to; ) {
+            int most = Math.min(LONGEST, to - at);
+            int zeros = Arrays.mismatch(words, at, at + most, ALL_ZEROS, 0, most);
+            int start = at + (zeros < 0 ? most : zeros);
+            int stop = endOfOthers(words, start, Math.min(to, start + LONGEST));
+            if (stop - start >= limit - end) {
+                return -1;
             }
-            into[maskAt] = mask;
-        }
-    }
-
-    /** Writes the {@code count} words that were packed from {@code start} on. */
-    public static void unpack(int[] packed, int start, int[] into, int offset, int count) {
-        Arrays.fill(into, offset, offset + count, 0);
-        for (int from = offset, next = start; from < offset + count; from += Integer.SIZE) {
-            for (int mask = packed[next++]; mask != 0; mask &= mask - 1) {
-                into[from + Integer.numberOfTrailingZeros(mask)] = packed[next++];
+            into[end++] = (start - at) << COUNT_BITS | (stop - start);
+            for (at = start; at < stop; at++) {
+                into[end++] = words[at];
             }
         }
+        return end;
     }
 
-    private static int oneUnlessZero(int word) {
-        return (word | -word) >>> (Integer.SIZE - 1);
+    /** Writes what was packed from {@code from} up to {@code to} over zeros. */
+    public static void unpack(int[] packed, int from, int to, int[] zeros) {
+        for (int next = from, at = 0; next < to; ) {
+            int head = packed[next++];
+            at += head >>> COUNT_BITS;
+            for (int stop = next + (char) head; next < stop; next++) {
+                zeros[at++] = packed[next];
+            }
+        }
+    }
+
+    /** A single zero is no longer than the head of another stretch. */
+    private static int endOfOthers(int[] words, int from, int to) {
+        for (int at = from; at < to - 1; at++) {
+            if ((words[at] | words[at + 1]) == 0) {
+                return at;
+            }
+        }
+        return to;
     }
 }

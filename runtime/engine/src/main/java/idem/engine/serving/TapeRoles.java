@@ -11,7 +11,6 @@ import idem.engine.skipping.Profile;
 import idem.engine.skipping.Profiler;
 import idem.engine.skipping.Role;
 import idem.engine.skipping.Skips;
-import idem.engine.skipping.Tape;
 import idem.engine.skipping.TapeDeck;
 import idem.engine.skipping.TapeReader;
 import idem.engine.skipping.Taping;
@@ -43,8 +42,7 @@ final class TapeRoles {
         if (skips == null || cue == null) {
             return;
         }
-        Tape which = skips.roleOf(id) == Role.REPUBLISHES ? Tape.RESULTS : Tape.HISTORY;
-        var tape = new TapeReader(deck, object.name(), which, cue.words(), object);
+        var tape = new TapeReader(deck, object.name(), cue.tape(), cue.words(), object);
         if (skips.roleOf(id) == Role.EXAMINES) {
             var receiver = new Examiner.Receiver(object.name(), object.slot, object.inboxes, object.merge);
             object.examiner = new Examiner(receiver, skips, cue, deck, tape);

@@ -45,8 +45,12 @@ final class Checkpointer {
     }
 
     void start(byte[] initialImage) {
+        if (parts.world.program().skips() != null) {
+            stateBytes = InitialState.readGathered(parts.population, parts.services, parts.index, initialImage);
+            return;
+        }
         var in = ImageReader.fromClient(parts.world.program().statics(), initialImage);
-        InitialState.read(parts.population, parts.services, parts.index == 0, in);
+        InitialState.read(parts.population, parts.services, parts.index, in);
         stateBytes = in.sizeBytes();
         checkpoints.startFromInitial(initialImage.length, in.chain());
     }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Matches the objects of a new wiring with its base's by their names, and says which have changed. Ids are the new ones, unless said. */
 final class Comparison {
@@ -107,6 +108,16 @@ final class Comparison {
     /** Says whether the base has a tape of any object, whose requests it can still read. */
     boolean canBeFed(int id) {
         return !isNew(id) && profileOf(id).hasTape() && now.kindOf(id).hasInterfaceOf(base.kindOf(idInBase[id]));
+    }
+
+    /** Finds a tape with which to compare what any object is now sent. */
+    Optional<Tape> tapeToExamine(int id) {
+        if (isNew(id) || !now.kindOf(id).hasInterfaceOf(base.kindOf(idInBase[id]))) {
+            return Optional.empty();
+        }
+        return Stream.of(Tape.DIGESTS, Tape.HISTORY)
+                .filter(tape -> profileOf(id).wordsOf(tape) != Tape.DROPPED)
+                .findFirst();
     }
 
     /** Returns the place of one of an object's senders among those that it had in the base, or a negative number. */

@@ -77,7 +77,8 @@ record Cut(int hub, BitSet dirty, BitSet guessed, BitSet running) {
                             .filter(id -> !wirings.meansTheSame(id))
                             .toArray())
                     .forEach(senders::clear);
-            BitSet dirty = upstream.only((id, sender) -> !senders.get(sender) || !wirings.canBeFed(id))
+            BitSet dirty = upstream.only((id, sender) ->
+                            !senders.get(sender) || wirings.tapeToExamine(id).isEmpty())
                     .and(fillers)
                     .reversed()
                     .and(replies)

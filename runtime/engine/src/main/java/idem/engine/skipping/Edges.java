@@ -23,6 +23,36 @@ final class Edges {
         return IntStream.of(targets[id]);
     }
 
+    int[] targetsOf(int id) {
+        return targets[id];
+    }
+
+    int count(int id) {
+        return targets[id].length;
+    }
+
+    /** Lists all the objects as a walk in depth leaves them, so each after those that it leads to, but for cycles. */
+    int[] targetsFirst() {
+        int[] order = new int[targets.length];
+        int[] path = new int[targets.length];
+        int[] followed = new int[targets.length];
+        var entered = new BitSet();
+        for (int left = 0, first = 0; first < order.length; first = entered.nextClearBit(first)) {
+            path[0] = first;
+            for (int depth = 0; depth >= 0; ) {
+                int id = path[depth];
+                entered.set(id);
+                if (followed[id] == targets[id].length) {
+                    order[left++] = id;
+                    depth--;
+                } else if (!entered.get(targets[id][followed[id]++])) {
+                    path[++depth] = targets[id][followed[id] - 1];
+                }
+            }
+        }
+        return order;
+    }
+
     Edges reversed() {
         int[] counts = new int[targets.length];
         for (int[] some : targets) {

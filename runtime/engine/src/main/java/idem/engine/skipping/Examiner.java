@@ -62,7 +62,7 @@ public final class Examiner {
             if (!hasRequest(rank)) {
                 return false;
             }
-            if (!receiver.inboxes[rank].takeIfEqual(tape.method(), tape.array(), tape.from(), tape.to())) {
+            if (!receiver.inboxes[rank].takeIf(tape.method(), tape::has)) {
                 giveUp();
             }
             compared++;

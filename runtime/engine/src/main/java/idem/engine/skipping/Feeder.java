@@ -10,8 +10,7 @@ import idem.engine.channels.Outbox;
 import idem.engine.channels.SendTable;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +22,7 @@ public final class Feeder {
     /** So much is still in the core's cache when it is served. */
     private static final int BATCH_WORDS = 16 << 10;
 
-    /** Each batch ends with a mark from every sender. */
+    /** A batch may end with a mark from every sender. */
     private static final int LEAST_WORDS_PER_MARK = 16;
 
     /** An object that has come to serve in another order would have its whole tape in memory. */
@@ -42,7 +41,11 @@ public final class Feeder {
     private final TapeDeck deck;
     private final TapeReader tape;
     private final @Nullable HubGuard guard;
-    private final Map<Integer, Outbox> outboxes = new HashMap<>();
+
+    /** The senders that it stands for, in ascending order, and their channels once those are open. */
+    private final int[] senders;
+
+    private final @Nullable Outbox[] outboxes;
 
     private long fedRequests;
     private boolean hasSentEnds;
@@ -52,6 +55,7 @@ public final class Feeder {
     private int awaited = NOBODY;
     private long servedWhenFed;
     private long unservedWords;
+    private long markedKey = Long.MIN_VALUE;
 
     /** Takes a guard, over the same tape, if the object is the hub. */
     public Feeder(
@@ -69,6 +73,8 @@ public final class Feeder {
         this.deck = deck;
         this.tape = tape;
         this.guard = guard;
+        senders = cue.ends().stream().mapToInt(Skips.ChannelEnd::sender).toArray();
+        outboxes = new Outbox[senders.length];
     }
 
     /** Returns null unless the object is the hub. */
@@ -146,8 +152,11 @@ public final class Feeder {
             deck.giveUp(receiver.name + " now serves its senders in quite another order");
         }
         // The base served that key, so each sender had passed it.
-        for (Skips.ChannelEnd end : cue.ends()) {
-            mark(end.sender(), lastKey);
+        if (lastKey > markedKey) {
+            markedKey = lastKey;
+            for (int sender : senders) {
+                mark(sender, lastKey);
+            }
         }
         return tape.position() > start;
     }
@@ -198,7 +207,13 @@ public final class Feeder {
 
     private Outbox writingAs(int sender) {
         sends.beginTurn(receiver.caller, sender);
-        return outboxes.computeIfAbsent(sender, this::open);
+        int place = Arrays.binarySearch(senders, sender);
+        Outbox outbox = outboxes[place];
+        if (outbox == null) {
+            outbox = open(sender);
+            outboxes[place] = outbox;
+        }
+        return outbox;
     }
 
     private Outbox open(int sender) {

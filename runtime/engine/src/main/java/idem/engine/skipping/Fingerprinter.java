@@ -32,7 +32,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -58,15 +57,18 @@ public final class Fingerprinter {
     private record Hashed(Contents contents, byte[] state, int[] answerers) {}
 
     private final CheckedProgram program;
-    private final Map<String, List<BlobRef>> input;
     private final Values values;
     private final ProgramCode code;
     private final Map<Integer, List<WiringRequest>> requestsByReceiver;
     private final Map<Long, Integer> answererByFuture = new HashMap<>();
 
-    private Fingerprinter(CheckedProgram program, Map<String, List<BlobRef>> input) {
+    private final Map<Contents, Integer> kinds = new LinkedHashMap<>();
+    private final Map<Contents, ObjectCode> codeByKind = new HashMap<>();
+    private final List<Fingerprints.Fingerprint> objects = new ArrayList<>();
+
+    /** Does all that needs no input. */
+    public Fingerprinter(CheckedProgram program) {
         this.program = program;
-        this.input = input;
         values = new Values(program.loader(), program.classes().keySet());
         code = new ProgramCode(program.classes());
         requestsByReceiver = program.requests().stream().collect(Collectors.groupingBy(WiringRequest::receiver));
@@ -75,28 +77,23 @@ public final class Fingerprinter {
                 answererByFuture.put(request.future().number(), request.receiver());
             }
         }
-    }
-
-    /** Takes the plan's {@code input}. It is empty if there are too many objects. */
-    public static Optional<Fingerprints> of(CheckedProgram program, Map<String, List<BlobRef>> input) {
-        return program.objects().size() > MOST_OBJECTS
-                ? Optional.empty()
-                : Optional.of(new Fingerprinter(program, input).all());
-    }
-
-    private Fingerprints all() {
         List<Hashed> hashed = IntStream.range(0, program.objects().size())
                 .parallel()
                 .mapToObj(this::hash)
                 .toList();
-        Map<Contents, Integer> kinds = new LinkedHashMap<>();
-        List<Fingerprints.Fingerprint> objects = new ArrayList<>();
         for (Hashed one : hashed) {
             WiredObject object = program.objects().get(objects.size());
             int kind = kinds.computeIfAbsent(one.contents, _ -> kinds.size());
             objects.add(new Fingerprints.Fingerprint(object.name(), kind, one.state, object.senders(), one.answerers));
         }
-        return new Fingerprints(kinds.keySet().stream().map(this::kindOf).toList(), objects);
+        kinds.keySet()
+                .forEach(kind -> codeByKind.put(kind, code.ofObject(kind.classes, Requests.signaturesOf(kind.type))));
+    }
+
+    /** Takes the plan's {@code input}. */
+    public Fingerprints with(Map<String, List<BlobRef>> input) {
+        return new Fingerprints(
+                kinds.keySet().stream().map(kind -> kindOf(kind, input)).toList(), objects);
     }
 
     private Hashed hash(int id) {
@@ -120,9 +117,9 @@ public final class Fingerprinter {
                 found.answerers.stream().mapToInt(Integer::intValue).toArray());
     }
 
-    private Fingerprints.Kind kindOf(Contents contents) {
+    private Fingerprints.Kind kindOf(Contents contents, Map<String, List<BlobRef>> input) {
         List<String> requests = Requests.signaturesOf(contents.type);
-        ObjectCode reached = code.ofObject(contents.classes, requests);
+        ObjectCode reached = requireNonNull(codeByKind.get(contents));
         SortedMap<String, String> files = new TreeMap<>();
         contents.files.forEach(file ->
                 files.put(file, HexFormat.of().formatHex(Hashing.ofChunks(requireNonNull(input.get(file), file)))));

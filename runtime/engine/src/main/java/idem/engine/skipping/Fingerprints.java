@@ -24,10 +24,6 @@ public record Fingerprints(List<Kind> kinds, List<Fingerprint> objects) {
      */
     record Kind(
             List<String> requests, boolean isMerged, String code, boolean readsIds, SortedMap<String, String> files) {
-        boolean mayReply() {
-            return requests.stream().anyMatch(request -> !request.endsWith(")V"));
-        }
-
         /** Says whether a request has the same words and the same place in the order for both. */
         boolean hasInterfaceOf(Kind other) {
             return requests.equals(other.requests) && isMerged == other.isMerged;
@@ -48,7 +44,7 @@ public record Fingerprints(List<Kind> kinds, List<Fingerprint> objects) {
     }
 
     public byte[] encode() {
-        return Deflation.deflate(CODEC.encode(this));
+        return Deflation.deflateInParts(CODEC.encode(this));
     }
 
     int size() {

@@ -47,9 +47,7 @@ public final class HubGuard {
     /** Call it before a reply leaves. The same words may now stand for another file's bytes or another sender, so no reply may name those. */
     public void reply(WordList reply) {
         int[] words = Arrays.copyOf(reply.array(), reply.size());
-        if (isDone()
-                || tape.sender() != Tape.REPLY
-                || !Arrays.equals(words, 0, words.length, tape.array(), tape.from(), tape.to())) {
+        if (isDone() || tape.sender() != Tape.REPLY || !tape.has(words, 0, words.length)) {
             deck.giveUp(name + " gave another reply than in the base");
         }
         if (ValueContents.of(words, values)

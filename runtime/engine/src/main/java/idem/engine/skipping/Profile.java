@@ -11,9 +11,9 @@ import java.util.Map;
  * @param callers the ids of the other objects that it replied to
  * @param sawIds whether its code looked at anything that follows from an id, such as a reference's hash
  * @param metFutures whether it was sent the future of a request or a task, or replied with one. Those have ids in their words.
- * @param historyWords the length of that {@link Tape}, or {@link Tape#DROPPED}; {@code resultWords} is the same for the other
- * @param requests how many each of its senders sent, in wiring order; empty without a tape of its history
- * @param ends of all its senders, if it has that tape and is merged
+ * @param historyWords the length of that {@link Tape}, or {@link Tape#DROPPED}; the next two are the same for the others
+ * @param requests how many each of its senders sent, in wiring order; empty without a tape of its history or of digests
+ * @param ends of all its senders, if it has such a tape and is merged
  */
 public record Profile(
         int id,
@@ -25,8 +25,17 @@ public record Profile(
         boolean metFutures,
         long historyWords,
         long resultWords,
+        long digestWords,
         long[] requests,
         List<Skips.ChannelEnd> ends) {
+    long wordsOf(Tape tape) {
+        return switch (tape) {
+            case HISTORY -> historyWords;
+            case RESULTS -> resultWords;
+            case DIGESTS -> digestWords;
+        };
+    }
+
     boolean hasTape() {
         return historyWords != Tape.DROPPED;
     }

@@ -24,6 +24,7 @@ public final class Profiler {
     private final int[] senders;
     private final TapeRecorder history;
     private final TapeRecorder results;
+    private final TapeRecorder digests;
 
     private long costNs;
     private long[] served;
@@ -32,6 +33,9 @@ public final class Profiler {
     private long[] requests;
 
     private BitSet callers = new BitSet(0);
+    /** It repeats what the recorders know, which most objects' turns would wait for the memory to say. */
+    private boolean isTaping = true;
+
     private boolean calledItself;
     private boolean sawIds;
     private boolean metFutures;
@@ -43,15 +47,16 @@ public final class Profiler {
         this.protocol = protocol;
         this.inboxes = inboxes;
         senders = Arrays.stream(inboxes).mapToInt(inbox -> (int) inbox.sender()).toArray();
-        history = new TapeRecorder(deck, name, Tape.HISTORY, taping.shares()[id], taping.pooledBytes());
-        results = new TapeRecorder(deck, name, Tape.RESULTS, taping.shareOfResults(id), taping.pooledBytes());
+        history = new TapeRecorder(deck, id, name, Tape.HISTORY, taping);
+        results = new TapeRecorder(deck, id, name, Tape.RESULTS, taping);
+        digests = new TapeRecorder(deck, id, name, Tape.DIGESTS, taping);
         served = new long[protocol.methods()];
         requests = new long[senders.length];
     }
 
     /** Says whether it must be told of each {@link #request}. */
     public boolean isTaping() {
-        return history.isOn();
+        return isTaping;
     }
 
     /** Counts requests that have begun, of which the last is from {@code sender}. Requests to itself come from no one else at once. */
@@ -67,6 +72,8 @@ public final class Profiler {
                 requests[place]++;
             }
             history.add((int) sender, method, words, from, to);
+            digests.add((int) sender, method, words, from, to);
+            isTaping = hasTape();
         }
     }
 
@@ -100,6 +107,7 @@ public final class Profiler {
         if (!metFutures) {
             metFutures = true;
             history.drop();
+            digests.drop();
         }
     }
 
@@ -119,7 +127,7 @@ public final class Profiler {
                 byMethod.merge(protocol.reportedName(method), served[method], Long::sum);
             }
         }
-        List<Skips.ChannelEnd> ends = isTaping() && merge != null
+        List<Skips.ChannelEnd> ends = hasTape() && merge != null
                 ? IntStream.range(0, senders.length)
                         .mapToObj(rank ->
                                 new Skips.ChannelEnd(senders[rank], merge.nextKeyOf(rank), inboxes[rank].isClosed()))
@@ -135,20 +143,22 @@ public final class Profiler {
                 metFutures,
                 history.finish(),
                 results.finish(),
-                isTaping() ? requests : NONE,
+                digests.finish(),
+                hasTape() ? requests : NONE,
                 ends);
     }
 
     public void write(ImageWriter out) {
         out.writeLong(costNs);
         out.writeLongs(served);
-        out.writeLongs(isTaping() ? requests : NONE);
+        out.writeLongs(hasTape() ? requests : NONE);
         out.writeLongs(callers.toLongArray());
         out.writeBoolean(calledItself);
         out.writeBoolean(sawIds);
         out.writeBoolean(metFutures);
         history.write(out);
         results.write(out);
+        digests.write(out);
     }
 
     public void read(ImageReader in) {
@@ -161,5 +171,11 @@ public final class Profiler {
         metFutures = in.readBoolean();
         history.read(in);
         results.read(in);
+        digests.read(in);
+        isTaping = hasTape();
+    }
+
+    private boolean hasTape() {
+        return history.isOn() || digests.isOn();
     }
 }

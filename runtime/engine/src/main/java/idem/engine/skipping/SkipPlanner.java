@@ -32,8 +32,10 @@ public final class SkipPlanner {
     /** A probe that saves this part of a short run is worth its second start. */
     private static final double LEAST_PROBED_AWAY = 0.2;
 
-    /** A smaller plan records nothing. So a run that was to record its objects runs whole, unless that costs much more. */
+    /** A smaller plan records nothing. So a run runs whole, unless that costs much more. */
     private static final double MOST_RUNNING = 0.8;
+
+    private static final int NS_PER_WORD_READ = 8;
 
     /** What a run that finished has left. The first two are encoded. */
     public record Base(long number, byte[] fingerprints, byte[] profiles, Outcome outcome) {}
@@ -101,16 +103,15 @@ public final class SkipPlanner {
         Decision decision = decisionFor(cut, whole);
         return cuts.probe(isRechecked)
                 .filter(probe -> isWorthRisking(probe.running(), probe.senders())
-                        && isWorthSkipping(probe.ifSame(), whole)
+                        && isWorthSkipping(probe.ifSame())
                         && isWorthProbing(probe, cut))
-                .map(probe ->
-                        decision.after(whole.smaller(skipsOf(probe)).encode(), decisionFor(probe.ifSame(), whole)))
+                .map(probe -> decision.after(planOf(probe, whole), decisionFor(probe.ifSame(), whole)))
                 .orElse(decision);
     }
 
     private Decision decisionFor(Cut cut, Plan whole) {
         int skipped = wirings.size() - cut.running().cardinality();
-        if (!isWorthSkipping(cut, whole)) {
+        if (!isWorthSkipping(cut)) {
             String why = (skipped == 0 ? "every" : "nearly every")
                     + " object has changed, is reached by a change, or is needed by one that is";
             return Decision.whole(report(0, why));
@@ -118,17 +119,16 @@ public final class SkipPlanner {
         Role[] roles = IntStream.range(0, wirings.size())
                 .mapToObj(id -> roleOf(id, cut))
                 .toArray(Role[]::new);
-        Skips skips = skipsOf(id -> roles[id], id -> cueOf(id, roles[id], cut));
+        byte[] plan = planOf(id -> roles[id], id -> cueOf(id, roles[id], cut), whole);
         return new Decision(
                 report(skipped, ""),
-                new Decision.Smaller(
-                        whole.smaller(skips).encode(), partOf(roles, cut).encode()),
+                new Decision.Smaller(plan, partOf(roles, cut).encode()),
                 null);
     }
 
-    private boolean isWorthSkipping(Cut cut, Plan whole) {
+    private boolean isWorthSkipping(Cut cut) {
         return cut.running().cardinality() < wirings.size()
-                && (whole.taping() == null || costNs(cut.running()) <= Math.max(TRIFLE_NS, MOST_RUNNING * objectsNs));
+                && costNs(cut.running()) <= Math.max(TRIFLE_NS, MOST_RUNNING * objectsNs);
     }
 
     /** The probed objects run twice, and the run starts twice. */
@@ -174,43 +174,59 @@ public final class SkipPlanner {
     }
 
     @SuppressWarnings("EnumOrdinal") // A plan is only read by the build that wrote it.
-    private Skips skipsOf(IntFunction<Role> roles, IntFunction<Optional<Skips.Cue>> cueOf) {
+    private byte[] planOf(IntFunction<Role> roles, IntFunction<Optional<Skips.Cue>> cueOf, Plan whole) {
         byte[] ordinals = new byte[wirings.size()];
         Map<Integer, Skips.Cue> cues = new TreeMap<>();
+        long[] costNs = new long[ordinals.length];
         IntStream.range(0, ordinals.length).forEach(id -> {
             ordinals[id] = (byte) roles.apply(id).ordinal();
-            cueOf.apply(id).ifPresent(cue -> cues.put(id, cue));
+            costNs[id] = roles.apply(id) == Role.RUNS && !wirings.isNew(id)
+                    ? wirings.profileOf(id).costNs()
+                    : 0;
+            cueOf.apply(id).ifPresent(cue -> {
+                cues.put(id, cue);
+                costNs[id] += NS_PER_WORD_READ * cue.words();
+            });
         });
-        return new Skips(new Hashing().add(base.fingerprints).finish(), ordinals, wirings.idOfBase, cues);
+        var skips = new Skips(
+                new Hashing().add(base.fingerprints).finish(), ordinals, wirings.idOfBase, whole.shardOf(), cues);
+        // An image in several packs is too large to be read again for the sake of one object.
+        IntPredicate mayLeave = shard -> whole.firstPack()[shard] == whole.lastPack()[shard];
+        return whole.smaller(skips, Spreading.of(whole.shardOf(), whole.firstPack().length, costNs, mayLeave))
+                .encode();
     }
 
-    private Skips skipsOf(Probe probe) {
-        return skipsOf(
+    private byte[] planOf(Probe probe, Plan whole) {
+        return planOf(
                 id -> probe.running().get(id) ? Role.RUNS : probe.examined().get(id) ? Role.EXAMINES : Role.ABSENT,
                 id -> probe.running().get(id)
                         ? feedingOf(id, probe.running(), false)
                         : probe.examined().get(id)
-                                ? Optional.of(cueFor(id, probe.senders()::get, false))
-                                : Optional.empty());
+                                ? Optional.of(cueFor(
+                                        id, wirings.tapeToExamine(id).orElseThrow(), probe.senders()::get, false))
+                                : Optional.empty(),
+                whole);
     }
 
     private Optional<Skips.Cue> cueOf(int id, Role role, Cut cut) {
         return switch (role) {
             case RUNS -> feedingOf(id, cut.running(), id == cut.hub());
             case ABSENT, EXAMINES -> Optional.empty();
-            case REPUBLISHES -> Optional.of(new Skips.Cue(wirings.profileOf(id).resultWords(), 0, false, List.of()));
-            case REFOLDS -> Optional.of(new Skips.Cue(wirings.profileOf(id).historyWords(), 0, false, List.of()));
+            case REPUBLISHES ->
+                Optional.of(new Skips.Cue(Tape.RESULTS, wirings.profileOf(id).resultWords(), 0, false, List.of()));
+            case REFOLDS ->
+                Optional.of(new Skips.Cue(Tape.HISTORY, wirings.profileOf(id).historyWords(), 0, false, List.of()));
         };
     }
 
     private Optional<Skips.Cue> feedingOf(int id, BitSet running, boolean isHub) {
         return isHub || !IntStream.of(wirings.now.of(id).senders()).allMatch(running::get)
-                ? Optional.of(cueFor(id, sender -> !running.get(sender), isHub))
+                ? Optional.of(cueFor(id, Tape.HISTORY, sender -> !running.get(sender), isHub))
                 : Optional.empty();
     }
 
     /** Describes what some of an object's senders sent it in the base. */
-    private Skips.Cue cueFor(int id, IntPredicate isChosen, boolean isHub) {
+    private Skips.Cue cueFor(int id, Tape tape, IntPredicate isChosen, boolean isHub) {
         Profile profile = wirings.profileOf(id);
         long requests = 0;
         List<Skips.ChannelEnd> ends = new ArrayList<>();
@@ -223,7 +239,7 @@ public final class SkipPlanner {
                             ? new Skips.ChannelEnd(sender, Long.MIN_VALUE, false)
                             : profile.ends().get(place).of(sender));
         }
-        return new Skips.Cue(profile.historyWords(), requests, isHub, ends);
+        return new Skips.Cue(tape, profile.wordsOf(tape), requests, isHub, ends);
     }
 
     private SkippedPart partOf(Role[] roles, Cut cut) {

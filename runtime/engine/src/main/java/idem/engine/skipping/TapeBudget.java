@@ -8,9 +8,6 @@ import java.util.function.IntSupplier;
  * thread-safe.
  */
 public final class TapeBudget {
-    /** A byte takes 2 to 5 ns to pack, seal and store. */
-    private static final long LEAST_NS_PER_BYTE = 16;
-
     /** Beyond so much, the disks are dearer than the time. */
     private static final long PLENTY_BYTES = 6L << 30;
 
@@ -18,6 +15,12 @@ public final class TapeBudget {
 
     /** What others leave unused lets an object exceed its share, by two to this power while nothing is used. */
     private static final int SLACK_DOUBLINGS = 12;
+
+    /** While all the tapes together take less than this part of the pool, none is held to its share. */
+    private static final int FREE_PART_OF_POOL = 8;
+
+    /** A tape that saves little has that slack only while so small a part of the budget is used. */
+    private static final int PARTS_TO_SPARE = 16;
 
     private final IntSupplier liveNodes;
 
@@ -41,15 +44,16 @@ public final class TapeBudget {
         return workNs.sum() * nodes();
     }
 
-    /** Says whether an object with that {@linkplain Taping#shares share} may store some more, and counts that if so. */
-    boolean grants(long moreBytes, long ownBytes, int share, long pooledBytes) {
+    /** Says whether an object with that {@linkplain Shares share} may store some more, and counts that if so. */
+    boolean grants(long moreBytes, long ownBytes, int share, boolean isValuable, Taping taping) {
+        long pooledBytes = taping.pooledBytes();
         int hosts = nodes();
         long ns = workNs.sum() * hosts;
-        long budget = Math.min(ns / LEAST_NS_PER_BYTE, PLENTY_BYTES + ns / NS_PER_BYTE_BEYOND);
+        long budget = pooledBytes + Math.min(ns / taping.nsPerByte(), PLENTY_BYTES + ns / NS_PER_BYTE_BEYOND);
         long allBytes = tapedBytes.sum() * hosts;
-        double unused = Math.max(0, 1 - (double) allBytes / (budget + pooledBytes + 1));
-        boolean isGranted = allBytes < pooledBytes
-                || ownBytes <= Math.pow(2, SLACK_DOUBLINGS * unused) * (budget + pooledBytes) * share / Taping.WHOLE;
+        double unused = Math.max(0, 1 - (double) allBytes * (isValuable ? 1 : PARTS_TO_SPARE) / (budget + 1));
+        boolean isGranted = allBytes < pooledBytes / FREE_PART_OF_POOL
+                || ownBytes <= Math.pow(2, SLACK_DOUBLINGS * unused) * budget * share / Shares.WHOLE;
         if (isGranted) {
             tapedBytes.add(moreBytes);
         }

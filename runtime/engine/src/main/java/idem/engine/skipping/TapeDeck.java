@@ -22,11 +22,14 @@ public final class TapeDeck {
     /** Stands for a function in a {@link Query}. */
     private static final long TAPES = 0;
 
+    private static final int MOST_SCRATCH_WORDS = 1 << 14;
+
     private final @Nullable TaskCache cache;
     private final byte[] salt;
     private final Executor shard;
     private final Consumer<String> failure;
     private int fetches;
+    private int[] scratch = {};
 
     /**
      * Makes a deck.
@@ -67,15 +70,31 @@ public final class TapeDeck {
         failure.accept(why);
     }
 
-    boolean affords(long moreWords, long ownWords, int share, long pooledBytes) {
+    boolean affords(long moreWords, long ownWords, int share, boolean isValuable, Taping taping) {
         return cache != null
-                && cache.tapeBudget().grants(Integer.BYTES * moreWords, Integer.BYTES * ownWords, share, pooledBytes);
+                && cache.tapeBudget()
+                        .grants(Integer.BYTES * moreWords, Integer.BYTES * ownWords, share, isValuable, taping);
     }
 
-    void store(String object, Tape tape, int piece, int[] words) {
+    /** A tape that has no cache is given up at its first entry. */
+    Digests digests() {
+        return cache == null ? new Digests(0) : cache.digests();
+    }
+
+    /** Returns room for so many words or more, until it is next called. */
+    int[] scratch(int words) {
+        if (words > MOST_SCRATCH_WORDS) {
+            return new int[words];
+        } else if (words > scratch.length) {
+            scratch = new int[words];
+        }
+        return scratch;
+    }
+
+    void store(String object, Tape tape, int piece, int[] words, int count) {
         if (cache != null) {
             byte[] key = keyOf(object, tape, piece);
-            cache.keep(queryOf(object, key), SealedReply.of(key, words, 0, new Hashing()));
+            cache.keep(queryOf(object, key), SealedReply.of(key, words, count, 0, new Hashing()));
         }
     }
 

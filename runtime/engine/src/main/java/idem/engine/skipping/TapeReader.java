@@ -1,5 +1,7 @@
 package idem.engine.skipping;
 
+import idem.engine.reuse.Zeros;
+import java.util.Arrays;
 import java.util.List;
 
 /** Reads one of the base's tapes an entry at a time, and fetches its pieces ahead. Its {@link #position} is all its state. */
@@ -17,6 +19,8 @@ public final class TapeReader {
 
     private long position;
     private int[] words = {};
+    private int[] unpacked = {};
+    private boolean isUnpacked;
     private int at;
     private int end;
 
@@ -59,24 +63,43 @@ public final class TapeReader {
 
     /** Returns the next entry's sender as the base had it, or one of the codes in {@link Tape}. */
     public int sender() {
-        return words[at];
+        return Tape.senderOf(words[at]);
     }
 
     public int method() {
-        return words[at + 1] & ((1 << Tape.METHOD_BITS) - 1);
+        return words[at] & (Tape.SHORTENED - 1);
     }
 
-    /** Returns the array that has the next entry's words, from {@link #from} up to {@link #to}. */
+    /** Returns the array that has the next entry's words, from {@link #from} up to {@link #to}. They must not be digested. */
     public int[] array() {
-        return words;
+        if (!isShortened()) {
+            return words;
+        } else if (!isUnpacked) {
+            if (unpacked.length < to()) {
+                unpacked = new int[to()];
+            } else {
+                Arrays.fill(unpacked, 0, to(), 0);
+            }
+            Zeros.unpack(words, at + Tape.HEAD_WORDS + 1, after(at), unpacked);
+            isUnpacked = true;
+        }
+        return unpacked;
     }
 
     public int from() {
-        return at + Tape.HEAD_WORDS;
+        return isShortened() ? 0 : at + Tape.HEAD_WORDS;
     }
 
     public int to() {
-        return from() + (words[at + 1] >>> Tape.METHOD_BITS);
+        return isShortened() ? words[at + Tape.HEAD_WORDS] : after(at);
+    }
+
+    /** Says whether the next entry has these words, or their digest. */
+    boolean has(int[] others, int from, int to) {
+        return tape == Tape.DIGESTS && isShortened()
+                ? Arrays.equals(
+                        words, at + Tape.HEAD_WORDS, after(at), deck.digests().of(others, from, to), 0, Digests.WORDS)
+                : Arrays.equals(array(), from(), to(), others, from, to);
     }
 
     public boolean isAtResult() {
@@ -84,10 +107,12 @@ public final class TapeReader {
     }
 
     public void advance() {
-        position += to() - at;
-        at = to();
+        position += after(at) - at;
+        at = after(at);
+        isUnpacked = false;
         if (isAtEnd()) {
             words = new int[0];
+            unpacked = words;
             at = 0;
             end = 0;
         } else if (end - at < aheadWords()) {
@@ -102,7 +127,7 @@ public final class TapeReader {
             if (after < 0) {
                 return false;
             }
-            left -= isResult(words[next]) ? 0 : 1;
+            left -= isResult(Tape.senderOf(words[next])) ? 0 : 1;
             next = after;
         }
         return true;
@@ -112,10 +137,17 @@ public final class TapeReader {
         return sender == Tape.PUBLICATION || sender == Tape.APPENDING;
     }
 
+    private boolean isShortened() {
+        return (words[at] & Tape.SHORTENED) != 0;
+    }
+
+    private int after(int entry) {
+        return entry + Tape.HEAD_WORDS + words[entry + 1];
+    }
+
     private int endOfEntry(int start) {
-        int after = start + Tape.HEAD_WORDS;
-        if (after <= end && after + (words[start + 1] >>> Tape.METHOD_BITS) <= end) {
-            return after + (words[start + 1] >>> Tape.METHOD_BITS);
+        if (start + Tape.HEAD_WORDS <= end && after(start) <= end) {
+            return after(start);
         }
         fetch();
         return -1;
@@ -139,7 +171,7 @@ public final class TapeReader {
 
     private void take(List<int[]> pieces) {
         isFetching = false;
-        int more = pieces.stream().mapToInt(Piece::countOf).sum();
+        int more = pieces.stream().mapToInt(piece -> piece.length).sum();
         if (end + more > words.length) {
             int[] larger = end - at + more > words.length ? new int[2 * (end - at) + more] : words;
             System.arraycopy(words, at, larger, 0, end - at);
@@ -148,10 +180,10 @@ public final class TapeReader {
             at = 0;
         }
         for (int[] piece : pieces) {
-            Piece.unpack(piece, words, end);
+            System.arraycopy(piece, 0, words, end, piece.length);
             at += (int) Math.max(0, position - fetched);
-            end += Piece.countOf(piece);
-            fetched += Piece.countOf(piece);
+            end += piece.length;
+            fetched += piece.length;
             nextPiece++;
         }
         onArrival.run();

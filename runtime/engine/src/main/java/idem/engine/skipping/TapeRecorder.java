@@ -1,35 +1,48 @@
 package idem.engine.skipping;
 
+import idem.engine.reuse.Zeros;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
 import java.util.Arrays;
 
-/** Writes one {@link Tape}, until that outgrows its object's share of the budget. */
+/** Writes one {@link Tape}, until that outgrows its share of the budget. */
 final class TapeRecorder {
     private static final int[] NOTHING = {};
+    private static final int LEAST_PACKED_WORDS = 32;
+    private static final int LEAST_GRANT_WORDS = 32;
+    private static final int WORDS_SAMPLED = 16;
+
+    /** Hashing a word costs about so many times less than storing it. */
+    private static final int HASHED_PER_STORED = 8;
 
     private final TapeDeck deck;
     private final String object;
     private final Tape tape;
     private final int share;
-    private final long pooledBytes;
-    private final int[] head = new int[Tape.HEAD_WORDS];
+    private final boolean isValuable;
+    private final Taping taping;
 
     private long length;
     private int piece;
-    private long storedWords;
+
+    /** What it has cost, in stored words. Those in the tail count too, since they take memory. */
+    private long spentWords;
+
+    private long grantedWords;
 
     /** What follows the pieces that have been stored. */
     private int[] tail = NOTHING;
 
     private int tailWords;
 
-    TapeRecorder(TapeDeck deck, String object, Tape tape, int share, long pooledBytes) {
+    TapeRecorder(TapeDeck deck, int id, String object, Tape tape, Taping taping) {
         this.deck = deck;
         this.object = object;
         this.tape = tape;
-        this.share = share;
-        this.pooledBytes = pooledBytes;
+        this.taping = taping;
+        share = taping.shares().of(id, tape);
+        isValuable = tape != Tape.HISTORY || !taping.shares().digests(id);
+        length = share < 0 ? Tape.DROPPED : 0;
     }
 
     boolean isOn() {
@@ -37,13 +50,19 @@ final class TapeRecorder {
     }
 
     void add(int sender, int method, int[] words, int from, int to) {
-        if (to - from > Tape.MOST_ENTRY_WORDS) {
+        int count = to - from;
+        if (!isOn() || count > Tape.MOST_ENTRY_WORDS) {
             drop();
+        } else if (tape == Tape.DIGESTS && count >= Digests.LEAST_DIGESTED_WORDS) {
+            int[] digest = deck.digests().known(words, from, to);
+            if (digest == null) {
+                spentWords += count / HASHED_PER_STORED;
+                digest = deck.digests().of(words, from, to);
+            }
+            write(Tape.headOf(sender, method, true), digest, 0, digest.length);
+        } else if (count < LEAST_PACKED_WORDS || !addPacked(Tape.headOf(sender, method, true), words, from, to)) {
+            write(Tape.headOf(sender, method, false), words, from, to);
         }
-        head[0] = sender;
-        head[1] = (to - from) << Tape.METHOD_BITS | method;
-        put(head, 0, head.length);
-        put(words, from, to);
     }
 
     void drop() {
@@ -55,51 +74,98 @@ final class TapeRecorder {
     /** Stores the last piece, and returns the tape's length, or {@link Tape#DROPPED}. It may be called again. */
     long finish() {
         if (tailWords > 0) {
-            deck.store(object, tape, piece, Piece.pack(tail, tailWords));
+            deck.store(object, tape, piece, tail, tailWords);
         }
         return length;
     }
 
     void write(ImageWriter out) {
         out.writeLong(length);
-        out.writeInt(piece);
-        out.writeLong(storedWords);
-        out.writeInts(tail, 0, tailWords);
+        if (isOn()) {
+            out.writeInt(piece);
+            out.writeLong(spentWords);
+            out.writeLong(grantedWords);
+            out.writeInts(tail, 0, tailWords);
+        }
     }
 
     void read(ImageReader in) {
         length = in.readLong();
-        piece = in.readInt();
-        storedWords = in.readLong();
-        tail = in.readInts();
-        tailWords = tail.length;
-    }
-
-    private void put(int[] words, int from, int to) {
-        for (int at = from; at < to && isOn(); ) {
-            int full = Tape.wordsOfPiece(piece);
-            int count = Math.min(to - at, full - tailWords);
-            if (tailWords + count > tail.length) {
-                tail = Arrays.copyOf(tail, Math.min(full, Math.max(tailWords + count, 2 * tail.length)));
-            }
-            System.arraycopy(words, at, tail, tailWords, count);
-            at += count;
-            tailWords += count;
-            length += count;
-            if (tailWords == full) {
-                storeTail();
-            }
+        if (isOn()) {
+            piece = in.readInt();
+            spentWords = in.readLong();
+            grantedWords = in.readLong();
+            tail = in.readInts();
+            tailWords = tail.length;
         }
     }
 
-    private void storeTail() {
-        int[] packed = Piece.pack(tail, tailWords);
-        storedWords += packed.length;
-        if (deck.affords(packed.length, storedWords, share, pooledBytes)) {
-            deck.store(object, tape, piece++, packed);
+    /** Says whether that saved a quarter. */
+    private boolean addPacked(int head, int[] words, int from, int to) {
+        if (!seemsSparse(words, from, to)) {
+            return false;
+        }
+        int limit = (to - from) / 4 * 3;
+        int[] packed = deck.scratch(limit);
+        packed[0] = to - from;
+        int end = Zeros.pack(words, from, to, packed, 1, limit);
+        if (end >= 0) {
+            write(head, packed, 0, end);
+        }
+        return end >= 0;
+    }
+
+    /** The step is odd, since the zeros may be the high halves of longs. */
+    private static boolean seemsSparse(int[] words, int from, int to) {
+        int zeros = 0;
+        for (int at = from, step = ((to - from) / WORDS_SAMPLED) | 1; at < to; at += step) {
+            zeros += words[at] == 0 ? 1 : 0;
+        }
+        return zeros >= WORDS_SAMPLED / 4;
+    }
+
+    private void write(int head, int[] words, int from, int to) {
+        spentWords += Tape.HEAD_WORDS + to - from;
+        if (spentWords > grantedWords) {
+            long more =
+                    spentWords - grantedWords + Math.clamp(spentWords / 4, LEAST_GRANT_WORDS, Tape.wordsOfPiece(piece));
+            grantedWords += more;
+            if (!deck.affords(more, grantedWords, share, isValuable, taping)) {
+                drop();
+                return;
+            }
+        }
+        length += Tape.HEAD_WORDS + to - from;
+        put(head);
+        put(to - from);
+        for (int at = from; at < to; ) {
+            int count = Math.min(to - at, makeRoom(to - at));
+            System.arraycopy(words, at, tail, tailWords, count);
+            at += count;
+            added(count);
+        }
+    }
+
+    private void put(int word) {
+        var _ = makeRoom(1);
+        tail[tailWords] = word;
+        added(1);
+    }
+
+    /** Returns how many more words the tail can take, which is at least one. */
+    private int makeRoom(int wanted) {
+        if (tailWords == tail.length) {
+            int most = Tape.wordsOfPiece(piece);
+            tail = Arrays.copyOf(tail, Math.min(most, Math.max(tailWords + wanted, 2 * tailWords)));
+        }
+        return tail.length - tailWords;
+    }
+
+    private void added(int words) {
+        tailWords += words;
+        if (tailWords == Tape.wordsOfPiece(piece)) {
+            deck.store(object, tape, piece++, tail, tailWords);
             tailWords = 0;
-        } else {
-            drop();
         }
     }
 }

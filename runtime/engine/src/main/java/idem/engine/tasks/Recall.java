@@ -143,11 +143,12 @@ public final class Recall {
                 || !cache.isWorthRemembering(costNs, argumentWords, leastReplyWords)) {
             return;
         }
-        int replyWords = ReplyPieces.wordsOf(reply);
+        List<int[]> pieces = ReplyPieces.cut(reply);
+        int replyWords = pieces.stream().mapToInt(piece -> piece.length).sum();
         if (cache.isWorthRemembering(costNs, argumentWords, replyWords)) {
             Held keyed = made == null ? keyed(task) : made;
             if (keyed != null) {
-                cache.remember(keyed.query, keyed.key, ReplyPieces.cut(reply, replyWords), costNs, keys);
+                cache.remember(keyed.query, keyed.key, pieces, costNs, keys);
             }
         }
     }

@@ -18,9 +18,9 @@ class ReplyPiecesTest {
         "65537, 0.5, 1",
         "4500001, 0.95, 1",
         "2200000, 0, 3",
-        "1016797, 0, 1",
-        "1016798, 0, 1",
-        "1016799, 0, 2"
+        "1048316, 0, 1",
+        "1048317, 0, 1",
+        "1048318, 0, 2"
     })
     void aReplyIsPutTogetherAgain(int words, double zeros, int count) {
         var random = new Random(words);
@@ -28,7 +28,7 @@ class ReplyPiecesTest {
                 .map(word -> random.nextDouble() < zeros ? 0 : word | 1)
                 .toArray();
 
-        List<int[]> pieces = ReplyPieces.cut(reply, ReplyPieces.wordsOf(reply));
+        List<int[]> pieces = ReplyPieces.cut(reply);
 
         assertThat(pieces).hasSize(count);
         var gathered = new ReplyPieces();

@@ -165,13 +165,14 @@ final class Submitter {
         List<BlobRef> stored;
         SubmitStamp stamp;
         try {
+            var preparation = booking.reuse().preparation(program);
             submission = Submission.of(
                     program,
                     cores.length,
                     IntStream.of(cores).sum(),
                     uploads::start,
                     () -> wiring.handedOver(awaitInput(uploads)));
-            submission = booking.reuse().prepare(submission, program);
+            submission = preparation.apply(submission);
             submission = booking.checks().audit() ? submission.audited() : submission;
             Stream.ofNullable(submission.fingerprints()).forEach(uploads::start);
             uploads.start(submission.plan());

@@ -58,10 +58,7 @@ public final class PlanShrinker {
         if (whole.skipping().fingerprints() == null) {
             return whole(whole, String.format(Locale.ROOT, "it has over %,d objects", Fingerprinter.MOST_OBJECTS));
         } else if (base.isEmpty()) {
-            return whole(
-                    whole,
-                    "the cluster has no record of the objects of run " + reuse.baseNumber()
-                            + ", which needs --remember");
+            return whole(whole, "the cluster has no record of the objects of run " + reuse.baseNumber());
         } else if (given.isEmpty() || !ports.build().equals(submit.origin().buildId())) {
             return whole(whole, "the leader has another build, or has only just started");
         }

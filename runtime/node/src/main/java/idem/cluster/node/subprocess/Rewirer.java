@@ -136,8 +136,9 @@ public final class Rewirer {
         Request.Cut cut = request.cut();
         Submission plain = Submission.of(program, cut.nodes(), cut.cores(), _ -> {}, files::handedOver);
         Origin claimed = request.claimed();
-        Submission recorded =
-                claimed == null ? plain : claimed.booking().reuse().prepare(plain, program);
+        Submission recorded = claimed == null
+                ? plain
+                : claimed.booking().reuse().preparation(program).apply(plain);
         Submission submission = request.isAudited() ? recorded.audited() : recorded;
         byte[] fingerprints = submission.fingerprints();
         List<BlobRef> packs = Stream.concat(submission.packs().stream(), Stream.of(originals))
