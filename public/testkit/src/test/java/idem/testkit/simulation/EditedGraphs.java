@@ -342,5 +342,38 @@ final class EditedGraphs {
             }
             """, Map.of("deals.txt", "a b c d e", "habit.txt", "plain", "rates.txt", "5"));
 
+    /** The same with long requests, of which one word may show the number of deals. Each deal's name has its terms after a colon. */
+    static final EditedModel WIDE_FAN = new EditedModel("""
+            package model;
+
+            import idem.api.*;
+            import java.util.*;
+
+            public class Main implements Program {
+                public interface Start { void start(); }
+
+                public interface Deal { void losses(long[] amounts); }
+
+                @Override
+                public void wire(Wiring wiring) {
+                    boolean counts = wiring.input().bytes("counts.txt").length > 0;
+                    Start source = wiring.declare("source", Start.class);
+                    List<Deal> deals = new ArrayList<>();
+                    for (String name : new String(wiring.input().bytes("deals.txt")).split(" ")) {
+                        long[] sum = {name.hashCode()};
+                        deals.add(wiring.create(name.split(":")[0], Deal.class, amounts -> sum[0] += Arrays.hashCode(amounts)));
+                    }
+                    wiring.define(source, () -> {
+                        for (int period = 0; period < 30; period++) {
+                            long[] amounts = new SplittableRandom(period).longs(500).toArray();
+                            amounts[77] = counts && period == 29 ? deals.size() : 0;
+                            deals.forEach(deal -> deal.losses(amounts));
+                        }
+                    });
+                    source.start();
+                }
+            }
+            """, Map.of("deals.txt", "a b c d e f g h", "counts.txt", ""));
+
     private EditedGraphs() {}
 }

@@ -1,5 +1,7 @@
 package idem.testkit.simulation;
 
+import static idem.testkit.simulation.EditedGraphs.WIDE_FAN;
+import org.junit.jupiter.params.provider.CsvSource;
 import static idem.testkit.simulation.EditedGraphs.CYCLE;
 import static idem.testkit.simulation.EditedGraphs.FAN;
 import static idem.testkit.simulation.EditedGraphs.ONE_WAY;
@@ -221,6 +223,20 @@ class SkippingTest {
         EditedModel edited = base.file("deals.txt", "a b x c d e").file("rates.txt", habit.equals("file") ? "7" : "5");
 
         assertThat(after(base, edited).skipped()).isLessThanOrEqualTo(5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', 2", "yes, 10"})
+    void receiversWhoseTapesDoNotPayAreProbedByTheirDigests(String counts, int running) {
+        EditedModel base = WIDE_FAN.file("counts.txt", counts);
+        var caches = new Caches(1).skipping(256 << 10);
+        run(subject(base), caches);
+
+        SkipReport changed = run(subject(base.file("deals.txt", "a b c:2 d e f g h")), caches.next());
+        SkipReport inserted = run(subject(base.file("deals.txt", "a b x c d e f g h")), caches.next());
+
+        assertThat(changed.objects() - changed.skipped()).as("the deal, and the source for want of a tape").isEqualTo(2);
+        assertThat(inserted.objects() - inserted.skipped()).isEqualTo(running);
     }
 
     @Test

@@ -35,7 +35,7 @@ final class Spreading {
         }
         // Shards with neighbouring numbers are mostly on one node.
         var idlest = new PriorityQueue<>(
-                Comparator.<Integer>comparingLong(shard -> loads[shard]).thenComparingInt(Integer::reverse));
+                Comparator.<Integer>comparingLong(shard -> loads[shard]).thenComparingLong(shard -> Integer.toUnsignedLong(Integer.reverse(shard))));
         IntStream.range(0, shards).forEach(idlest::add);
         int[] shardOf = homes.clone();
         leaving.build().forEach(id -> {

@@ -9,15 +9,15 @@ import java.util.Map;
 /** Writes a model's input. Its table of nodes is the graph of objects, so an edit there may insert, remove, move or rewire one. */
 final class ModelInput {
     /** What a node may do, by the letters that the model's source knows. One that is rare keeps most models from having it at all. */
-    private static final String HABITS = "tTfFpsohidnw";
+    private static final String HABITS = "tTfFpsohidnwD";
 
-    private static final String RARE_HABITS = "clL";
+    private static final String RARE_HABITS = "clLI";
 
     private ModelInput() {}
 
     static String settings(Genes genes) {
         return "key,value\nrounds," + (2 + genes.below(5)) + "\nhub," + genes.below(4) + "\nseed," + genes.number()
-                + "\nscale," + genes.number() + "\ngreeting," + genes.number() + "\nunused," + genes.number() + "\n";
+                + "\nscale," + genes.number() + "\ngreeting," + genes.number() + "\ndetail," + genes.below(4) + "\nunused," + genes.number() + "\n";
     }
 
     /** An edit keeps each file's size. */
@@ -38,10 +38,11 @@ final class ModelInput {
         var dice = new Dice(seed);
         String habits = habitsOfModel(dice);
         int nodes = (int) dice.scale(3, 24);
+        int rootOdds = dice.oneIn(3) ? 2 : 4;
         List<String> rows = new ArrayList<>();
         for (int node = 0; node < nodes; node++) {
             var senders = new StringBuilder();
-            for (int left = node == 0 || dice.oneIn(4) ? 0 : dice.between(1, 2); left > 0; left--) {
+            for (int left = node == 0 || dice.oneIn(rootOdds) ? 0 : dice.between(1, 2); left > 0; left--) {
                 senders.append(" n").append(graph.below(node));
             }
             var its = new StringBuilder(node >= nodes - 2 ? "ph" : "");

@@ -10,6 +10,9 @@ import java.util.List;
 public final class LineOfEdits {
     private static final int RECHECK_GAP = 5;
 
+    /** It is enough for some tapes, and for the digests of others. */
+    private static final int SCANT_BYTES = 64 << 10;
+
     private final Dice dice;
     private Caches caches;
     private int build;
@@ -19,7 +22,7 @@ public final class LineOfEdits {
         dice = new Dice(seed);
         caches = new Caches(dice.anyLong());
         if (seed % 2 == 0) {
-            caches = caches.skipping(seed % 8 == 0 ? 0 : Taping.POOLED_BYTES);
+            caches = caches.skipping(seed % 8 == 0 ? dice.between(0, 1) * SCANT_BYTES : Taping.POOLED_BYTES);
         }
     }
 
