@@ -1,10 +1,9 @@
 package idem.testkit.simulation;
 
-import static idem.testkit.simulation.EditedGraphs.WIDE_FAN;
-import org.junit.jupiter.params.provider.CsvSource;
 import static idem.testkit.simulation.EditedGraphs.CYCLE;
 import static idem.testkit.simulation.EditedGraphs.FAN;
 import static idem.testkit.simulation.EditedGraphs.ONE_WAY;
+import static idem.testkit.simulation.EditedGraphs.WIDE_FAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -235,7 +235,9 @@ class SkippingTest {
         SkipReport changed = run(subject(base.file("deals.txt", "a b c:2 d e f g h")), caches.next());
         SkipReport inserted = run(subject(base.file("deals.txt", "a b x c d e f g h")), caches.next());
 
-        assertThat(changed.objects() - changed.skipped()).as("the deal, and the source for want of a tape").isEqualTo(2);
+        assertThat(changed.objects() - changed.skipped())
+                .as("the deal, and the source for want of a tape")
+                .isEqualTo(2);
         assertThat(inserted.objects() - inserted.skipped()).isEqualTo(running);
     }
 

@@ -34,8 +34,8 @@ final class Spreading {
             }
         }
         // Shards with neighbouring numbers are mostly on one node.
-        var idlest = new PriorityQueue<>(
-                Comparator.<Integer>comparingLong(shard -> loads[shard]).thenComparingLong(shard -> Integer.toUnsignedLong(Integer.reverse(shard))));
+        var idlest = new PriorityQueue<>(Comparator.<Integer>comparingLong(shard -> loads[shard])
+                .thenComparingLong(shard -> Integer.toUnsignedLong(Integer.reverse(shard))));
         IntStream.range(0, shards).forEach(idlest::add);
         int[] shardOf = homes.clone();
         leaving.build().forEach(id -> {

@@ -96,7 +96,7 @@ public final class TapeReader {
 
     /** Says whether the next entry has these words, or their digest. */
     boolean has(int[] others, int from, int to) {
-        return tape == Tape.DIGESTS && isShortened()
+        return (tape == Tape.DIGESTS && isShortened())
                 ? Arrays.equals(
                         words, at + Tape.HEAD_WORDS, after(at), deck.digests().of(others, from, to), 0, Digests.WORDS)
                 : Arrays.equals(array(), from(), to(), others, from, to);

@@ -17,7 +17,8 @@ final class ModelInput {
 
     static String settings(Genes genes) {
         return "key,value\nrounds," + (2 + genes.below(5)) + "\nhub," + genes.below(4) + "\nseed," + genes.number()
-                + "\nscale," + genes.number() + "\ngreeting," + genes.number() + "\ndetail," + genes.below(4) + "\nunused," + genes.number() + "\n";
+                + "\nscale," + genes.number() + "\ngreeting," + genes.number() + "\ndetail," + genes.below(4)
+                + "\nunused," + genes.number() + "\n";
     }
 
     /** An edit keeps each file's size. */

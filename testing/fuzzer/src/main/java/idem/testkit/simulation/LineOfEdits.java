@@ -11,7 +11,7 @@ public final class LineOfEdits {
     private static final int RECHECK_GAP = 5;
 
     /** It is enough for some tapes, and for the digests of others. */
-    private static final int SCANT_BYTES = 64 << 10;
+    private static final long SCANT_BYTES = 64 << 10;
 
     private final Dice dice;
     private Caches caches;
