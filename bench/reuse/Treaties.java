@@ -98,12 +98,12 @@ public final class Treaties implements Program {
         return "1-in-200: " + years[YEARS - YEARS / 200] + "\n";
     }
 
-    /** Writes the input. Its arguments are a folder, a seed, the number of programmes, and the share of the contracts to edit. */
+    /** Writes the input. Its arguments are a folder, a seed, the number of programmes, the share of the contracts to edit, and a seed for that. */
     static final class Generator {
         public static void main(String[] arguments) throws IOException {
             Path folder = Files.createDirectories(Path.of(arguments[0]));
             var random = new Random(Long.parseLong(arguments[1]));
-            var edits = new Random(random.nextLong());
+            var edits = new Random(Long.parseLong(arguments[4]));
             TableWriter years = TableWriter.of("years.parquet", Column.int32("year"), Column.int32("event"));
             for (int year : random.ints(8L * YEARS, 0, YEARS).sorted().toArray()) {
                 years.add(year).add(random.nextInt(EVENTS)).endRow();
