@@ -114,6 +114,20 @@ class BucketInputTest {
     }
 
     @Test
+    void aWhatIfSeesAnObjectThatWasWrittenAgain() throws Exception {
+        put("in/claims", new byte[500]);
+        put("in/rates", new byte[500]);
+        found(1);
+        as("ann", 0, "submit", jar, "--input=s3://runs/in");
+        put("in/rates", 500);
+
+        assertThat(as("ann", 0, "submit", jar, "--input=s3://runs/in", "--reuse=1", "--out", root.resolve("out")))
+                .contains("objects skipped: 10 of 13");
+        Invocation verified = Invocation.of("verify", jar, "--input", root.resolve("in"), "--out", root.resolve("out"));
+        assertThat(verified.out()).as(verified.toString()).contains("identical");
+    }
+
+    @Test
     void aRunReadsOnlyTheBytesThatWereHashedAndOnlyWhereItMay() throws Exception {
         put("in/claims", 1_000);
         byte[] secret = put("inner/salaries", 500);
@@ -215,7 +229,7 @@ class BucketInputTest {
         byte[] secret = put("bob/salaries", 500);
         put("in/claims", new byte[500]);
         found(1);
-        as("bob", 0, "submit", jar, "--input=s3://runs/bob", "--remember");
+        as("bob", 0, "submit", jar, "--input=s3://runs/bob");
         BlobRef bobs;
         try (ClusterClient bob = connect("bob")) {
             FileContent file =

@@ -1,20 +1,29 @@
 package idem.engine.skipping;
 
+import java.util.Map;
+import java.util.HashMap;
 import idem.engine.reuse.Zeros;
 import java.util.Arrays;
 import java.util.List;
 
 /** Reads one of the base's tapes an entry at a time, and fetches its pieces ahead. Its {@link #position} is all its state. */
 public final class TapeReader {
-    /** A long tape is read in answers that are about full. There may be thousands of short ones at once. */
-    private static final int MOST_AHEAD_WORDS = 128 << 10;
+    /** That fills an answer. */
+    private static final int MOST_WORDS_PER_FETCH = 128 << 10;
 
-    private static final int FETCHES_PER_TAPE = 4;
+    private static final int FETCHES_PER_SHORT_TAPE = 4;
+
+    /** A long tape has several fetches under way, since its reader may be the run's critical path. There may be thousands of short ones. */
+    private static final int MOST_AHEAD_WORDS = 1 << 20;
+
+    private static final int PARTS_OF_LONG_TAPE = 64;
 
     private final TapeDeck deck;
     private final String object;
     private final Tape tape;
     private final long length;
+    private final long wordsPerFetch;
+    private final long aheadWords;
     private final Runnable onArrival;
 
     private long position;
@@ -24,12 +33,18 @@ public final class TapeReader {
     private int at;
     private int end;
 
+    /** The pieces that have come, and are not yet among the words, by their numbers. */
+    private final Map<Integer, int[]> arrived = new HashMap<>();
+
     private int nextPiece;
 
-    /** Where that piece starts. After a restore, it is before the position. */
-    private long fetched;
+    /** After a restore, that piece has so many words before the position. */
+    private int passed;
 
-    private boolean isFetching;
+    private int unaskedPiece;
+
+    /** Where that piece starts. */
+    private long asked;
 
     /** Takes what to do, as the shard's thread, when more has come. */
     public TapeReader(TapeDeck deck, String object, Tape tape, long length, Runnable onArrival) {
@@ -38,6 +53,8 @@ public final class TapeReader {
         this.tape = tape;
         this.length = length;
         this.onArrival = onArrival;
+        wordsPerFetch = Math.min(MOST_WORDS_PER_FETCH, length / FETCHES_PER_SHORT_TAPE);
+        aheadWords = Math.clamp(length / PARTS_OF_LONG_TAPE, wordsPerFetch, MOST_AHEAD_WORDS);
     }
 
     public long position() {
@@ -47,9 +64,11 @@ public final class TapeReader {
     /** Nothing may have been read. */
     public void seek(long to) {
         position = to;
-        while (fetched + Tape.wordsOfPiece(nextPiece) <= to) {
-            fetched += Tape.wordsOfPiece(nextPiece++);
+        while (asked + Tape.wordsOfPiece(unaskedPiece) <= to) {
+            asked += Tape.wordsOfPiece(unaskedPiece++);
         }
+        nextPiece = unaskedPiece;
+        passed = (int) (to - asked);
     }
 
     public boolean isAtEnd() {
@@ -58,7 +77,7 @@ public final class TapeReader {
 
     /** Says whether the next entry has come. If not, and there is one, that is being seen to. */
     public boolean hasEntry() {
-        return endOfEntry(at) >= 0;
+        return !isAtEnd() && hasEntryAfter(0);
     }
 
     /** Returns the next entry's sender as the base had it, or one of the codes in {@link Tape}. */
@@ -115,20 +134,18 @@ public final class TapeReader {
             unpacked = words;
             at = 0;
             end = 0;
-        } else if (end - at < aheadWords()) {
-            fetch();
+        } else {
+            fetchUpTo(position + aheadWords);
         }
     }
 
     /** As {@link #hasEntry}, for all the entries up to so many requests and replies, or else up to the tape's end. */
     boolean hasRequestsOrReplies(int count) {
-        for (int next = at, left = count; left > 0 && position + (next - at) < length; ) {
-            int after = endOfEntry(next);
-            if (after < 0) {
+        for (int offset = 0, left = count; left > 0 && position + offset < length; offset = after(at + offset) - at) {
+            if (!hasEntryAfter(offset)) {
                 return false;
             }
-            left -= isResult(Tape.senderOf(words[next])) ? 0 : 1;
-            next = after;
+            left -= isResult(Tape.senderOf(words[at + offset])) ? 0 : 1;
         }
         return true;
     }
@@ -145,47 +162,55 @@ public final class TapeReader {
         return entry + Tape.HEAD_WORDS + words[entry + 1];
     }
 
-    private int endOfEntry(int start) {
-        if (start + Tape.HEAD_WORDS <= end && after(start) <= end) {
-            return after(start);
+    /** Says whether the entry that starts so many words after the position has come. It may move the words. */
+    private boolean hasEntryAfter(int offset) {
+        while (at + offset + Tape.HEAD_WORDS > end || after(at + offset) > end) {
+            int[] piece = arrived.remove(nextPiece);
+            if (piece == null) {
+                fetchUpTo(position + (end - at) + 1 + aheadWords);
+                return false;
+            }
+            append(piece);
         }
-        fetch();
-        return -1;
+        return true;
     }
 
-    private int aheadWords() {
-        return (int) Math.min(MOST_AHEAD_WORDS, length / FETCHES_PER_TAPE);
-    }
-
-    private void fetch() {
-        if (isFetching || isAtEnd() || fetched >= length) {
-            return;
-        }
-        int count = 0;
-        for (long asked = 0; asked <= aheadWords() && fetched + asked < length; count++) {
-            asked += Tape.wordsOfPiece(nextPiece + count);
-        }
-        isFetching = true;
-        deck.fetch(object, tape, nextPiece, count, this::take);
-    }
-
-    private void take(List<int[]> pieces) {
-        isFetching = false;
-        int more = pieces.stream().mapToInt(piece -> piece.length).sum();
-        if (end + more > words.length) {
-            int[] larger = end - at + more > words.length ? new int[2 * (end - at) + more] : words;
+    private void append(int[] piece) {
+        if (end + piece.length > words.length) {
+            int[] larger = end - at + piece.length > words.length ? new int[2 * (end - at) + piece.length] : words;
             System.arraycopy(words, at, larger, 0, end - at);
             words = larger;
             end -= at;
             at = 0;
         }
-        for (int[] piece : pieces) {
-            System.arraycopy(piece, 0, words, end, piece.length);
-            at += (int) Math.max(0, position - fetched);
-            end += piece.length;
-            fetched += piece.length;
-            nextPiece++;
+        System.arraycopy(piece, 0, words, end, piece.length);
+        end += piece.length;
+        at += passed;
+        passed = 0;
+        nextPiece++;
+    }
+
+    private void fetchUpTo(long wanted) {
+        while (asked < Math.min(wanted, length)) {
+            int first = unaskedPiece;
+            long enough = Math.min(length, asked + wordsPerFetch);
+            do {
+                asked += Tape.wordsOfPiece(unaskedPiece++);
+            } while (asked < enough);
+            fetch(first, unaskedPiece);
         }
-        onArrival.run();
+    }
+
+    private void fetch(int first, int after) {
+        deck.fetch(object, tape, first, after - first, pieces -> {
+            int next = first;
+            for (int[] piece : pieces) {
+                arrived.put(next++, piece);
+            }
+            if (next < after) {
+                fetch(next, after);
+            }
+            onArrival.run();
+        });
     }
 }
