@@ -1,10 +1,9 @@
 package idem.engine.skipping;
 
-import java.util.Map;
-import java.util.HashMap;
 import idem.engine.reuse.Zeros;
 import java.util.Arrays;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Reads one of the base's tapes an entry at a time, and fetches its pieces ahead. Its {@link #position} is all its state. */
 public final class TapeReader {
