@@ -171,13 +171,14 @@ final class Submitter {
         SubmitStamp stamp;
         try {
             if (program instanceof SubmittedProgram.Wired(CheckedProgram checked)) {
+                var preparation = booking.reuse().preparation(checked);
                 submission = Submission.of(
                         checked,
                         cores.length,
                         IntStream.of(cores).sum(),
                         uploads::start,
                         () -> wiring.handedOver(awaitInput(uploads)));
-                submission = booking.reuse().prepare(submission, checked);
+                submission = preparation.apply(submission);
                 submission = booking.checks().audit() ? submission.audited() : submission;
             } else {
                 awaitInput(uploads);
