@@ -219,13 +219,13 @@ final class ModelReplica implements Replica {
     }
 
     /** The model sends a whole log in one call, so a replica that is catching up has taken none of it. */
-@Override
-public long bytesTakenBy(VoterId follower) {
-return 0;
-}
+    @Override
+    public long bytesTakenBy(VoterId follower) {
+        return 0;
+    }
 
-@Override
-public byte[] deliver(Request.Raft request) throws IOException {
+    @Override
+    public byte[] deliver(Request.Raft request) throws IOException {
         RaftCall call = RaftCall.CALLS.decode(request.body());
         boolean admitted = switch (call) {
             case RaftCall.Vote vote -> fence.admitsCandidate(vote.term(), vote.log(), vote.trial());

@@ -72,9 +72,9 @@ public interface Replica extends AutoCloseable {
     Map<String, Long> followersProgress();
 
     /** Returns a count that grows whenever a follower has taken some of this leader's log or snapshot. */
-long bytesTakenBy(VoterId follower);
+    long bytesTakenBy(VoterId follower);
 
-/** Says whether it has synced its log up to an index, and has applied as much of that as is committed. */
+    /** Says whether it has synced its log up to an index, and has applied as much of that as is committed. */
     boolean hasDealtWith(long index);
 
     /** Says whether it leads, or has lately heard from a leader. */

@@ -1,6 +1,5 @@
 package idem.cluster.index;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.Tombstones;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -33,21 +33,22 @@ record Reading(List<IndexUpdate> updates, boolean damaged, boolean wasDamaged, b
     /** Hands the updates over instead of keeping them, since together they take the file's size. */
     static Reading oneByOne(RecordLog file, Consumer<IndexUpdate> taker) {
         try {
-var isMalformed = new AtomicBoolean();
-var wasDamaged = new AtomicBoolean();
-RecordLog.Contents contents = file.readEach(record -> {
-try {
-IndexUpdate update = ResultIndex.UPDATES.decode(record);
-wasDamaged.compareAndSet(false, update.doubt() == IndexUpdate.Doubt.UNNAMED);
-taker.accept(update);
-} catch (MalformedException e) {
-isMalformed.set(true);
-}
-});
+            var isMalformed = new AtomicBoolean();
+            var wasDamaged = new AtomicBoolean();
+            RecordLog.Contents contents = file.readEach(record -> {
+                try {
+                    IndexUpdate update = ResultIndex.UPDATES.decode(record);
+                    wasDamaged.compareAndSet(false, update.doubt() == IndexUpdate.Doubt.UNNAMED);
+                    taker.accept(update);
+                } catch (MalformedException e) {
+                    isMalformed.set(true);
+                }
+            });
             if (contents.unreadable()) {
                 ResultIndex.ERRORS.report(file + " can't all be read; check this node's disk");
             }
-            return new Reading(List.of(), contents.damaged() || isMalformed.get(), wasDamaged.get(), contents.unreadable());
+            return new Reading(
+                    List.of(), contents.damaged() || isMalformed.get(), wasDamaged.get(), contents.unreadable());
         } catch (IOException e) {
             ResultIndex.ERRORS.report(file + " can't be read; check this node's disk: " + e);
             return new Reading(List.of(), false, false, true);

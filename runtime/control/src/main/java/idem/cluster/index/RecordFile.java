@@ -1,7 +1,5 @@
 package idem.cluster.index;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
 import idem.cluster.consensus.ratis.SealedFile;
 import idem.cluster.store.FreeSpace;
 import java.io.BufferedOutputStream;
@@ -9,14 +7,14 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file that grows, or is replaced whole. A torn or damaged record costs only itself, since a reader looks for the next mark.
@@ -29,8 +27,6 @@ import java.util.zip.CRC32C;
 final class RecordFile implements RecordLog {
     private static final int MARK = 0xF11D_E8A5;
     private static final int HEADER_BYTES = 3 * Integer.BYTES;
-
-    
 
     /** A new copy must not take all the room that is left for the control group's log. */
     private static final int MOST_SPARED_BYTES = 8 << 20;
@@ -101,59 +97,59 @@ final class RecordFile implements RecordLog {
         return path.toString();
     }
 
-@Override
-public Contents readAll() throws IOException {
-List<byte[]> records = new ArrayList<>();
-Contents rest = readEach(records::add);
-return new Contents(records, rest.damaged(), rest.unreadable());
-}
+    @Override
+    public Contents readAll() throws IOException {
+        List<byte[]> records = new ArrayList<>();
+        Contents rest = readEach(records::add);
+        return new Contents(records, rest.damaged(), rest.unreadable());
+    }
 
-/** Reads the file as it was when the reading began, and holds up nobody who appends. */
-@Override
-public Contents readEach(Consumer<byte[]> taker) throws IOException {
-if (Files.notExists(path)) {
-return new Contents(List.of(), false, false);
-}
-long notedBefore = synced.get();
-try (FileChannel file = FileChannel.open(path, StandardOpenOption.READ)) {
-// Another process may be replacing the file, and only one of these notes need be of the one that was
-// opened.
-long least = Math.min(notedBefore, synced.get());
-long length = lengthOf(file);
-var window = new FileWindow(file, length);
-long soundBytes = 0;
-for (long at = 0; at + HEADER_BYTES <= length; ) {
-byte[] record = recordAt(at, window, length);
-if (record == null) {
-at++;
-} else {
-taker.accept(record);
-at += HEADER_BYTES + record.length;
-soundBytes += HEADER_BYTES + record.length;
-}
-}
-// Bytes too few for a header count as damage, and must be read to see whether they give an error.
-var _ = window.over(Math.max(0, length - HEADER_BYTES), (int) Math.min(length, HEADER_BYTES));
-return new Contents(List.of(), soundBytes < Math.max(length, least), window.hasMetAnError());
-}
-}
+    /** Reads the file as it was when the reading began, and holds up nobody who appends. */
+    @Override
+    public Contents readEach(Consumer<byte[]> taker) throws IOException {
+        if (Files.notExists(path)) {
+            return new Contents(List.of(), false, false);
+        }
+        long notedBefore = synced.get();
+        try (FileChannel file = FileChannel.open(path, StandardOpenOption.READ)) {
+            // Another process may be replacing the file, and only one of these notes need be of the one that was
+            // opened.
+            long least = Math.min(notedBefore, synced.get());
+            long length = lengthOf(file);
+            var window = new FileWindow(file, length);
+            long soundBytes = 0;
+            for (long at = 0; at + HEADER_BYTES <= length; ) {
+                byte[] record = recordAt(at, window, length);
+                if (record == null) {
+                    at++;
+                } else {
+                    taker.accept(record);
+                    at += HEADER_BYTES + record.length;
+                    soundBytes += HEADER_BYTES + record.length;
+                }
+            }
+            // Bytes too few for a header count as damage, and must be read to see whether they give an error.
+            var _ = window.over(Math.max(0, length - HEADER_BYTES), (int) Math.min(length, HEADER_BYTES));
+            return new Contents(List.of(), soundBytes < Math.max(length, least), window.hasMetAnError());
+        }
+    }
 
-/** No append is half done while this holds the lock. */
-private synchronized long lengthOf(FileChannel file) throws IOException {
-return file.size();
-}
+    /** No append is half done while this holds the lock. */
+    private synchronized long lengthOf(FileChannel file) throws IOException {
+        return file.size();
+    }
 
-private static byte @Nullable [] recordAt(long at, FileWindow window, long fileLength) {
-ByteBuffer header = window.over(at, HEADER_BYTES);
-int length = header.getInt(Integer.BYTES);
-int checksum = header.getInt(2 * Integer.BYTES);
-if (header.getInt(0) != MARK || length <= 0 || length > fileLength - at - HEADER_BYTES) {
-return null;
-}
-byte[] record = new byte[length];
-window.over(at, HEADER_BYTES + length).get(HEADER_BYTES, record);
-return checksum == checksum(record, 0, length) ? record : null;
-}
+    private static byte @Nullable [] recordAt(long at, FileWindow window, long fileLength) {
+        ByteBuffer header = window.over(at, HEADER_BYTES);
+        int length = header.getInt(Integer.BYTES);
+        int checksum = header.getInt(2 * Integer.BYTES);
+        if (header.getInt(0) != MARK || length <= 0 || length > fileLength - at - HEADER_BYTES) {
+            return null;
+        }
+        byte[] record = new byte[length];
+        window.over(at, HEADER_BYTES + length).get(HEADER_BYTES, record);
+        return checksum == checksum(record, 0, length) ? record : null;
+    }
 
     private static int checksum(byte[] bytes, int start, int length) {
         CRC32C crc = new CRC32C();

@@ -1,6 +1,5 @@
 package idem.cluster.index;
 
-import java.util.AbstractList;
 import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.KnownRun;
@@ -21,6 +20,7 @@ import idem.engine.run.SavedResult;
 import idem.engine.wire.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -385,21 +385,21 @@ public final class ResultIndex implements ResultNames {
     }
 
     /** Encodes each update as it is asked for, or the heap would hold the index twice. */
-private static List<byte[]> encoded(List<IndexUpdate> updates) {
-return new AbstractList<>() {
-@Override
-public byte[] get(int place) {
-return UPDATES.encode(updates.get(place));
-}
+    private static List<byte[]> encoded(List<IndexUpdate> updates) {
+        return new AbstractList<>() {
+            @Override
+            public byte[] get(int place) {
+                return UPDATES.encode(updates.get(place));
+            }
 
-@Override
-public int size() {
-return updates.size();
-}
-};
-}
+            @Override
+            public int size() {
+                return updates.size();
+            }
+        };
+    }
 
-private static Set<String> hashesIn(List<RunListing> runs) {
+    private static Set<String> hashesIn(List<RunListing> runs) {
         return runs.stream().flatMap(RunListing::blobs).map(BlobRef::sha256).collect(Collectors.toSet());
     }
 
@@ -447,9 +447,11 @@ private static Set<String> hashesIn(List<RunListing> runs) {
         } else if (!listing.identity().equals(NO_RUN)) {
             listing.blobs().forEach(blob -> hashes.add(blob.sha256()));
             if (!labelled.isEmpty()) {
-RunSerial serial = listing.lifecycle().serial();
-listing.confirmed().forEach(result -> labelled.remove(new ResultLabel(listing.number(), listing.identity(), serial, result.name())));
-}
+                RunSerial serial = listing.lifecycle().serial();
+                listing.confirmed()
+                        .forEach(result -> labelled.remove(
+                                new ResultLabel(listing.number(), listing.identity(), serial, result.name())));
+            }
             Knowledge run = knowledge.computeIfAbsent(listing.identity(), _ -> new Knowledge());
             if (update.doubt() == IndexUpdate.Doubt.DISPUTED) {
                 run.dispute(listing.unconfirmed(), hasCopy);

@@ -20,7 +20,7 @@ public final class IndexFeed {
     private static final int STRIDE = 128;
 
     /** What a result with a blob of its own is taken to cost. Some ten in a pack take no more. */
-private static final int ROOM_BYTES = 450;
+    private static final int ROOM_BYTES = 450;
 
     private Map<String, Digests> byRun = Map.of();
 
@@ -90,7 +90,7 @@ private static final int ROOM_BYTES = 450;
             endWithoutCuts = new Position(
                     results.size(), end.digest() - sumsAt(results.size()).cuts(), end.stopped());
             long bytes = results.entryBytes() + ROOM_BYTES * results.blobs().count();
-resultsPerRoom = (int) Math.max(1, (long) ROOM_BYTES * results.size() / Math.max(1, bytes));
+            resultsPerRoom = (int) Math.max(1, (long) ROOM_BYTES * results.size() / Math.max(1, bytes));
         }
 
         boolean endAt(Position known) {

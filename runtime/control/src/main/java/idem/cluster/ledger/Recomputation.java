@@ -70,6 +70,8 @@ final class Recomputation {
     }
 
     private static long countMissing(RunRecord run) {
-        return run.state().lacksBytes() ? run.state().results().stream().filter(SavedResult::isMissing).count() : 0;
+        return run.state().lacksBytes()
+                ? run.state().results().stream().filter(SavedResult::isMissing).count()
+                : 0;
     }
 }

@@ -152,13 +152,14 @@ public record RunListing(
         Map<String, SavedResult> lost = confirmed.stream()
                 .filter(SavedResult::isMissing)
                 .collect(Collectors.toMap(SavedResult::name, result -> result, (one, _) -> one));
-        return lost.isEmpty() ? others : ResultList.of(others.stream()
-.map(other -> {
+        return lost.isEmpty()
+                ? others
+                : ResultList.of(others.stream().map(other -> {
                     SavedResult own = lost.get(other.name());
                     return own != null && own.sha256().equals(other.sha256()) && own.cutDigest() != other.cutDigest()
                             ? other.withChunks(chunk -> new BlobRef(chunk.sha256(), chunk.size(), List.of()))
                             : other;
-}));
+                }));
     }
 
     /** Lists every blob that it names. */
@@ -180,11 +181,13 @@ public record RunListing(
     }
 
     /** Has its end count only the results beyond so many, which are known and are not listed. */
-RunListing beyond(int known) {
-return stop == null ? this : withStop(new Stop(stop.phase, stop.outcome, stop.why, stop.results - known, stop.isConfirmed));
-}
+    RunListing beyond(int known) {
+        return stop == null
+                ? this
+                : withStop(new Stop(stop.phase, stop.outcome, stop.why, stop.results - known, stop.isConfirmed));
+    }
 
-public RunListing withoutStop() {
+    public RunListing withoutStop() {
         return withStop(null);
     }
 
@@ -198,7 +201,7 @@ public RunListing withoutStop() {
     }
 
     public RunListing withBlobs(UnaryOperator<BlobRef> change) {
-        
+
         return new RunListing(
                 number,
                 identity,
@@ -207,7 +210,7 @@ public RunListing withoutStop() {
                         ? stop
                         : new Stop(stop.phase, change.apply(stop.outcome), stop.why, stop.results, stop.isConfirmed),
                 ResultList.of(confirmed).withBlobs(change),
-ResultList.of(unconfirmed).withBlobs(change),
+                ResultList.of(unconfirmed).withBlobs(change),
                 lifecycle);
     }
 

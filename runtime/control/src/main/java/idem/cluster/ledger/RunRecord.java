@@ -1,11 +1,10 @@
 package idem.cluster.ledger;
 
-import idem.engine.run.ResultList;
-import java.util.function.Predicate;
 import idem.cluster.transport.RunSerial;
 import idem.cluster.transport.RunTag;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
+import idem.engine.run.ResultList;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -174,8 +174,8 @@ public record RunRecord(
     }
 
     public RunListing listing() {
-List<SavedResult> all = state.results();
-Predicate<SavedResult> isDoubtful = result -> unconfirmed.contains(result.name());
+        List<SavedResult> all = state.results();
+        Predicate<SavedResult> isDoubtful = result -> unconfirmed.contains(result.name());
         var stop = new RunListing.Stop(
                 isRepeat() ? Phase.FINISHED : state.phase(),
                 state.outcome(),
@@ -187,7 +187,9 @@ Predicate<SavedResult> isDoubtful = result -> unconfirmed.contains(result.name()
                 origin.equals(Origin.UNKNOWN) ? null : origin,
                 (isRunning() && !isRepeat()) || cutShort ? null : stop,
                 unconfirmed.isEmpty() ? all : ResultList.of(all.stream().filter(isDoubtful.negate())),
-unconfirmed.isEmpty() ? List.of() : all.stream().filter(isDoubtful).toList(),
+                unconfirmed.isEmpty()
+                        ? List.of()
+                        : all.stream().filter(isDoubtful).toList(),
                 lifecycle);
     }
 
@@ -325,16 +327,18 @@ unconfirmed.isEmpty() ? List.of() : all.stream().filter(isDoubtful).toList(),
     }
 
     /** A recovery adds a run a page at a time, so the results that a page does not name are left out of the merge. */
-RunRecord stoppedAs(RunListing found) {
-RunListing own = listing();
-ResultList confirmed = ResultList.of(own.confirmed());
-List<SavedResult> named = ResultList.find(
-found.results().stream().map(SavedResult::name).collect(Collectors.toSet()), confirmed);
-int others = confirmed.size() - named.size();
-RunRecord merged = restored(id, RunListing.merge(List.of(
-own.withResults(named, own.unconfirmed()).beyond(others), found.beyond(others))));
-RunState whole = merged.state.withResults(confirmed.merging(merged.state.results(), (_, later) -> later));
-return merged.with(state.stoppedAs(whole)).disputedBy(disputer);
+    RunRecord stoppedAs(RunListing found) {
+        RunListing own = listing();
+        ResultList confirmed = ResultList.of(own.confirmed());
+        List<SavedResult> named =
+                ResultList.find(found.results().stream().map(SavedResult::name).collect(Collectors.toSet()), confirmed);
+        int others = confirmed.size() - named.size();
+        RunRecord merged = restored(
+                id,
+                RunListing.merge(
+                        List.of(own.withResults(named, own.unconfirmed()).beyond(others), found.beyond(others))));
+        RunState whole = merged.state.withResults(confirmed.merging(merged.state.results(), (_, later) -> later));
+        return merged.with(state.stoppedAs(whole)).disputedBy(disputer);
     }
 
     private RunState namingBuildsIfFailed(RunState next) {

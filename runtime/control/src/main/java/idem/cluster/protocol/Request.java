@@ -46,9 +46,9 @@ public sealed interface Request {
             /** Is from a candidate that is {@link VoterConfiguration#established} by its own log. */
             VOTE_FOR_ESTABLISHED,
             APPEND,
-/** Is a heartbeat with a part of an entry that is too large for one call. */
-APPEND_PART,
-SNAPSHOT,
+            /** Is a heartbeat with a part of an entry that is too large for one call. */
+            APPEND_PART,
+            SNAPSHOT,
             ELECTION,
             /** Is an append from a replica that does not lead, and can't be elected for its log. */
             RELAYED_LOG,

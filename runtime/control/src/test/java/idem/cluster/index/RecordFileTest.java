@@ -22,7 +22,8 @@ class RecordFileTest {
         var random = new Random(placeInRecord);
         List<byte[]> records = new ArrayList<>();
         for (int at = 0; at < 12; at++) {
-            records.add(new byte[at == 5 ? FileWindow.LEAST_BYTES + 1 : 100 + random.nextInt(FileWindow.LEAST_BYTES / 3)]);
+            records.add(
+                    new byte[at == 5 ? FileWindow.LEAST_BYTES + 1 : 100 + random.nextInt(FileWindow.LEAST_BYTES / 3)]);
             random.nextBytes(records.getLast());
         }
         Path path = folder.resolve("index");

@@ -1,16 +1,14 @@
 package idem.engine.coordinator;
 
-import idem.engine.run.ResultList;
 import idem.engine.protocol.Ordinal;
+import idem.engine.run.ResultList;
 import idem.engine.run.SavedResult;
 import idem.verifier.program.WiredPublisher;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -48,7 +46,7 @@ final class SavedNames {
             return Optional.empty();
         }
         ResultList known = ResultList.of(saved);
-known.from(names.size()).forEach(result -> names.add(result.name()));
+        known.from(names.size()).forEach(result -> names.add(result.name()));
         return offered.entrySet().stream()
                 .filter(result -> known.named(result.getKey()) == null)
                 .filter(result ->
@@ -83,7 +81,6 @@ known.from(names.size()).forEach(result -> names.add(result.name()));
             return Stream.of(pattern).filter(name -> saved.named(name) != null);
         }
         String prefix = pattern.substring(0, star);
-        return names.startingWith(prefix)
-                .filter(name -> WiredPublisher.matches(pattern, name));
+        return names.startingWith(prefix).filter(name -> WiredPublisher.matches(pattern, name));
     }
 }

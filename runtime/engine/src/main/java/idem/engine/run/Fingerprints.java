@@ -1,10 +1,5 @@
 package idem.engine.run;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,8 +14,8 @@ public final class Fingerprints {
     public static final Fingerprints NONE = new Fingerprints(List.of());
 
     private static final long GOLDEN_RATIO = 0x9E37_79B9_7F4A_7C15L;
-private static final int GROWTH = 8;
-private static final int FIRST_STEP = 64;
+    private static final int GROWTH = 8;
+    private static final int FIRST_STEP = 64;
 
     private final List<long[]> levels;
 
@@ -28,15 +23,15 @@ private static final int FIRST_STEP = 64;
         this.levels = levels;
     }
 
-/** Returns 64 bits that stand for a text. They are never stored, and are no defence against somebody who looks for a collision. */
-public static long of(String text) {
-long hash = GOLDEN_RATIO * (text.length() + 1);
-for (int at = 0; at < text.length(); at++) {
-hash = (hash ^ text.charAt(at)) * GOLDEN_RATIO;
-hash ^= hash >>> 32;
-}
-return hash * GOLDEN_RATIO;
-}
+    /** Returns 64 bits that stand for a text. They are never stored, and are no defence against somebody who looks for a collision. */
+    public static long of(String text) {
+        long hash = GOLDEN_RATIO * (text.length() + 1);
+        for (int at = 0; at < text.length(); at++) {
+            hash = (hash ^ text.charAt(at)) * GOLDEN_RATIO;
+            hash ^= hash >>> 32;
+        }
+        return hash * GOLDEN_RATIO;
+    }
 
     public int size() {
         return levels.stream().mapToInt(level -> level.length).sum();
@@ -45,7 +40,7 @@ return hash * GOLDEN_RATIO;
     public boolean contain(long value) {
         for (long[] level : levels) {
             int place = placeOf(value, level);
-if (place < level.length && level[place] == value) {
+            if (place < level.length && level[place] == value) {
                 return true;
             }
         }
@@ -54,7 +49,7 @@ if (place < level.length && level[place] == value) {
 
     public Fingerprints plus(LongStream more) {
         long[] sorted = more.filter(value -> !contain(value)).toArray();
-Arrays.sort(sorted);
+        Arrays.sort(sorted);
         // A stream's own distinct() would box them all.
         long[] last = IntStream.range(0, sorted.length)
                 .filter(at -> at == 0 || sorted[at] != sorted[at - 1])
@@ -88,23 +83,23 @@ Arrays.sort(sorted);
     }
 
     /** Finds the first that is no less than a value. Hashes are spread evenly, so it looks near where that should be, and misses the cache less. */
-private static int placeOf(long value, long[] level) {
-int guess = (int) Math.unsignedMultiplyHigh(value - Long.MIN_VALUE, level.length);
-int from = guess;
-int to = guess;
-for (long step = FIRST_STEP; from > 0 && level[from - 1] >= value; step *= 2) {
-to = from;
-from = (int) Math.max(0, from - step);
-}
-for (long step = FIRST_STEP; to < level.length && level[to] < value; step *= 2) {
-from = to;
-to = (int) Math.min(level.length, to + step);
-}
-int found = Arrays.binarySearch(level, from, to, value);
-return found < 0 ? -found - 1 : found;
-}
+    private static int placeOf(long value, long[] level) {
+        int guess = (int) Math.unsignedMultiplyHigh(value - Long.MIN_VALUE, level.length);
+        int from = guess;
+        int to = guess;
+        for (long step = FIRST_STEP; from > 0 && level[from - 1] >= value; step *= 2) {
+            to = from;
+            from = (int) Math.max(0, from - step);
+        }
+        for (long step = FIRST_STEP; to < level.length && level[to] < value; step *= 2) {
+            from = to;
+            to = (int) Math.min(level.length, to + step);
+        }
+        int found = Arrays.binarySearch(level, from, to, value);
+        return found < 0 ? -found - 1 : found;
+    }
 
-private static long[] merged(long[] one, long[] other) {
+    private static long[] merged(long[] one, long[] other) {
         long[] both = new long[one.length + other.length];
         for (int i = 0, j = 0; i + j < both.length; ) {
             both[i + j] = j == other.length || (i < one.length && one[i] < other[j]) ? one[i++] : other[j++];

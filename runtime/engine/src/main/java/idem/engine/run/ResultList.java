@@ -1,6 +1,5 @@
 package idem.engine.run;
 
-import java.util.function.BinaryOperator;
 import idem.engine.ports.BlobRef;
 import idem.engine.wire.MalformedException;
 import idem.engine.wire.Paged;
@@ -15,6 +14,7 @@ import java.util.Set;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -69,12 +69,12 @@ public final class ResultList extends AbstractList<SavedResult> {
             return list;
         }
         return results.isEmpty() ? EMPTY : of(results.stream());
-}
+    }
 
-/** Never has all the results as objects at once. */
-public static ResultList of(Stream<SavedResult> results) {
-return new ResultList(pagesOf(results), null);
-}
+    /** Never has all the results as objects at once. */
+    public static ResultList of(Stream<SavedResult> results) {
+        return new ResultList(pagesOf(results), null);
+    }
 
     /** Finds those of some names that are among {@code results}. */
     public static List<SavedResult> find(Set<String> names, List<SavedResult> results) {
@@ -90,26 +90,26 @@ return new ResultList(pagesOf(results), null);
     }
 
     /** Lists the results from a place on. */
-public Stream<SavedResult> from(int first) {
-if (first == size()) {
-return Stream.empty();
-}
-return pages.subList(first / ResultPage.RESULTS, pages.size()).stream()
-.flatMap(page -> page.results().stream())
-.skip(first % ResultPage.RESULTS);
-}
+    public Stream<SavedResult> from(int first) {
+        if (first == size()) {
+            return Stream.empty();
+        }
+        return pages.subList(first / ResultPage.RESULTS, pages.size()).stream()
+                .flatMap(page -> page.results().stream())
+                .skip(first % ResultPage.RESULTS);
+    }
 
-/** Lists the blobs that hold the results. A pack is listed once for each page that has some of it. */
+    /** Lists the blobs that hold the results. A pack is listed once for each page that has some of it. */
     public Stream<BlobRef> blobs() {
         return pages.stream().flatMap(page -> page.blobs().stream());
     }
 
     /** Counts the bytes that it takes, without its references to blobs. */
-public long entryBytes() {
-return pages.stream().mapToLong(page -> page.entries().length).sum();
-}
+    public long entryBytes() {
+        return pages.stream().mapToLong(page -> page.entries().length).sum();
+    }
 
-/** Changes the references to the blobs, which must go on naming the same bytes. */
+    /** Changes the references to the blobs, which must go on naming the same bytes. */
     public ResultList withBlobs(UnaryOperator<BlobRef> change) {
         return new ResultList(pages.stream().map(page -> page.withBlobs(change)).toList(), places);
     }
@@ -124,25 +124,26 @@ return pages.stream().mapToLong(page -> page.entries().length).sum();
         return same * ResultPage.RESULTS;
     }
 
-/** See {@link RunState#adding}. */
-ResultList adding(List<SavedResult> more) {
-return merging(more, SavedResult::orMended);
-}
+    /** See {@link RunState#adding}. */
+    ResultList adding(List<SavedResult> more) {
+        return merging(more, SavedResult::orMended);
+    }
 
-/** Adds the results whose names are new. For any other, it keeps in the same place what {@code choice} makes of the old and the new. */
-public ResultList merging(List<SavedResult> more, BinaryOperator<SavedResult> choice) {
-Map<String, SavedResult> added = new LinkedHashMap<>();
-Map<Integer, List<SavedResult>> changedPages = new TreeMap<>();
-for (SavedResult result : more) {
-Placed known = lookUp(result.name());
-if (known == null) {
-added.merge(result.name(), result, choice);
-} else if (!choice.apply(known.result(), result).equals(known.result())) {
-List<SavedResult> page = changedPages.computeIfAbsent(known.place() / ResultPage.RESULTS, at -> pages.get(at).results());
-int place = known.place() % ResultPage.RESULTS;
-page.set(place, choice.apply(page.get(place), result));
-}
-}
+    /** Adds the results whose names are new. For any other, it keeps in the same place what {@code choice} makes of the old and the new. */
+    public ResultList merging(List<SavedResult> more, BinaryOperator<SavedResult> choice) {
+        Map<String, SavedResult> added = new LinkedHashMap<>();
+        Map<Integer, List<SavedResult>> changedPages = new TreeMap<>();
+        for (SavedResult result : more) {
+            Placed known = lookUp(result.name());
+            if (known == null) {
+                added.merge(result.name(), result, choice);
+            } else if (!choice.apply(known.result(), result).equals(known.result())) {
+                List<SavedResult> page = changedPages.computeIfAbsent(
+                        known.place() / ResultPage.RESULTS, at -> pages.get(at).results());
+                int place = known.place() % ResultPage.RESULTS;
+                page.set(place, choice.apply(page.get(place), result));
+            }
+        }
         if (added.isEmpty() && changedPages.isEmpty()) {
             return this;
         }
@@ -179,12 +180,12 @@ page.set(place, choice.apply(page.get(place), result));
     /** Shares the pages if it goes from the start of one to the end of the list. */
     @Override
     public ResultList subList(int first, int to) {
-Objects.checkFromToIndex(first, to, size());
-if (first == to) {
-return EMPTY;
-}
-return first % ResultPage.RESULTS == 0 && to == size()
-? new ResultList(pages.subList(first / ResultPage.RESULTS, pages.size()), null)
+        Objects.checkFromToIndex(first, to, size());
+        if (first == to) {
+            return EMPTY;
+        }
+        return first % ResultPage.RESULTS == 0 && to == size()
+                ? new ResultList(pages.subList(first / ResultPage.RESULTS, pages.size()), null)
                 : of(from(first).limit(to - first));
     }
 

@@ -78,9 +78,9 @@ public record SavedResult(
     /** Returns a digest of how it is cut or packed, which is 0 if it is one blob. Indexes store it, so it never changes. */
     public int cutDigest() {
         if (laterChunks.isEmpty()) {
-return slice == null ? 0 : List.of(firstChunk.sha256()).hashCode();
-}
-return chunks().stream().map(BlobRef::sha256).toList().hashCode();
+            return slice == null ? 0 : List.of(firstChunk.sha256()).hashCode();
+        }
+        return chunks().stream().map(BlobRef::sha256).toList().hashCode();
     }
 
     /** Says whether some chunk has no holder, which is how a recovery marks one that it did not find. */

@@ -27,8 +27,8 @@ class FingerprintsTest {
             set = set.plus(Arrays.stream(more));
         }
         Fingerprints all = set;
-        Fingerprints odd = all.minus(Fingerprints.NONE.plus(
-                model.stream().mapToLong(value -> value).filter(value -> value % 2 == 0)));
+        Fingerprints odd = all.minus(
+                Fingerprints.NONE.plus(model.stream().mapToLong(value -> value).filter(value -> value % 2 == 0)));
 
         assertThat(all.size()).isEqualTo(model.size());
         assertThat(model)

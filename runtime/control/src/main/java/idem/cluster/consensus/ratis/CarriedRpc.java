@@ -73,8 +73,8 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     private final Supplier<Set<Long>> draws;
     private final UnknownCandidates unknownCandidates;
     private final AppendSerializer appendSerializer = new AppendSerializer();
-private final EntryParts parts = new EntryParts();
-private final Map<String, Long> takenBytes = new ConcurrentHashMap<>();
+    private final EntryParts parts = new EntryParts();
+    private final Map<String, Long> takenBytes = new ConcurrentHashMap<>();
     private final Function<RaftPeerId, Optional<Address>> configured;
     /** Ratis names a replica here before it joins the configuration. */
     private final Map<RaftPeerId, Address> introduced = new ConcurrentHashMap<>();
@@ -124,7 +124,7 @@ private final Map<String, Long> takenBytes = new ConcurrentHashMap<>();
                 yield answer;
             }
             case APPEND -> appendForLeader(AppendEntriesRequestProto.parseFrom(call.body()), server);
-case APPEND_PART -> parts.receive(call.body(), request -> appendForLeader(request, server));
+            case APPEND_PART -> parts.receive(call.body(), request -> appendForLeader(request, server));
             case SNAPSHOT -> {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(call.body());
                 follow(request.getServerRequest(), request.getLeaderTerm());
@@ -153,11 +153,11 @@ case APPEND_PART -> parts.receive(call.body(), request -> appendForLeader(reques
     }
 
     /** See {@link idem.cluster.consensus.Replica#bytesTakenBy}. */
-long bytesTakenBy(VoterId follower) {
-return takenBytes.getOrDefault(follower.id(), 0L);
-}
+    long bytesTakenBy(VoterId follower) {
+        return takenBytes.getOrDefault(follower.id(), 0L);
+    }
 
-boolean isLogInDoubt() {
+    boolean isLogInDoubt() {
         return appendSerializer.isInDoubt();
     }
 
@@ -179,21 +179,22 @@ boolean isLogInDoubt() {
         AppendEntriesRequestProto request = startOf(batch);
         lead(request.getLeaderTerm());
         RaftRpcRequestProto header = request.getServerRequest();
-EntryParts.Exchange sent = EntryParts.areNeededFor(request)
-? parts.send(request, part -> call(header, Request.Raft.Kind.APPEND_PART, part))
-: new EntryParts.Exchange(request, AppendEntriesReplyProto.parseFrom(call(header, Request.Raft.Kind.APPEND, request)));
-if (request.getEntriesCount() > 0) {
-noteTaken(header, Math.min(request.getSerializedSize(), RatisSettings.CALL_BYTES));
-}
-return promising(sent.request(), sent.reply());
+        EntryParts.Exchange sent = EntryParts.areNeededFor(request)
+                ? parts.send(request, part -> call(header, Request.Raft.Kind.APPEND_PART, part))
+                : new EntryParts.Exchange(
+                        request, AppendEntriesReplyProto.parseFrom(call(header, Request.Raft.Kind.APPEND, request)));
+        if (request.getEntriesCount() > 0) {
+            noteTaken(header, Math.min(request.getSerializedSize(), RatisSettings.CALL_BYTES));
+        }
+        return promising(sent.request(), sent.reply());
     }
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
         lead(request.getLeaderTerm());
         byte[] reply = call(request.getServerRequest(), Request.Raft.Kind.SNAPSHOT, request);
-noteTaken(request.getServerRequest(), request.getSerializedSize());
-return InstallSnapshotReplyProto.parseFrom(reply);
+        noteTaken(request.getServerRequest(), request.getSerializedSize());
+        return InstallSnapshotReplyProto.parseFrom(reply);
     }
 
     @Override
@@ -235,16 +236,17 @@ return InstallSnapshotReplyProto.parseFrom(reply);
     @Override
     public void close() {}
 
-    private AppendEntriesReplyProto appendForLeader(AppendEntriesRequestProto request, RaftServer server) throws IOException {
-follow(request.getServerRequest(), request.getLeaderTerm());
-return promising(request, appendSerializer.append(request, server));
-}
+    private AppendEntriesReplyProto appendForLeader(AppendEntriesRequestProto request, RaftServer server)
+            throws IOException {
+        follow(request.getServerRequest(), request.getLeaderTerm());
+        return promising(request, appendSerializer.append(request, server));
+    }
 
-private void noteTaken(RaftRpcRequestProto header, long bytes) {
-takenBytes.merge(header.getReplyId().toStringUtf8(), bytes, Long::sum);
-}
+    private void noteTaken(RaftRpcRequestProto header, long bytes) {
+        takenBytes.merge(header.getReplyId().toStringUtf8(), bytes, Long::sum);
+    }
 
-private InstallSnapshotReplyProto installRelayed(InstallSnapshotRequestProto chunk, RaftServer server)
+    private InstallSnapshotReplyProto installRelayed(InstallSnapshotRequestProto chunk, RaftServer server)
             throws IOException {
         TermIndexProto last = chunk.getSnapshotChunk().getTermIndex();
         var end = new LogPosition(last.getTerm(), last.getIndex());

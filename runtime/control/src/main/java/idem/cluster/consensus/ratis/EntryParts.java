@@ -1,7 +1,5 @@
 package idem.cluster.consensus.ratis;
 
-import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
-import org.apache.ratis.thirdparty.com.google.protobuf.BytesValue;
 import idem.engine.wire.RecordCodec;
 import java.io.IOException;
 import java.util.Map;
@@ -10,6 +8,8 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.BytesValue;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.function.CheckedFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +56,7 @@ final class EntryParts {
         ByteString next = whole.substring(offset, Math.min(whole.size(), offset + RatisSettings.CALL_BYTES));
 
         Receipt receipt = RECEIPTS.decode(unwrapped(
-call.apply(wrapped(PARTS.encode(new Part(heartbeat.toByteArray(), key, offset, next.toByteArray()))))));
+                call.apply(wrapped(PARTS.encode(new Part(heartbeat.toByteArray(), key, offset, next.toByteArray()))))));
 
         AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(receipt.reply);
         if (receipt.heldBytes == whole.size()) {
@@ -73,29 +73,30 @@ call.apply(wrapped(PARTS.encode(new Part(heartbeat.toByteArray(), key, offset, n
     }
 
     /** Takes a part, has {@code append} deal with its heartbeat, or with the entry once that is whole, and returns the answer. */
-    MessageLite receive(byte[] body, CheckedFunction<AppendEntriesRequestProto, AppendEntriesReplyProto, IOException> append)
+    MessageLite receive(
+            byte[] body, CheckedFunction<AppendEntriesRequestProto, AppendEntriesReplyProto, IOException> append)
             throws IOException {
         Part part = PARTS.decode(unwrapped(body));
         ByteString held = add(part);
-        AppendEntriesRequestProto.Builder request =
-                AppendEntriesRequestProto.parseFrom(part.heartbeat).toBuilder();
+        AppendEntriesRequestProto.Builder request = AppendEntriesRequestProto.parseFrom(part.heartbeat).toBuilder();
         if (held.size() == part.entry.size) {
             if (held.hashCode() != part.entry.hash) {
                 throw new IOException("the parts of entry " + part.entry.index + " don't fit together");
             }
             request.addEntries(LogEntryProto.parseFrom(held));
         }
-        return wrapped(RECEIPTS.encode(new Receipt(held.size(), append.apply(request.build()).toByteArray())));
-}
+        return wrapped(RECEIPTS.encode(
+                new Receipt(held.size(), append.apply(request.build()).toByteArray())));
+    }
 
-/** Every other call and answer between replicas is a message of Protocol Buffers too. */
-private static MessageLite wrapped(byte[] bytes) {
-return BytesValue.of(ByteString.copyFrom(bytes));
-}
+    /** Every other call and answer between replicas is a message of Protocol Buffers too. */
+    private static MessageLite wrapped(byte[] bytes) {
+        return BytesValue.of(ByteString.copyFrom(bytes));
+    }
 
-private static byte[] unwrapped(byte[] message) throws IOException {
-return BytesValue.parseFrom(message).getValue().toByteArray();
-}
+    private static byte[] unwrapped(byte[] message) throws IOException {
+        return BytesValue.parseFrom(message).getValue().toByteArray();
+    }
 
     /** Returns all that has come of a part's entry. A part that does not come next, as after a lost answer or a restart, adds nothing. */
     private synchronized ByteString add(Part part) {

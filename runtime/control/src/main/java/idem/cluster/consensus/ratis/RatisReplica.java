@@ -297,12 +297,12 @@ final class RatisReplica implements Replica {
     }
 
     @Override
-public long bytesTakenBy(VoterId follower) {
-return rpc.bytesTakenBy(follower);
-}
+    public long bytesTakenBy(VoterId follower) {
+        return rpc.bytesTakenBy(follower);
+    }
 
-@Override
-public byte[] deliver(Request.Raft call) throws IOException {
+    @Override
+    public byte[] deliver(Request.Raft call) throws IOException {
         requireSoundDisk();
         byte[] reply = rpc.deliver(call, server);
         if (call.kind().isSnapshot()) {

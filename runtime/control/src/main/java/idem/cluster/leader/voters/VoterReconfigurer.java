@@ -196,7 +196,7 @@ public final class VoterReconfigurer {
 
     private void heard(Address node, List<String> servingReplicas) {
         if (offered != null && servingReplicas.contains(offered.id())) {
-catchUp.serves(clock.millis(), term.voter().bytesTakenBy(offered));
+            catchUp.serves(clock.millis(), term.voter().bytesTakenBy(offered));
         }
         for (VoterId replica : replicas) {
             if (replica.address().equals(node)) {
@@ -583,8 +583,11 @@ catchUp.serves(clock.millis(), term.voter().bytesTakenBy(offered));
                 : offer(in);
         changing = true;
         offered = in;
-        int forfeits = Optional.ofNullable(in).flatMap(replica -> term.ledger().roster().serverAt(replica.address())).map(NodeRecord::forfeits).orElse(0);
-catchUp = new CatchUpWatch(clock.millis(), ABANDON_AFTER_MS, forfeits);
+        int forfeits = Optional.ofNullable(in)
+                .flatMap(replica -> term.ledger().roster().serverAt(replica.address()))
+                .map(NodeRecord::forfeits)
+                .orElse(0);
+        catchUp = new CatchUpWatch(clock.millis(), ABANDON_AFTER_MS, forfeits);
         var _ = taken.thenComposeAsync(
                         _ -> term.voter().reconfigure(term.leader().term(), next), term.loop())
                 .whenCompleteAsync((_, failure) -> changed(next, failure), term.loop());

@@ -2,7 +2,6 @@ package idem.cluster.consensus.ratis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.cluster.ledger.Entry;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -22,7 +21,6 @@ class SlowLinkCatchUpTest extends RatisGroup {
     }
 
     @Test
-    
     void itGetsOneLargeEntry() throws Exception {
         seatAfter(1, 3_000_000);
     }
