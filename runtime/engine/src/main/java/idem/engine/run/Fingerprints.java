@@ -1,5 +1,9 @@
 package idem.engine.run;
 
+import java.security.NoSuchAlgorithmException;
+import java.security.MessageDigest;
+import java.nio.ByteBuffer;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,7 +17,7 @@ import java.util.stream.LongStream;
 public final class Fingerprints {
     public static final Fingerprints NONE = new Fingerprints(List.of());
 
-    private static final long GOLDEN_RATIO = 0x9E37_79B9_7F4A_7C15L;
+    
     private static final int GROWTH = 8;
     private static final int FIRST_STEP = 64;
 
@@ -23,15 +27,14 @@ public final class Fingerprints {
         this.levels = levels;
     }
 
-    /** Returns 64 bits that stand for a text. They are never stored, and are no defence against somebody who looks for a collision. */
-    public static long of(String text) {
-        long hash = GOLDEN_RATIO * (text.length() + 1);
-        for (int at = 0; at < text.length(); at++) {
-            hash = (hash ^ text.charAt(at)) * GOLDEN_RATIO;
-            hash ^= hash >>> 32;
-        }
-        return hash * GOLDEN_RATIO;
-    }
+/** Returns the first 64 bits of a text's SHA-256. */
+public static long of(String text) {
+try {
+return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8))).getLong();
+} catch (NoSuchAlgorithmException e) {
+throw new AssertionError("every JDK has SHA-256", e);
+}
+}
 
     public int size() {
         return levels.stream().mapToInt(level -> level.length).sum();
