@@ -58,17 +58,19 @@ public record SavedResult(
         return slice != null;
     }
 
-    /** Returns it as it would be with no pack, for a place that keeps each result by itself. It then names no holder. */
-    public SavedResult unpacked() {
-        return slice == null ? this : new SavedResult(name, new BlobRef(ownSha256, slice.size(), List.of()));
-    }
+/** Lists blobs whose bytes, one after another, are just the result's. They are its {@link #chunks}, unless it is in a pack. */
+public List<BlobRef> pieces() {
+return slice == null
+? chunks()
+: List.of(new BlobRef(ownSha256, slice.size(), List.of(), null, new BlobRef.InPack(firstChunk, slice.offset())));
+}
 
     /** Names its bytes and the chunks that hold them, wherever those are. */
     public ChunkedBlob content() {
         return ChunkedBlob.of(sha256(), chunks());
     }
 
-    /** Lists the blobs that hold its bytes, in order. If it {@link #isPacked}, that is its whole pack. */
+    /** Lists the blobs that the store keeps for it. If it {@link #isPacked}, that is its whole pack, so a reader wants its {@link #pieces}. */
     public List<BlobRef> chunks() {
         return laterChunks.isEmpty()
                 ? List.of(firstChunk)

@@ -1,5 +1,6 @@
 package idem.cluster.client;
 
+import idem.cluster.input.PackReader;
 import idem.cluster.bucket.BucketClient;
 import idem.cluster.bucket.BucketInput;
 import idem.cluster.ledger.Checks;
@@ -278,11 +279,9 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Fetches a result that fits in the heap. */
     public byte[] fetch(SavedResult result) {
-        if (result.isPacked()) {
-            return packs.read(result);
-        }
+        
         ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(result.size()));
-        result.chunks().forEach(chunk -> content.put(fetch(chunk)));
+        result.pieces().forEach(piece -> content.put(packs.read(piece)));
         return content.array();
     }
 

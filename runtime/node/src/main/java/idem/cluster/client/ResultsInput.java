@@ -68,31 +68,13 @@ public final class ResultsInput implements RandomAccessInput {
     }
 
     private FileContent contentOf(SavedResult result) {
-        List<BlobRef> chunks = result.chunks();
-        ChunkedFile.ChunkReader reader = (chunk, position, into, offset, length) -> {
+        List<BlobRef> chunks = result.pieces();
+        return new ChunkedFile(result.sha256(), chunks, (chunk, position, into, offset, length) -> {
             try {
                 fetched.read(chunks.get(chunk), position, into, offset, length);
             } catch (ClusterException e) {
                 throw new UnreadableInputError(result.name(), e);
             }
-        };
-        SavedResult.Slice slice = result.slice();
-        return slice == null
-                ? new ChunkedFile(result.sha256(), chunks, reader)
-                : new PackedFile(result.sha256(), slice, reader);
-    }
-
-    /** It is no blob of its own, so a submission stores it again, as it does a local file. */
-    private record PackedFile(String sha256, SavedResult.Slice slice, ChunkedFile.ChunkReader pack)
-            implements FileContent {
-        @Override
-        public long size() {
-            return slice.size();
-        }
-
-        @Override
-        public void read(long position, byte[] into, int offset, int length) {
-            pack.read(0, slice.offset() + position, into, offset, length);
-        }
+        });
     }
 }

@@ -22,7 +22,7 @@ public final class FetchedChunks {
     private final SpillFile spilled = new SpillFile("the input that the wiring reads again and again");
 
     public FetchedChunks(Function<BlobRef, byte[]> fetch) {
-        this.fetch = fetch;
+        this.fetch = new PackReader(fetch)::read;
     }
 
     public synchronized void read(BlobRef chunk, long position, byte[] into, int offset, int length) {

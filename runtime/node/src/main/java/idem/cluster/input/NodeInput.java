@@ -103,7 +103,9 @@ public final class NodeInput implements BucketService.Chunks, AutoCloseable {
         private final Blobs blobs;
         private final Map<BlobRef, CompletableFuture<byte[]>> fetches = new ConcurrentHashMap<>();
 
-        private Session(Blobs blobs) {
+        private final PackReader packs = new PackReader(this::fromHolders);
+
+private Session(Blobs blobs) {
             this.blobs = blobs;
         }
 
@@ -130,7 +132,7 @@ public final class NodeInput implements BucketService.Chunks, AutoCloseable {
         private CompletableFuture<FileContent> load(BlobRef chunk) {
             return chunk.isInBucket()
                     ? NodeInput.this.load(chunk)
-                    : cache.get(chunk, () -> peers.fetch(chunk).orElseGet(() -> fromHolders(chunk)));
+                    : cache.get(chunk, () -> peers.fetch(chunk).orElseGet(() -> packs.read(chunk)));
         }
 
         private byte[] fromHolders(BlobRef chunk) {

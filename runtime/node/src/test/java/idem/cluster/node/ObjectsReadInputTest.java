@@ -166,7 +166,24 @@ class ObjectsReadInputTest {
     }
 
     @Test
-    void aSubmissionWhoseEarlierRunIsDeletedMeanwhileGetsAllItsInputOrFails() throws IOException {
+void soAreThoseInPacks() throws IOException {
+try (var cluster = new InProcessCluster(root, 1)) {
+Map<String, byte[]> files = new HashMap<>();
+for (int file = 0; file < 70; file++) {
+files.put("data" + file, random(file, 10));
+}
+var first = new MemoryInput(files);
+assertHashes(cluster, submit(cluster, first), first);
+List<SavedResult> packed = cluster.client.results(1).stream().filter(SavedResult::isPacked).toList().reversed().subList(0, 3);
+
+var second = new ResultsInput(cluster.client, packed, MemoryInput.EMPTY);
+assertHashes(cluster, submit(cluster, second), second);
+assertThat(uploaded).isEqualTo(UploadProgress.NONE);
+}
+}
+
+@Test
+void aSubmissionWhoseEarlierRunIsDeletedMeanwhileGetsAllItsInputOrFails() throws IOException {
         try (var cluster = new InProcessCluster(root, 1)) {
             var first = new MemoryInput(Map.of("data", random(1, 10), "other", random(2, 10)));
             assertHashes(cluster, submit(cluster, first), first);

@@ -55,7 +55,7 @@ public record Archive(ObjectStore store) {
                     result.name(),
                     result.sha256(),
                     unconfirmed,
-                    result.unpacked().chunks().stream()
+                    result.pieces().stream()
                             .map(chunk -> new Chunk(chunk.sha256(), chunk.size()))
                             .toList());
         }

@@ -1,7 +1,6 @@
 package idem.cli.results;
 
 import idem.cli.archive.DraftFile;
-import idem.cluster.client.PackReader;
 import idem.cluster.transport.Sha256;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
@@ -31,17 +30,7 @@ final class ChunkCopier {
 
     /** Takes each chunk from {@code source}, which checks its hash. What that throws is thrown here. */
     static void copy(SavedResult result, Function<BlobRef, byte[]> source, OutOption out) throws IOException {
-        copy(result, source, new PackReader(source), out);
-    }
-
-    /** Does the same for one of many results, which may share their {@code packs}. */
-    static void copy(SavedResult result, Function<BlobRef, byte[]> source, PackReader packs, OutOption out)
-            throws IOException {
-        if (result.isPacked()) {
-            out.write(result.name(), packs.read(result));
-            return;
-        }
-        List<BlobRef> chunks = result.chunks();
+        List<BlobRef> chunks = result.pieces();
         if (chunks.size() == 1) {
             out.write(result.name(), source.apply(chunks.getFirst()));
             return;

@@ -3,7 +3,7 @@ package idem.cli.results;
 import idem.cli.report.ResultsReport;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
-import idem.cluster.client.PackReader;
+import idem.cluster.input.PackReader;
 import idem.engine.ports.BlobGoneException;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
@@ -79,7 +79,7 @@ public final class Downloads implements AutoCloseable {
                 () -> {
                     try {
                         if (!out.has(result.name())) {
-                            ChunkCopier.copy(result, this::fetch, packs, out);
+                            ChunkCopier.copy(result, packs::read, out);
                         }
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);

@@ -113,7 +113,7 @@ public final class RemoteOut {
 
     private boolean holds(ObjectStore.Item item, SavedResult result) throws IOException {
         long position = 0;
-        for (BlobRef chunk : result.unpacked().chunks()) {
+        for (BlobRef chunk : result.pieces()) {
             if (item.size() != result.size()
                     || !Sha256.of(parent.read(item.key(), position, chunk.size()))
                             .equals(chunk.sha256())) {

@@ -22,7 +22,7 @@ import idem.cli.report.ResultsReport;
 import idem.cli.report.StatusReport;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
-import idem.cluster.client.PackReader;
+import idem.cluster.input.PackReader;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
@@ -219,7 +219,7 @@ public final class ResultsCommand extends Subcommand {
                             chunk, _ -> folders.read(chunk).isPresent()))) {
                 remarks.put(result.name(), ResultsReport.MISSING);
             } else if (out != null && !out.has(result.name())) {
-                ChunkCopier.copy(result, folders::readFound, packs, out);
+                ChunkCopier.copy(result, packs::read, out);
             }
         }
         if (out != null) {
