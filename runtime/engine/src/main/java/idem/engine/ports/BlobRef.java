@@ -18,22 +18,22 @@ public record BlobRef(
         @Tag(2) int size,
         @Tag(3) List<Integer> holders,
         @Tag(4) @Nullable BucketRange source,
-@Tag(5) @Nullable InPack inPack) {
-/** The blob that has some bytes among others, and where they begin. */
-public record InPack(@Tag(1) BlobRef pack, @Tag(2) int offset) {}
+        @Tag(5) @Nullable InPack inPack) {
+    /** The blob that has some bytes among others, and where they begin. */
+    public record InPack(@Tag(1) BlobRef pack, @Tag(2) int offset) {}
 
-public BlobRef(String sha256, int size, List<Integer> holders) {
-this(sha256, size, holders, null);
-}
+    public BlobRef(String sha256, int size, List<Integer> holders) {
+        this(sha256, size, holders, null);
+    }
 
-public BlobRef(String sha256, int size, List<Integer> holders, @Nullable BucketRange source) {
-this(sha256, size, holders, source, null);
-}
+    public BlobRef(String sha256, int size, List<Integer> holders, @Nullable BucketRange source) {
+        this(sha256, size, holders, source, null);
+    }
 
-/** Returns the blob that the store must keep for this one. */
-public BlobRef stored() {
-return inPack == null ? this : inPack.pack();
-}
+    /** Returns the blob that the store must keep for this one. */
+    public BlobRef stored() {
+        return inPack == null ? this : inPack.pack();
+    }
 
     public boolean isInBucket() {
         return source != null;

@@ -1,9 +1,10 @@
 package idem.engine.run;
 
-import java.security.NoSuchAlgorithmException;
-import java.security.MessageDigest;
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,7 +18,6 @@ import java.util.stream.LongStream;
 public final class Fingerprints {
     public static final Fingerprints NONE = new Fingerprints(List.of());
 
-    
     private static final int GROWTH = 8;
     private static final int FIRST_STEP = 64;
 
@@ -27,14 +27,15 @@ public final class Fingerprints {
         this.levels = levels;
     }
 
-/** Returns the first 64 bits of a text's SHA-256. */
-public static long of(String text) {
-try {
-return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8))).getLong();
-} catch (NoSuchAlgorithmException e) {
-throw new AssertionError("every JDK has SHA-256", e);
-}
-}
+    /** Returns the first 64 bits of a text's SHA-256. */
+    public static long of(String text) {
+        try {
+            return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8)))
+                    .getLong();
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError("every JDK has SHA-256", e);
+        }
+    }
 
     public int size() {
         return levels.stream().mapToInt(level -> level.length).sum();

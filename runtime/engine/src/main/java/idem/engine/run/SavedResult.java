@@ -58,12 +58,13 @@ public record SavedResult(
         return slice != null;
     }
 
-/** Lists blobs whose bytes, one after another, are just the result's. They are its {@link #chunks}, unless it is in a pack. */
-public List<BlobRef> pieces() {
-return slice == null
-? chunks()
-: List.of(new BlobRef(ownSha256, slice.size(), List.of(), null, new BlobRef.InPack(firstChunk, slice.offset())));
-}
+    /** Lists blobs whose bytes, one after another, are just the result's. They are its {@link #chunks}, unless it is in a pack. */
+    public List<BlobRef> pieces() {
+        return slice == null
+                ? chunks()
+                : List.of(new BlobRef(
+                        ownSha256, slice.size(), List.of(), null, new BlobRef.InPack(firstChunk, slice.offset())));
+    }
 
     /** Names its bytes and the chunks that hold them, wherever those are. */
     public ChunkedBlob content() {

@@ -1,8 +1,8 @@
 package idem.cluster.client;
 
-import idem.cluster.input.PackReader;
 import idem.cluster.bucket.BucketClient;
 import idem.cluster.bucket.BucketInput;
+import idem.cluster.input.PackReader;
 import idem.cluster.ledger.Checks;
 import idem.cluster.ledger.Deletions;
 import idem.cluster.ledger.InputHashes;
@@ -279,7 +279,7 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Fetches a result that fits in the heap. */
     public byte[] fetch(SavedResult result) {
-        
+
         ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(result.size()));
         result.pieces().forEach(piece -> content.put(packs.read(piece)));
         return content.array();

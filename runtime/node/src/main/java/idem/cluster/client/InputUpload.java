@@ -106,14 +106,15 @@ final class InputUpload {
     /** Lists the chunks that have been stored so far. */
     synchronized List<BlobRef> stored() {
         return chunks().flatMap(chunk -> Stream.ofNullable(chunk.stored))
-                .filter(chunk -> !chunk.isInBucket()).map(BlobRef::stored)
+                .filter(chunk -> !chunk.isInBucket())
+                .map(BlobRef::stored)
                 .distinct()
                 .toList();
     }
 
     synchronized void startAgain(Set<BlobRef> lacking) {
-        List<Chunk> again =
-                chunks().filter(chunk -> chunk.stored != null && lacking.contains(chunk.stored.stored())).toList();
+        List<Chunk> again = chunks().filter(chunk -> chunk.stored != null && lacking.contains(chunk.stored.stored()))
+                .toList();
         again.forEach(chunk -> chunk.stored = null);
         start(again);
     }

@@ -128,7 +128,9 @@ final class WiringUpload implements FileContent {
     private static Stream<BlobRef> chunksOf(Set<String> files, SortedMap<String, List<BlobRef>> stored) {
         return only(files, stored).values().stream()
                 .flatMap(List::stream)
-                .filter(chunk -> !chunk.isInBucket()).map(BlobRef::stored).distinct();
+                .filter(chunk -> !chunk.isInBucket())
+                .map(BlobRef::stored)
+                .distinct();
     }
 
     private static SortedMap<String, List<BlobRef>> only(Set<String> files, SortedMap<String, List<BlobRef>> stored) {

@@ -105,7 +105,7 @@ public final class NodeInput implements BucketService.Chunks, AutoCloseable {
 
         private final PackReader packs = new PackReader(this::fromHolders);
 
-private Session(Blobs blobs) {
+        private Session(Blobs blobs) {
             this.blobs = blobs;
         }
 

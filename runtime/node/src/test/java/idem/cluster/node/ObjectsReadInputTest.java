@@ -166,24 +166,28 @@ class ObjectsReadInputTest {
     }
 
     @Test
-void soAreThoseInPacks() throws IOException {
-try (var cluster = new InProcessCluster(root, 1)) {
-Map<String, byte[]> files = new HashMap<>();
-for (int file = 0; file < 70; file++) {
-files.put("data" + file, random(file, 10));
-}
-var first = new MemoryInput(files);
-assertHashes(cluster, submit(cluster, first), first);
-List<SavedResult> packed = cluster.client.results(1).stream().filter(SavedResult::isPacked).toList().reversed().subList(0, 3);
+    void soAreThoseInPacks() throws IOException {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Map<String, byte[]> files = new HashMap<>();
+            for (int file = 0; file < 70; file++) {
+                files.put("data" + file, random(file, 10));
+            }
+            var first = new MemoryInput(files);
+            assertHashes(cluster, submit(cluster, first), first);
+            List<SavedResult> packed = cluster.client.results(1).stream()
+                    .filter(SavedResult::isPacked)
+                    .toList()
+                    .reversed()
+                    .subList(0, 3);
 
-var second = new ResultsInput(cluster.client, packed, MemoryInput.EMPTY);
-assertHashes(cluster, submit(cluster, second), second);
-assertThat(uploaded).isEqualTo(UploadProgress.NONE);
-}
-}
+            var second = new ResultsInput(cluster.client, packed, MemoryInput.EMPTY);
+            assertHashes(cluster, submit(cluster, second), second);
+            assertThat(uploaded).isEqualTo(UploadProgress.NONE);
+        }
+    }
 
-@Test
-void aSubmissionWhoseEarlierRunIsDeletedMeanwhileGetsAllItsInputOrFails() throws IOException {
+    @Test
+    void aSubmissionWhoseEarlierRunIsDeletedMeanwhileGetsAllItsInputOrFails() throws IOException {
         try (var cluster = new InProcessCluster(root, 1)) {
             var first = new MemoryInput(Map.of("data", random(1, 10), "other", random(2, 10)));
             assertHashes(cluster, submit(cluster, first), first);
@@ -286,11 +290,7 @@ void aSubmissionWhoseEarlierRunIsDeletedMeanwhileGetsAllItsInputOrFails() throws
     private static void assertHashes(InProcessCluster cluster, long run, Input input) {
         Map<String, String> found = new HashMap<>();
         RunStatus end = cluster.client.await(
-                run,
-                result -> found.put(
-                        result.name(),
-                        new String(cluster.client.fetch(result.chunks().getFirst()), UTF_8)),
-                _ -> {});
+                run, result -> found.put(result.name(), new String(cluster.client.fetch(result), UTF_8)), _ -> {});
         assertThat(end.verdict()).as(end.error()).isEqualTo(Phase.FINISHED);
         for (String file : input.files()) {
             String hash = Integer.toString(Arrays.hashCode(input.bytes(file)));

@@ -36,8 +36,8 @@ class StoredShapesTest {
         for (String part : STORING) {
             Path sources = Path.of("..", part.equals("node") ? "node" : "control", "src/main/java/idem/cluster", part);
             for (Path source : RecordShapes.sourcesIn(sources)) {
-                // That one only talks to the node that started it.
-                if (!source.endsWith("Rewirer.java")) {
+                // One only talks to the node that started it, and the other to other voters.
+                if (!source.endsWith("Rewirer.java") && !source.endsWith("EntryParts.java")) {
                     shapes.describeCodecsIn(source);
                 }
             }
