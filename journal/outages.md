@@ -66,10 +66,26 @@ Files that were saved while a node was away are therefore not counted when it re
 A search of 1,500 further schedules of `GroupSchedulesTest` found no second history, and one wait: seed 157 of `inTheEndABareMajorityMayRestart`. The cluster was settled though a reopened replica had yet to get the new leader's log, and so had no cached hard state.
 `settled` now waits until the leader has written to every replica. `WeakVotersTest` has the case.
 
+## The proofs, read again
+Two of the five arguments that a wait must stay took the stored bytes as given, where we may add to them.
+
+| known issue | verdict |
+| --- | --- |
+| `old-state-folder-stops-a-new-cluster` | [Fixed](bugs/reused-state-folder-stops-a-new-cluster.md): the cluster's id says that it is newer than the note. |
+| `returning-disk-still-halts-the-group` | [Fixed](bugs/second-restore-lets-a-disk-halt-the-cluster.md): the watermark has the time of its recovery. |
+| `copy-keeps-the-seat-of-a-pair` | It holds. In the second history only the copy of A and the stopped B2 ever learn of the second move, so no record on A or B can differ. |
+| `later-era-disk-stops-a-restored-cluster` | It holds. All that A has is from before the recovery in both histories, and R need not have heard of the saved run. |
+| `grown-cluster-unreachable-without-founder` | It holds. The client's files are older than every address at which anybody listens. |
+
+`slow-link-never-seats-a-voter` is [fixed](bugs/slow-link-never-seats-a-voter.md) too.
+
 ## What is left
-1. **Serving by itself after a reboot, with an archive.** Nodes have no access to the witness. A client that finds no leader could compare the survivors' logs with the witness's position, and send `GoOnWithout` if they reach it. That needs a role below `node` for the request.
-2. **A recovery whose survivors are shown to be current** still suspends deletions. Their cached hard state or the witness could spare that.
-3. **`slow-link-never-seats-a-voter`,** where there is no spare. `CarriedRpc` must send a large entry in parts, and Ratis's staging timeout must give way to `VoterReconfigurer`'s own.
-4. **`starved-voters-hold-elections`,** when all voters are starved. Ratis reads its timeouts once. They could be made very long, with `CheckQuorum` and `LocalVoters.succeed` deciding instead, by the present allowance.
-5. **Four known issues have proofs that they must stay,** and could be listed as limits: the copy of a pair, the disk of a later generation, the old state folder and the client without a founder.
-6. **`returning-disk-still-halts-the-group`** was not looked at.
+All of this is reasoning.
+
+1. **Serving by itself after a reboot, with an archive.** We had planned that a client which finds no leader would compare the survivors' logs with the witness, and have them go on if they reach it. That is not safe.
+   The witness has only what some client was told. Beside a detached run it may be hours old, so two stale disks can reach it, and would drop entries on which disks have since deleted checkpoints and copies.
+   Any reader may also delete its marks. So it can fence a recovery, which it does, but can't stand in for one, which reads the disks' indexes and suspends deletions. The error names that one command.
+2. **A recovery whose survivors are shown to be current** still suspends deletions. Their cached hard state could spare that.
+3. **`starved-voters-hold-elections`,** when all voters are starved. To a majority that has not stalled yet, a leader's first stall of 3 s is its death, so one election must stay. The later ones need not.
+   Ratis reads its timeouts once. They could be made very long, with `CheckQuorum` and `LocalVoters.succeed` deciding by the present allowance. But Ratis takes its heartbeats, its loyalty to a leader and
+   its retries after a split vote from the same timeouts, so we would have to write those too. It was not built.

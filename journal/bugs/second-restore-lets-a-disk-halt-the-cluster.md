@@ -12,9 +12,14 @@ Otherwise the disk still halts the group, which is the safe side. By reasoning, 
 A watermark that listed every recovery would end that, but only by being a third and fourth copy of what `leaders` says. It was not built.
 If both histories have been recovered since they parted, the one that has a leader goes on, and [commands refuse to answer](stale-answers-beside-a-disk-that-knows-better.md) for the runs of which the other knows more.
 
-**Test.** `ReturningDiskTest.aDiskWithARecoveryOfItsOwnHaltsTheGroupOnlyIfThatHasHadNoneSince` and `norDoesItHaltARecoveredGroupIfItHasLostItsRecordOfLeaders`. `evenIfItsOwnRecoveryCameUnderALaterLeader` is expected to fail.
+**Test.** `ReturningDiskTest.aDiskWithARecoveryOfItsOwnHaltsTheGroupOnlyIfThatHasHadNoneSince` and `norDoesItHaltARecoveredGroupIfItHasLostItsRecordOfLeaders`.
 
 **Cost.** A new mirrored file, `leaders`, which each node writes once for each leader. It and a join's messages grow by about ten bytes for each leader.
 
 **A voter's note of progress** now lists the leaders too, outside the data folder, so a node that has lost `leaders` takes them from there. `ReturningDiskTest.norIfItsNoteOfProgressStillNamesThem` fails without that.
 A node that never voted has no such note. With every record of its leaders gone, the argument above holds however many copies there were.
+
+**That argument was wrong.** It took the watermark as given. The ledger already has the time of its latest recovery, which rises within one history whatever the clocks say. The watermark now has that time too.
+If the two histories had shared the ledger's latest recovery, the disk's time would be no earlier. So an earlier time proves that the ledger was recovered after they parted, just as a lower version does.
+No clock is trusted: one that is wrong only fails to give the proof, and the disk then halts the group as before. So does a watermark that an earlier format wrote last.
+`evenIfItsOwnRecoveryCameUnderALaterLeader` fails without that.

@@ -144,7 +144,9 @@ class Faults:
 
     def harm_disk(self, rng, node, copy):
         """Leaves the disk alone if repair is still behind, so that any loss is the system's doing."""
-        held = lambda nodes: {os.path.basename(f) for n in nodes for f in glob.glob(f"{self.lab.data(n)}/blobs/copies/*")}
+        self.lab.packs.learn([self.lab.data(n) for n in self.members])
+        files = lambda nodes: {os.path.basename(f) for n in nodes for f in glob.glob(f"{self.lab.data(n)}/blobs/copies/*")}
+        held = lambda nodes: self.lab.packs.held_in(files(nodes))
         alone = self.saved() & held([node]) - held(n for n in self.members if n != node)
         if alone:
             self.lab.note("alone", node=node, sha256=sorted(alone))

@@ -108,7 +108,7 @@ class Keeping:
                 return
             most, least, rotten = max(counts(idle)), min(counts(results)), rng.choice(self.voters())
             self.say("rot", [rotten])
-            for path in (f"{self.lab.data(rotten)}/blobs/copies/{sha}" for sha in sorted(results)[::2]):
+            for path in (f"{self.lab.data(rotten)}/blobs/copies/{sha}" for sha in self.lab.packs.files_with(set(sorted(results)[::2]))):
                 with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:
                     file.write(b"\xff")
             kills, until = [self.lab.now() + rng.uniform(0, 40) for _ in range(2)], self.lab.now() + 200

@@ -1,6 +1,8 @@
 """Real node processes, each in a network namespace of its own, and a record of all that is done to them or asked of them."""
 import collections, contextlib, fcntl, functools, glob, hashlib, json, os, re, shutil, signal, struct, subprocess, sys, threading, time, zipfile
 
+import packs
+
 HERE = os.path.dirname(os.path.abspath(__file__))
 COPIES_KEPT = 0, 1, 2, 3, 4, 4, 5  # By the number of machines, as in docs/failures.md.
 BUILD = r"\d[\d.]+\+[0-9a-f]{12}"
@@ -110,6 +112,7 @@ class Lab:
             self.init_options += ["--archive", self.archive]
         self.unlike, self.hosts, self.own_folders = unlike, hosts, own_folders
         self.chunks = {}  # The hashes of the blobs that make up a large result, by its own.
+        self.packs = packs.Packs()
         self.reference_heap, self.favours_clients = "1g", False
         self.own_disks, self.open_files, self.machines, self.delays = own_disks, open_files, {}, None
         self.dir, self.cores, self.began = scratch, cores, time.monotonic()
@@ -318,9 +321,11 @@ class Lab:
             self.note("kill", node=node, rc=process.returncode)
 
     def intact_copies(self, nodes):
-        """Counts the machines of these nodes that have each blob."""
-        held = {(self.machine_of(node), name) for node in nodes
-                for name, sha in hashes(f"{self.data(node)}/blobs/copies").items() if name == sha}
+        """Counts the machines of these nodes that have each blob, and each result that lies in a pack."""
+        nodes = list(nodes)
+        self.packs.learn([self.data(node) for node in nodes])
+        intact = lambda node: {name for name, sha in hashes(f"{self.data(node)}/blobs/copies").items() if name == sha}
+        held = {(self.machine_of(node), name) for node in nodes for name in self.packs.held_in(intact(node))}
         return collections.Counter(name for _, name in held)
 
     def machine_of(self, node):

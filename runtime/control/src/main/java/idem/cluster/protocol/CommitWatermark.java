@@ -10,17 +10,24 @@ import java.util.Set;
  *
  * @param draw names the leader that wrote {@code version} of the ledger; see {@link LeaderHistory}
  * @param recovered where the latest recovery before that version ended
+ * @param recoveredAtMs that recovery's {@link LeaderHistory#recoveredAtMs}, or 0 if it is not known
  */
 public record CommitWatermark(
         @Tag(1) LogPosition log,
         @Tag(2) long draw,
         @Tag(3) long version,
-        @Tag(4) LeaderHistory.Point recovered) {
+        @Tag(4) LeaderHistory.Point recovered,
+        @Tag(5) long recoveredAtMs) {
     public static final CommitWatermark NONE = new CommitWatermark(LogPosition.EMPTY, 0, 0, LeaderHistory.Point.START);
+
+    public CommitWatermark(LogPosition log, long draw, long version, LeaderHistory.Point recovered) {
+        this(log, draw, version, recovered, 0);
+    }
 
     public static CommitWatermark of(LogPosition applied, Ledger ledger) {
         LeaderHistory lineage = ledger.roster().lineage();
-        return new CommitWatermark(applied, lineage.latestDraw(), ledger.version(), lineage.recovered());
+        return new CommitWatermark(
+                applied, lineage.latestDraw(), ledger.version(), lineage.recovered(), lineage.recoveredAtMs());
     }
 
     /** Says whether a history is known to lack a leader, given the draws of all its leaders, or none if they are not known. */
@@ -41,8 +48,10 @@ public record CommitWatermark(
         LeaderHistory lineage = ledger.roster().lineage();
         LeaderHistory.Point latest = lineage.recovered();
         // Had they shared that recovery, this mark's would be the same, or a later one that the ledger lacks.
+        // Within one history the times of recoveries rise as their versions do, whatever the clocks say.
         return !recovered.equals(latest)
                 && (recovered.version() <= latest.version()
+                        || (recoveredAtMs != 0 && recoveredAtMs < lineage.recoveredAtMs())
                         || isLacking(latest.draw(), draws)
                         || lineage.wasRecoveredAfterPartingFrom(recovered));
     }
@@ -56,6 +65,7 @@ public record CommitWatermark(
     /** Both must be of one history. */
     public CommitWatermark max(CommitWatermark other) {
         CommitWatermark later = other.version > version ? other : this;
-        return new CommitWatermark(LogPosition.max(log, other.log), later.draw, later.version, later.recovered);
+        return new CommitWatermark(
+                LogPosition.max(log, other.log), later.draw, later.version, later.recovered, later.recoveredAtMs);
     }
 }

@@ -70,7 +70,8 @@ public record View(
     }
 
     public CommitWatermark mark() {
-        return new CommitWatermark(applied, lineage.latestDraw(), stamp.version(), lineage.recovered());
+        return new CommitWatermark(
+                applied, lineage.latestDraw(), stamp.version(), lineage.recovered(), lineage.recoveredAtMs());
     }
 
     /** Says whether this view's history is sure to have passed through a mark. */

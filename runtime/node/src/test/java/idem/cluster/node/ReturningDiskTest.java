@@ -130,7 +130,6 @@ class ReturningDiskTest {
     }
 
     @Test
-    @OpenBug(name = "returning-disk-still-halts-the-group", symptom = "the control group has halted", sometimes = true)
     void evenIfItsOwnRecoveryCameUnderALaterLeader() throws Exception {
         returnWithoutARecordOfLeaders(true, false);
     }

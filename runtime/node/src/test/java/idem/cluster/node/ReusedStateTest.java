@@ -2,7 +2,6 @@ package idem.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.cluster.consensus.ratis.MirroredFile;
 import idem.cluster.node.disk.DataFolder;
 import idem.cluster.node.disk.FoundingNote;
@@ -10,6 +9,7 @@ import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.FreePorts;
+import idem.cluster.transport.Secrets;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -19,7 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A folder for a node's state in which an earlier version has noted a recovery. */
+/** A folder for a node's state in which an earlier version has noted a recovery. Both clusters have ids as earlier versions drew them. */
 class ReusedStateTest {
     private Address address;
     private ClusterConfig recovered;
@@ -34,8 +34,8 @@ class ReusedStateTest {
     @BeforeEach
     void noteARecovery() throws IOException {
         address = FreePorts.onLoopback(1).getFirst();
-        recovered = ClusterConfig.onLoopback(List.of(address));
-        next = ClusterConfig.onLoopback(List.of(address));
+        recovered = new ClusterConfig(Secrets.draw(), List.of(address), null);
+        next = new ClusterConfig(Secrets.draw(), List.of(address), null);
         MirroredFile.write(state.resolve("era"), "1-abc".getBytes(StandardCharsets.UTF_8));
     }
 
@@ -57,9 +57,8 @@ class ReusedStateTest {
     }
 
     @Test
-    @OpenBug(name = "old-state-folder-stops-a-new-cluster", symptom = "the founder's generation")
     void aNewClusterBeginsThoughOnlyTheEarlierVersionHasUsedTheFolder() throws IOException {
-        NodeSettings founder = onAnEmptyDisk(next);
+        NodeSettings founder = onAnEmptyDisk(ClusterConfig.onLoopback(List.of(address)));
         Node.format(founder);
 
         assertThat(generationAfterStarting(founder))

@@ -39,6 +39,9 @@ public record ClusterConfig(
 
     private static final String FILE = "cluster.properties";
 
+    /** Builds before format 13 drew ids of hexadecimal digits alone. */
+    private static final String NEW_ID_ENDING = "n";
+
     public ClusterConfig {
         founders = List.copyOf(founders);
         if (founders.isEmpty() || Set.copyOf(founders).size() < founders.size()) {
@@ -56,7 +59,7 @@ public record ClusterConfig(
 
     /** Describes a new cluster without TLS, and writes nothing. */
     public static ClusterConfig onLoopback(List<Address> founders) {
-        return new ClusterConfig(Secrets.draw(), founders, null);
+        return new ClusterConfig(Secrets.draw() + NEW_ID_ENDING, founders, null);
     }
 
     /** Writes a new cluster's folder, with credentials if they are asked for or any founder is not on loopback. */
@@ -69,7 +72,7 @@ public record ClusterConfig(
         if (existsIn(folder)) {
             throw new IOException(folder + " already describes a cluster; choose another folder, or delete this one");
         }
-        ClusterConfig config = new ClusterConfig(Secrets.draw(), founders, null, directUpTo);
+        ClusterConfig config = new ClusterConfig(Secrets.draw() + NEW_ID_ENDING, founders, null, directUpTo);
         if (!Files.isDirectory(folder)) {
             Secrets.createPrivateFolder(folder);
         }
@@ -88,6 +91,11 @@ public record ClusterConfig(
                         + "\n");
         FoundingPermit.grant(folder);
         return config;
+    }
+
+    /** Says whether a build before format 13 may have made this cluster. */
+    public boolean mayBeOld() {
+        return !id.endsWith(NEW_ID_ENDING);
     }
 
     /** Puts first some addresses through which a recovered cluster is found. Of two lines with one key, the later counts. */

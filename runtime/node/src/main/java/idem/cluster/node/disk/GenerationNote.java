@@ -27,8 +27,8 @@ final class GenerationNote {
     }
 
     /**
-     * Builds before format 10 wrote a file {@code era}, which names no cluster. It counts unless the disk is new and the folder shows
-     * only other clusters. That is decided once, since this cluster will leave its traces too.
+     * Builds before format 10 wrote a file {@code era}, which names no cluster. It counts unless the disk is new, and the folder shows
+     * only other clusters or this one was made after those builds. That is decided once, since this cluster will leave its traces too.
      */
     ClusterGeneration read(boolean diskHasJoined) {
         Optional<ClusterGeneration> own = readFile(folder.resolve(name));
@@ -37,7 +37,8 @@ final class GenerationNote {
             return own.orElse(ClusterGeneration.FIRST);
         }
         boolean surelyOwn = diskHasJoined || new FoundingNote(folder, config).exists();
-        ClusterGeneration taken = surelyOwn || !showsAnotherCluster() ? unnamed.get() : ClusterGeneration.FIRST;
+        ClusterGeneration taken =
+                surelyOwn || (config.mayBeOld() && !showsAnotherCluster()) ? unnamed.get() : ClusterGeneration.FIRST;
         try {
             write(taken);
         } catch (IOException e) {
