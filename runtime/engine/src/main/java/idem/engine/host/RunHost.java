@@ -166,6 +166,7 @@ public final class RunHost implements AutoCloseable {
                         cache),
                 workers);
         if (cache != null) {
+            cache.tapeBudget().runsOn(cores);
             var _ = world.thenAccept(surroundings -> cache.loaded(surroundings.program()));
         }
         stateFetcher = new StateFetcher(world, blobs, nanoClock, settings.standbyBytes());

@@ -21,7 +21,7 @@ public final class Fingerprinting {
         var shares = CompletableFuture.supplyAsync(() -> Shares.of(program.objects()));
         return plain -> {
             Plan whole = Plan.decode(plain.plan());
-            byte[] encoded = states.join().with(whole.input()).encode();
+            byte[] encoded = states.join().encodeWith(whole.input());
             var taping = new Taping(new Hashing().add(encoded).finish(), shares.join(), pooledBytes);
             return plain.fingerprinted(whole.with(taping).encode(), encoded);
         };

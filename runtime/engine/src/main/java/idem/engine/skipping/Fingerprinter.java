@@ -64,7 +64,7 @@ public final class Fingerprinter {
 
     private final Map<Contents, Integer> kinds = new LinkedHashMap<>();
     private final Map<Contents, ObjectCode> codeByKind = new HashMap<>();
-    private final List<Fingerprints.Fingerprint> objects = new ArrayList<>();
+    private final byte[] encodedObjects;
 
     /** Does all that needs no input. */
     public Fingerprinter(CheckedProgram program) {
@@ -81,19 +81,21 @@ public final class Fingerprinter {
                 .parallel()
                 .mapToObj(this::hash)
                 .toList();
+        List<Fingerprints.Fingerprint> objects = new ArrayList<>();
         for (Hashed one : hashed) {
             WiredObject object = program.objects().get(objects.size());
             int kind = kinds.computeIfAbsent(one.contents, _ -> kinds.size());
             objects.add(new Fingerprints.Fingerprint(object.name(), kind, one.state, object.senders(), one.answerers));
         }
+        encodedObjects = Fingerprints.encode(objects);
         kinds.keySet()
                 .forEach(kind -> codeByKind.put(kind, code.ofObject(kind.classes, Requests.signaturesOf(kind.type))));
     }
 
-    /** Takes the plan's {@code input}. */
-    public Fingerprints with(Map<String, List<BlobRef>> input) {
-        return new Fingerprints(
-                kinds.keySet().stream().map(kind -> kindOf(kind, input)).toList(), objects);
+    /** Takes the plan's {@code input}, and returns the encoded fingerprints. */
+    public byte[] encodeWith(Map<String, List<BlobRef>> input) {
+        return Fingerprints.encode(
+                kinds.keySet().stream().map(kind -> kindOf(kind, input)).toList(), encodedObjects);
     }
 
     private Hashed hash(int id) {

@@ -12,7 +12,13 @@ import java.util.SortedMap;
  * @param objects by id
  */
 public record Fingerprints(List<Kind> kinds, List<Fingerprint> objects) {
-    private static final RecordCodec<Fingerprints> CODEC = RecordCodec.of(Fingerprints.class);
+    private static final RecordCodec<Encoded> CODEC = RecordCodec.of(Encoded.class);
+    private static final RecordCodec<Wired> OBJECTS = RecordCodec.of(Wired.class);
+
+    /** The objects are nearly all of it, and can be encoded before the input's hashes are known. */
+    record Encoded(List<Kind> kinds, byte[] objects) {}
+
+    record Wired(List<Fingerprint> objects) {}
 
     /**
      * What many objects have in common.
@@ -40,11 +46,16 @@ public record Fingerprints(List<Kind> kinds, List<Fingerprint> objects) {
     record Fingerprint(String name, int kind, byte[] state, int[] senders, int[] answerers) {}
 
     public static Fingerprints decode(byte[] encoded) {
-        return CODEC.decode(Deflation.inflate(encoded));
+        Encoded parts = CODEC.decode(encoded);
+        return new Fingerprints(parts.kinds, OBJECTS.decode(Deflation.inflate(parts.objects)).objects);
     }
 
-    public byte[] encode() {
-        return Deflation.deflateInParts(CODEC.encode(this));
+    static byte[] encode(List<Fingerprint> objects) {
+        return Deflation.deflateInParts(OBJECTS.encode(new Wired(objects)));
+    }
+
+    static byte[] encode(List<Kind> kinds, byte[] encodedObjects) {
+        return CODEC.encode(new Encoded(kinds, encodedObjects));
     }
 
     int size() {

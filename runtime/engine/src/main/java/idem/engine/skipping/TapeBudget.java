@@ -22,6 +22,12 @@ public final class TapeBudget {
     /** A tape that saves little has that slack only while so small a part of the budget is used. */
     private static final int PARTS_TO_SPARE = 16;
 
+    /**
+     * One thread writes a tape, and may be the run's critical path, as a hub's is on a large cluster. So beyond the pool for each of its host's
+     * cores, each byte of one tape needs so much work from every one of those.
+     */
+    private static final long SERIAL_NS_PER_BYTE = 64;
+
     private final IntSupplier liveNodes;
 
     private final LongAdder workNs = new LongAdder();
@@ -30,8 +36,14 @@ public final class TapeBudget {
     /** It is 0 until it is first needed. */
     private volatile int nodes;
 
+    private volatile int cores = 1;
+
     public TapeBudget(IntSupplier liveNodes) {
         this.liveNodes = liveNodes;
+    }
+
+    public void runsOn(int hostsCores) {
+        cores = hostsCores;
     }
 
     /** Counts time that objects or tasks have taken, or that a remembered task once took. */
@@ -47,8 +59,12 @@ public final class TapeBudget {
     /** Says whether an object with that {@linkplain Shares share} may store some more, and counts that if so. */
     boolean grants(long moreBytes, long ownBytes, int share, boolean isValuable, Taping taping) {
         long pooledBytes = taping.pooledBytes();
+        long hostsNs = workNs.sum();
+        if (ownBytes > cores * pooledBytes + hostsNs / cores / SERIAL_NS_PER_BYTE) {
+            return false;
+        }
         int hosts = nodes();
-        long ns = workNs.sum() * hosts;
+        long ns = hostsNs * hosts;
         long budget = pooledBytes + Math.min(ns / taping.nsPerByte(), PLENTY_BYTES + ns / NS_PER_BYTE_BEYOND);
         long allBytes = tapedBytes.sum() * hosts;
         double unused = Math.max(0, 1 - (double) allBytes * (isValuable ? 1 : PARTS_TO_SPARE) / (budget + 1));
