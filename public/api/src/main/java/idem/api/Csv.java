@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table in a CSV file, which is UTF-8 and has a header.
@@ -28,6 +29,10 @@ public final class Csv extends Table {
 
     private final CsvHeader header;
     private final CsvScanner rows;
+
+    /** Null if it is the whole file. */
+    private final @Nullable CsvSplit split;
+
     private final int width;
 
     /** A file of one column has nothing between its fields, whatever its header says. */
@@ -43,10 +48,17 @@ public final class Csv extends Table {
     private boolean hasDecimalCommas;
     private long row;
 
-    private Csv(InputFile file, CsvHeader header, CsvScanner rows, byte decimalMark, long firstRow) {
+    private Csv(
+            InputFile file,
+            CsvHeader header,
+            @Nullable CsvSplit split,
+            CsvScanner rows,
+            byte decimalMark,
+            long firstRow) {
         super(file, header.columns());
         this.header = header;
         this.rows = rows;
+        this.split = split;
         this.width = header.columns().size();
         this.commaSeparated = header.separator() == ',' && width > 1;
         this.declaredMark = MarkedFile.markOf(file);
@@ -66,7 +78,7 @@ public final class Csv extends Table {
 
     static Csv whole(InputFile file, String... columns) {
         CsvHeader header = new CsvHeaderSearch(file, columns).find();
-        Csv csv = new Csv(file, header, header.rowsBelow(file), NOT_SAMPLED, 0);
+        Csv csv = new Csv(file, header, null, header.rowsBelow(file), NOT_SAMPLED, 0);
         Set<String> seen = new HashSet<>();
         for (String column : header.columns()) {
             if (!column.isEmpty() && !seen.add(column)) {
@@ -78,8 +90,11 @@ public final class Csv extends Table {
     }
 
     static Csv part(CsvSplit split) {
-        CsvScanner rows = split.header().scanner(split.file(), split.start(), split.end(), split.linesBefore());
-        return new Csv(split.file(), split.header(), rows, split.decimalMark(), split.firstRow());
+        return new Csv(split.file(), split.header(), split, rowsOf(split), split.decimalMark(), split.firstRow());
+    }
+
+    private static CsvScanner rowsOf(CsvSplit split) {
+        return split.header().scanner(split.file(), split.start(), split.end(), split.linesBefore());
     }
 
     /** Only a pass from the start can tell a line's end from a line break within quotes. */
@@ -138,7 +153,7 @@ public final class Csv extends Table {
 
     @Override
     Table fork() {
-        return new Csv(file, header, rows.fork(), decimalMark, row + 1);
+        return new Csv(file, header, split, rows.fork(), decimalMark, row + 1);
     }
 
     @Override
@@ -178,7 +193,11 @@ public final class Csv extends Table {
         boolean presumed = commaSeparated && declaredMark == NumberStyle.UNKNOWN;
         byte mark = presumed ? NumberStyle.POINT : decimalMark(field);
         double value = Numerals.decimal(rows.window(), rows.start(field), rows.end(field), mark);
-        if (Double.isNaN(value) || (presumed && hasThreePlaces(field) && hasDecimalCommas())) {
+        if (Double.isNaN(value)
+                || (presumed
+                        && hasThreePlaces(field)
+                        && decimalMark(field) != NumberStyle.POINT
+                        && hasDecimalCommas())) {
             value = Double.parseDouble(plainNumber(field, column, "a finite decimal number"));
         }
         if (!Double.isFinite(value)) {
@@ -227,8 +246,9 @@ public final class Csv extends Table {
                                 + ")");
             }
             // Only its own column can say that the comma in "1,250" groups thousands.
-            boolean doubtful = withComma.isPresent() && (text.contains(",") || hasDecimalCommas());
-            if (doubtful && decimalMark(field) != NumberStyle.POINT) {
+            if (withComma.isPresent()
+                    && decimalMark(field) != NumberStyle.POINT
+                    && (text.contains(",") || hasDecimalCommas())) {
                 throw ambiguous(field, column);
             }
             return withPoint.get();
@@ -281,11 +301,13 @@ public final class Csv extends Table {
         return columnMarks[field];
     }
 
-    /** {@return whether the first rows show a decimal comma} */
+    /** {@return whether the file shows a decimal comma} A split must be read alone, so it asks only its own rows and the first. */
     private boolean hasDecimalCommas() {
         if (!soughtDecimalCommas) {
             soughtDecimalCommas = true;
-            hasDecimalCommas = markOfFile() != NumberStyle.POINT && NumberStyle.showComma(header.rowsBelow(file));
+            hasDecimalCommas = markOfFile() != NumberStyle.POINT
+                    && NumberStyle.showComma(
+                            header.rowsBelow(file), split == null ? header.rowsBelow(file) : rowsOf(split));
         }
         return hasDecimalCommas;
     }

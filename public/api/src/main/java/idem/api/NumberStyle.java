@@ -59,13 +59,33 @@ final class NumberStyle {
         return notPoint == notComma ? UNKNOWN : notComma ? POINT : COMMA;
     }
 
-    /** {@return whether a number in the first rows can only have a decimal comma, other than in a column of lists} */
-    static boolean showComma(CsvScanner rows) {
+    /** {@return whether a number can only have a decimal comma, other than in a column of lists} It asks the first rows of one scanner, and all of the other. */
+    static boolean showComma(CsvScanner first, CsvScanner own) {
         BitSet withCommas = new BitSet();
         BitSet withLists = new BitSet();
+        findCommas(first, SAMPLED_ROWS, withCommas, withLists);
+        findCommas(own, Long.MAX_VALUE, withCommas, withLists);
+        withCommas.andNot(withLists);
+        return !withCommas.isEmpty();
+    }
+
+    private static boolean hasComma(CsvScanner rows, int field) {
+        byte[] window = rows.window();
+        for (int at = rows.start(field); at < rows.end(field); at++) {
+            if (window[at] == COMMA) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static void findCommas(CsvScanner rows, long mostRows, BitSet withCommas, BitSet withLists) {
         try {
-            for (int row = 0; row < SAMPLED_ROWS && rows.next(); row++) {
+            for (long row = 0; row < mostRows && rows.next(); row++) {
                 for (int field = 0; field < rows.fields(); field++) {
+                    if (!hasComma(rows, field)) {
+                        continue;
+                    }
                     String text = rows.text(field);
                     if (needsComma(text)) {
                         withCommas.set(field);
@@ -78,8 +98,6 @@ final class NumberStyle {
         } catch (InvalidInputException _) {
             // The broken row is refused when the cursor gets there.
         }
-        withCommas.andNot(withLists);
-        return !withCommas.isEmpty();
     }
 
     /** {@return whether {@code text} is a number only if its comma is the decimal mark} */

@@ -11,12 +11,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Files from a spreadsheet that groups thousands with points, whose bytes are also those of a file of decimals. */
 class AmbiguousCsvTest {
     private static final String CLAIMS = "region;date;loss\nnorth;2027-01-02;250.000\nnorth;2027-01-03;120.000\n";
+
+    private static final String LATE_COMMA = "rate,value\n" + "12,250.000\n".repeat(1_000) + "\"12,5\",250.000\n";
 
     @TempDir
     Path folder;
@@ -33,9 +36,17 @@ class AmbiguousCsvTest {
     }
 
     @Test
-    @OpenBug(name = "csv-decimal-comma-shows-late", symptom = "the amount")
     void soIsOneBetweenCommasIfOnlyALateRowShowsADecimalComma() {
-        assertReadOrRefused("rate,value\n" + "12,250.000\n".repeat(1_000) + "\"12,5\",250.000\n", "250.000", 250_000);
+        assertReadOrRefused(LATE_COMMA, "250.000", 250_000);
+        assertReadOrRefused(
+                () -> Table.open(Table.splits(fileOf(LATE_COMMA), 8_000).getLast()), "250.000", 250_000);
+    }
+
+    @Test
+    @OpenBug(name = "csv-decimal-comma-shows-late", symptom = "the amount")
+    void andIfThatRowIsInAnotherSplit() {
+        assertReadOrRefused(
+                () -> Table.open(Table.splits(fileOf(LATE_COMMA), 8_000).getFirst()), "250.000", 250_000);
     }
 
     /** Its spreadsheet writes decimal commas, and quotes them. */
@@ -132,9 +143,16 @@ class AmbiguousCsvTest {
     }
 
     private static void assertReadOrRefused(String text, String cell, double amount) {
+        assertReadOrRefused(() -> Table.open(fileOf(text)), cell, amount);
+    }
+
+    private static InputFile fileOf(String text) {
+        return InputFile.of("t.csv", text.getBytes(UTF_8));
+    }
+
+    private static void assertReadOrRefused(Supplier<Table> table, String cell, double amount) {
         try {
-            double[] amounts =
-                    Table.open(InputFile.of("t.csv", text.getBytes(UTF_8))).numbers("value");
+            double[] amounts = table.get().numbers("value");
             assertThat(amounts[0]).as("the amount").isEqualTo(amount);
         } catch (InvalidInputException refusal) {
             assertThat(refusal).hasMessageContaining(cell);
