@@ -48,8 +48,28 @@ def sample(rows: int) -> pa.Table:
     )
 
 
+def write_nested(files: Path) -> None:
+    """PeersFilesTest.readsStructsListsAndMaps has the same rows."""
+    ids = range(600)
+    sites = [{"city": f"city {i % 3}" if i % 7 else None, "place": {"zone": i} if i % 2 else None} if i % 5 else None for i in ids]
+    table = pa.table(
+        {
+            "site": sites,
+            "losses": [[None if at == 2 else i + at / 4 for at in range(i % 9)] if i % 11 else None for i in ids],
+            "claims": [[{"id": 10 * i + at, "day": date(1970, 1, 1) + timedelta(days=i)} for at in range(i % 3)] for i in ids],
+            "limits": pa.array([[("wind", i), ("flood", -i)] for i in ids], pa.map_(pa.string(), pa.int32())),
+            "grid": [[[1], [2, 3]] for _ in ids],
+        }
+    )
+    small = {"row_group_size": 400, "data_page_size": 200, "write_batch_size": 50}
+    pq.write_table(table, files / "pyarrow-nested.parquet", **small)
+    pq.write_table(table, files / "pyarrow-nested-v2.parquet", data_page_version="2.0", use_dictionary=False, **small)
+    duckdb.from_arrow(table).write_parquet(str(files / "duckdb-nested.parquet"))
+
+
 def write() -> None:
     files = HERE / "files"
+    write_nested(files)
     table = sample(500)
     delta = dict.fromkeys(["int32", "int64", "date", "timestamp"], "DELTA_BINARY_PACKED")
     delta |= dict.fromkeys(["float32", "float64"], "BYTE_STREAM_SPLIT")

@@ -8,6 +8,7 @@ import idem.api.spi.FileNames;
 import idem.api.spi.TableCodecs;
 import idem.api.spi.TableCodecs.Chunk;
 import idem.api.spi.TableCodecs.Footer;
+import idem.api.spi.TableCodecs.Nesting;
 import idem.api.spi.TableCodecs.RowGroup;
 import idem.api.spi.Values;
 import java.math.BigDecimal;
@@ -16,6 +17,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,18 +27,54 @@ final class Parquet extends Table {
     /** Begins and ends each file. */
     static final String MAGIC = "PAR1";
 
+    /** Ends the name of the member that holds a list's plain values. */
+    private static final String ELEMENTS = "[]";
+
+    private static final List<String> GROUPS = List.of("a struct", "a list", "a map");
+
     private final ParquetSplit split;
+    private final List<Nesting> members;
+
+    /** Their columns follow the split's fields. */
+    private final List<PartitionFolder> folders;
+
     private final long endRow;
     private long row;
+
+    /** By field, if this is a table of a list's {@link #elements}, and otherwise empty. */
+    private final List<Values> held;
+
+    /** What a message says before the row's number. */
+    private final String place;
 
     /** By field. A checkpoint leaves them out, and their pages are decoded again when they are next needed. */
     private transient @Nullable ParquetColumn @Nullable [] opened;
 
-    Parquet(ParquetSplit split) {
-        super(split.file(), split.fields().stream().map(Field::name).toList());
+    /** The same for the fields that are in lists, which no accessor may find. */
+    private transient @Nullable ParquetColumn @Nullable [] repeated;
+
+    Parquet(ParquetSplit split, List<Nesting> members) {
+        this(split, members, PartitionFolder.of(split.file().name(), namesIn(split)), List.of(), "row ");
+    }
+
+    private Parquet(
+            ParquetSplit split, List<Nesting> members, List<PartitionFolder> folders, List<Values> held, String place) {
+        super(
+                split.file(),
+                Stream.concat(namesIn(split).stream(), folders.stream().map(PartitionFolder::column))
+                        .toList(),
+                members.size() + folders.size());
+        this.folders = folders;
+        this.members = members;
+        this.held = held;
+        this.place = place;
         this.split = split;
         this.endRow = split.firstRow() + split.rows();
         this.row = split.firstRow() - 1;
+    }
+
+    private static List<String> namesIn(ParquetSplit split) {
+        return split.fields().stream().map(Field::name).toList();
     }
 
     static boolean isItsName(String name) {
@@ -53,18 +91,26 @@ final class Parquet extends Table {
     static Parquet whole(InputFile file, String... columns) {
         Footer footer = TableCodecs.get().readFooter(file);
         List<Integer> all = IntStream.range(0, footer.fields().size()).boxed().toList();
-        Parquet table = new Parquet(new ParquetSplit(file, footer.fields(), all, footer.groups(), 0));
+        Parquet table = new Parquet(new ParquetSplit(file, footer.fields(), all, footer.groups(), 0), footer.members());
         for (String column : columns) {
-            table.open(table.field(column));
+            var _ = table.requireKept(table.field(column));
         }
         return table;
     }
 
-    /** A split is one or more whole row groups, with the chunks of {@code columns} or, if there are none, of all. */
+    /** A split is one or more whole row groups, with the chunks of {@code columns} or, if there are none, of all that are not nested. */
     List<Split> cut(long bytes, String... columns) {
+        int top = split.fields().size() - members.size();
         List<Integer> kept = columns.length == 0
-                ? split.kept()
-                : Stream.of(columns).map(this::field).distinct().toList();
+                ? IntStream.range(0, top).boxed().toList()
+                : Stream.of(columns)
+                        .map(this::field)
+                        .flatMap(this::withMembers)
+                        .distinct()
+                        .toList();
+        boolean isNested = kept.stream().anyMatch(field -> field >= top);
+        List<Field> fields =
+                isNested ? split.fields() : List.copyOf(split.fields().subList(0, top));
         List<Split> splits = new ArrayList<>();
         List<RowGroup> groups = new ArrayList<>();
         long firstRow = 0;
@@ -77,7 +123,8 @@ final class Parquet extends Table {
                     .mapToLong(chunk -> chunk.end() - chunk.start())
                     .sum();
             if (taken >= bytes || at == split.groups().size() - 1) {
-                splits.add(new ParquetSplit(file, split.fields(), kept, List.copyOf(groups), firstRow));
+                var plain = new ParquetSplit(file, fields, kept, List.copyOf(groups), firstRow);
+                splits.add(isNested ? new NestedSplit(plain, members) : plain);
                 firstRow += splits.getLast().rows();
                 groups.clear();
                 taken = 0;
@@ -111,8 +158,36 @@ final class Parquet extends Table {
     }
 
     @Override
+    public Table elements(String column) {
+        int index = field(column);
+        String name = requireKept(index).name();
+        List<Field> fields = new ArrayList<>();
+        List<Values> values = new ArrayList<>();
+        for (int member : withMembers(index).toList()) {
+            Field field = split.fields().get(member);
+            boolean isElement =
+                    nestingOf(index).isRepeated() || nestingOf(member).list().equals(name);
+            if (isElement && field.kind() != Kind.UNREADABLE && split.kept().contains(member)) {
+                fields.add(field.named(field.name().equals(name + ELEMENTS) ? name : field.name()));
+                values.add(elementsAt(member));
+            }
+        }
+        if (values.isEmpty()) {
+            throw invalidHeader(
+                    "has the column " + name + ", but that is no list, or has only lists or values that can't be read");
+        }
+        int count = values.getFirst().objects().length;
+        if (values.stream().anyMatch(member -> member.objects().length != count)) {
+            throw invalid("the members of " + name + " differ in their numbers, so the file is damaged");
+        }
+        List<Integer> all = IntStream.range(0, fields.size()).boxed().toList();
+        var rows = new ParquetSplit(file, fields, all, List.of(new RowGroup(count, List.of())), 0);
+        return new Parquet(rows, List.of(), List.of(), values, place + (row + 1) + ", element ");
+    }
+
+    @Override
     public InvalidInputException invalid(String problem) {
-        return new InvalidInputException(file.name(), "row " + (row + 1) + ": " + problem);
+        return new InvalidInputException(file.name(), place + (row + 1) + ": " + problem);
     }
 
     @Override
@@ -122,7 +197,7 @@ final class Parquet extends Table {
 
     @Override
     Table fork() {
-        Parquet fork = new Parquet(split);
+        Parquet fork = new Parquet(split, members, folders, held, place);
         fork.row = row;
         return fork;
     }
@@ -257,35 +332,105 @@ final class Parquet extends Table {
         return column != null && row < column.pageEndRow ? column : advanced(field);
     }
 
-    private ParquetColumn advanced(int field) {
+    private ParquetColumn advanced(int index) {
+        opened = opened == null ? new ParquetColumn[split.fields().size() + folders.size()] : opened;
+        if (isOfFolder(index)) {
+            return advanced(opened, index);
+        }
+        Field field = requireKept(index);
+        if (nestingOf(index).isRepeated() || field.kind() == Kind.UNREADABLE) {
+            String list = nestingOf(index).isRepeated() ? nestingOf(index).list() : field.name();
+            throw new InvalidInputException(
+                    file.name(),
+                    "the column " + field.name() + " is "
+                            + (nestingOf(index).isRepeated() ? "in a list" : field.type())
+                            + ", where one value was expected; a program "
+                            + (field.type().equals(GROUPS.getFirst())
+                                            && !nestingOf(index).isRepeated()
+                                    ? "names its members, as in " + list + ".member"
+                                    : "reads it with elements(\"" + list + "\")"));
+        }
+
+        return advanced(opened, index);
+    }
+
+    private Values elementsAt(int index) {
+        repeated = repeated == null ? new ParquetColumn[split.fields().size()] : repeated;
+        ParquetColumn column = advanced(repeated, index);
+        return Values.boxed((Object[]) Objects.requireNonNull(column.values().objects()[column.indexOf(row)]));
+    }
+
+    private ParquetColumn advanced(@Nullable ParquetColumn[] columns, int index) {
         if (row < split.firstRow()) {
             throw new IllegalStateException("there is no current row of " + file.name() + "; call next() first");
         }
-        ParquetColumn column = open(field);
-        column.advanceTo(row);
+        ParquetColumn column = columns[index];
+        if (column == null) {
+            column = new ParquetColumn(split, index, fieldAt(index), nestingOf(index));
+            columns[index] = column;
+            if (isOfFolder(index)) {
+                column.hold(folders.get(index - split.fields().size()).value(), row);
+            } else if (!held.isEmpty()) {
+                column.hold(held.get(index), 0);
+            }
+        }
+        if (isOfFolder(index)) {
+            column.moveTo(row);
+        } else if (row >= column.pageEndRow) {
+            column.advanceTo(row);
+        }
         return column;
     }
 
-    private ParquetColumn open(int index) {
-        if (opened == null) {
-            opened = new ParquetColumn[split.fields().size()];
+    private boolean isOfFolder(int index) {
+        return index >= split.fields().size();
+    }
+
+    private Field fieldAt(int index) {
+        return isOfFolder(index)
+                ? folders.get(index - split.fields().size()).field()
+                : split.fields().get(index);
+    }
+
+    private Field requireKept(int index) {
+        Field field = fieldAt(index);
+        if (isOfFolder(index)) {
+            return field;
         }
-        ParquetColumn column = opened[index];
-        if (column == null) {
-            Field field = split.fields().get(index);
-            if (field.kind() == Kind.UNREADABLE) {
-                throw new InvalidInputException(
-                        file.name(),
-                        "the column " + field.name() + " is " + field.type()
-                                + ", which can't be read; save it as plain columns of numbers, dates or text");
-            } else if (!split.kept().contains(index)) {
-                throw new IllegalArgumentException(
-                        "this split of " + file.name() + " lacks the column " + field.name() + "; name it to splits()");
-            }
-            column = new ParquetColumn(split, index);
-            opened[index] = column;
+        boolean isGroup = field.kind() == Kind.UNREADABLE && GROUPS.contains(field.type());
+        if (field.kind() == Kind.UNREADABLE && !isGroup) {
+            throw new InvalidInputException(
+                    file.name(),
+                    "the column " + field.name() + " is " + field.type()
+                            + ", which can't be read; save it as plain columns of numbers, dates or text");
+        } else if (isGroup
+                ? withMembers(index).skip(1).noneMatch(split.kept()::contains)
+                : !split.kept().contains(index)) {
+            throw new IllegalArgumentException(
+                    "this split of " + file.name() + " lacks the column " + field.name() + "; name it to splits()");
         }
-        return column;
+        return field;
+    }
+
+    private Nesting nestingOf(int index) {
+        int member = index - (split.fields().size() - members.size());
+        return member < 0 || isOfFolder(index) ? Nesting.of(fieldAt(index)) : members.get(member);
+    }
+
+    /** {@return the fields whose chunks a column takes} */
+    private Stream<Integer> withMembers(int index) {
+        if (isOfFolder(index)) {
+            return Stream.empty();
+        }
+        List<Field> fields = split.fields();
+        String name = fields.get(index).name();
+        return Stream.concat(
+                Stream.of(index),
+                IntStream.range(fields.size() - members.size(), fields.size())
+                        .filter(at -> fields.get(index).kind() == Kind.UNREADABLE)
+                        .filter(at -> fields.get(at).name().startsWith(name + ".")
+                                || fields.get(at).name().equals(name + ELEMENTS))
+                        .boxed());
     }
 
     private static boolean hasMagicAt(InputFile file, long position) {

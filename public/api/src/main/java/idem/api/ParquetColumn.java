@@ -4,6 +4,7 @@ import idem.api.spi.Field;
 import idem.api.spi.Field.Kind;
 import idem.api.spi.TableCodecs;
 import idem.api.spi.TableCodecs.Chunk;
+import idem.api.spi.TableCodecs.Nesting;
 import idem.api.spi.TableCodecs.Page;
 import idem.api.spi.TableCodecs.RowGroup;
 import idem.api.spi.Values;
@@ -30,15 +31,17 @@ final class ParquetColumn {
     private final InputFile file;
     private final List<RowGroup> groups;
     private final int chunkIndex;
+    private final Nesting nesting;
     private double[] converted = {};
     private int group = -1;
     private long groupEndRow;
     private long pageFirstRow;
     private Page page = new Page(0, Values.none(), Values.none(), 0);
 
-    ParquetColumn(ParquetSplit split, int index) {
+    ParquetColumn(ParquetSplit split, int index, Field field, Nesting nesting) {
+        this.nesting = nesting;
         this.file = split.file();
-        this.field = split.fields().get(index);
+        this.field = field;
         this.groups = split.groups();
         this.chunkIndex = split.kept().indexOf(index);
         this.groupEndRow = split.firstRow();
@@ -71,6 +74,18 @@ final class ParquetColumn {
         return doubles;
     }
 
+    /** Takes the values of some rows, in place of a page. */
+    void hold(Values all, long firstRow) {
+        page = new Page(all.objects().length, all, Values.none(), 0);
+        moveTo(firstRow);
+    }
+
+    /** Gives the values that it holds to other rows. */
+    void moveTo(long firstRow) {
+        pageFirstRow = firstRow;
+        pageEndRow = firstRow + page.rows();
+    }
+
     void advanceTo(long row) {
         while (row >= groupEndRow) {
             RowGroup next = groups.get(++group);
@@ -84,7 +99,8 @@ final class ParquetColumn {
         }
         Chunk chunk = groups.get(group).chunks().get(chunkIndex);
         while (row >= pageEndRow) {
-            page = TableCodecs.get().readPage(file, field, chunk, page, groupEndRow - pageEndRow, row - pageEndRow);
+            page = TableCodecs.get()
+                    .readPage(file, field, nesting, chunk, page, groupEndRow - pageEndRow, row - pageEndRow);
             pageFirstRow = pageEndRow;
             pageEndRow += page.rows();
         }

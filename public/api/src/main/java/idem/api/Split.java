@@ -4,7 +4,7 @@ package idem.api;
  * Some consecutive rows of a table, from {@link Table#splits}. It is a small value that says where they are and how to
  * read them, and holds none of them.
  */
-public sealed interface Split permits CsvSplit, ParquetSplit {
+public sealed interface Split permits CsvSplit, ParquetSplit, NestedSplit {
     /** {@return the file that was split} */
     InputFile file();
 

@@ -27,6 +27,7 @@ public abstract sealed class Table permits Csv, Parquet {
 
     final InputFile file;
     private final List<String> columns;
+    private final int members;
 
     /** The names that have been asked for, and their fields. A literal is found again without comparing characters. */
     private String[] askedNames = {};
@@ -34,6 +35,12 @@ public abstract sealed class Table permits Csv, Parquet {
     private int[] askedFields = {};
 
     Table(InputFile file, List<String> columns) {
+        this(file, columns, 0);
+    }
+
+    /** The last names are those of {@code members}, which can be found, but are not listed. */
+    Table(InputFile file, List<String> columns, int members) {
+        this.members = members;
         this.file = file;
         this.columns = List.copyOf(columns);
     }
@@ -60,7 +67,8 @@ public abstract sealed class Table permits Csv, Parquet {
     public static Table open(Split split) {
         return switch (split) {
             case CsvSplit csv -> Csv.part(csv);
-            case ParquetSplit parquet -> new Parquet(parquet);
+            case ParquetSplit parquet -> new Parquet(parquet, List.of());
+            case NestedSplit nested -> new Parquet(nested.split(), nested.members());
         };
     }
 
@@ -92,7 +100,7 @@ public abstract sealed class Table permits Csv, Parquet {
 
     /** {@return the columns' names as the file spells them, in order} To ask for one, use {@link #has}. */
     public final List<String> columns() {
-        return columns;
+        return members == 0 ? columns : List.copyOf(columns.subList(0, columns.size() - members));
     }
 
     /** {@return whether there is such a column} */
@@ -222,6 +230,16 @@ public abstract sealed class Table permits Csv, Parquet {
             values[at] = rows.textAt(field);
         }
         return values;
+    }
+
+    /**
+     * {@return a table with a row for each element of a list or a map, in the current row of a Parquet file} Its columns have the names that they
+     * have here: the list's own, or else such as {@code claims.amount}, {@code limits.key} and {@code limits.value}. A null list has no elements.
+     *
+     * @throws InvalidInputException if the column is no list
+     */
+    public Table elements(String column) {
+        throw mustBe(column, "a list, as only Parquet can hold");
     }
 
     /** {@return an exception, to be thrown, that refuses the current row} */

@@ -17,7 +17,6 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.apache.parquet.bytes.BytesUtils;
@@ -64,41 +63,42 @@ final class Footers {
         if (metadata.isSetEncryption_algorithm()) {
             throw encrypted(file);
         }
-        List<Field> fields = new ArrayList<>();
-        List<Integer> firstLeaves = new ArrayList<>();
-        Iterator<SchemaElement> schema = metadata.getSchema().iterator();
-        int leaves = 0;
-        for (int left = schema.next().getNum_children(); left > 0; left--) {
-            SchemaElement column = schema.next();
-            fields.add(Schemas.fieldOf(column));
-            firstLeaves.add(leaves);
-            leaves += skipLeaves(column, schema);
-        }
-        require(!schema.hasNext());
+        var schema = new SchemaTree(metadata.getSchema());
+        List<Field> fields =
+                schema.leaves().stream().map(SchemaTree.Leaf::field).toList();
         require(!CREATED_BY.equals(metadata.getCreated_by()) || isAsWritten(metadata, fields, footer));
 
         List<RowGroup> groups = new ArrayList<>();
         long rows = 0;
         for (var group : metadata.getRow_groups()) {
-            require(group.getNum_rows() >= 0 && group.getColumnsSize() == leaves);
+            require(group.getNum_rows() >= 0 && group.getColumnsSize() == schema.chunks());
             rows = Math.addExact(rows, group.getNum_rows());
             if (group.getNum_rows() > 0) {
                 List<Chunk> chunks = new ArrayList<>();
-                for (int at = 0; at < fields.size(); at++) {
+                for (SchemaTree.Leaf leaf : schema.leaves()) {
                     chunks.add(
-                            fields.get(at).kind() == Kind.UNREADABLE
-                                    ? new Chunk(0, 0, 0, 0)
-                                    : chunk(
-                                            file,
-                                            fields.get(at),
-                                            group.getColumns().get(firstLeaves.get(at)),
-                                            group.getNum_rows()));
+                            leaf.field().kind() != Kind.UNREADABLE
+                                    ? chunk(file, leaf, group.getColumns().get(leaf.chunk()), group.getNum_rows())
+                                    : new Chunk(0, 0, 0, 0));
                 }
                 groups.add(new RowGroup(group.getNum_rows(), chunks));
             }
         }
         require(rows == metadata.getNum_rows());
-        return new Footer(fields, groups);
+        return new Footer(fields, schema.members(), groups);
+    }
+
+    static long[] chunkStarts(byte[] footer) throws IOException {
+        return parse(footer).getRow_groups().stream()
+                .flatMap(group -> group.getColumns().stream())
+                .mapToLong(chunk -> startOf(chunk.getMeta_data()))
+                .toArray();
+    }
+
+    private static long startOf(ColumnMetaData chunk) {
+        return chunk.getDictionary_page_offset() > 0
+                ? Math.min(chunk.getDictionary_page_offset(), chunk.getData_page_offset())
+                : chunk.getData_page_offset();
     }
 
     /** {@return what the writer has noted, by key} */
@@ -157,33 +157,21 @@ final class Footers {
                         .equals(fields.stream().map(Schemas::elementOf).toList());
     }
 
-    private static Chunk chunk(InputFile file, Field field, ColumnChunk chunk, long rows) throws IOException {
+    private static Chunk chunk(InputFile file, SchemaTree.Leaf leaf, ColumnChunk chunk, long rows) throws IOException {
         if (chunk.isSetFile_path() && !chunk.getFile_path().isEmpty()) {
             throw new InvalidInputException(file.name(), "this only lists other Parquet files; read those instead");
         }
         ColumnMetaData metadata = chunk.getMeta_data();
-        long start = metadata.getDictionary_page_offset() > 0
-                ? Math.min(metadata.getDictionary_page_offset(), metadata.getData_page_offset())
-                : metadata.getData_page_offset();
+        long start = startOf(metadata);
         long length = metadata.getTotal_compressed_size();
         require(start >= MAGIC.length() && length > 0 && length <= file.size() - start);
-        require(metadata.getNum_values() == rows && metadata.getType().getValue() == field.storage());
+        require(leaf.nesting().isRepeated() ? metadata.getNum_values() >= rows : metadata.getNum_values() == rows);
+        require(metadata.getType().getValue() == leaf.field().storage());
         return new Chunk(
                 start,
                 start + length,
                 metadata.getTotal_uncompressed_size(),
                 metadata.getCodec().getValue());
-    }
-
-    /** {@return how many columns of values a column is made of} The schema lists its tree depth first. */
-    private static int skipLeaves(SchemaElement column, Iterator<SchemaElement> schema) {
-        int leaves = column.getNum_children() == 0 ? 1 : 0;
-        for (long left = column.getNum_children(); left > 0; left--) {
-            int children = schema.next().getNum_children();
-            left += children;
-            leaves += children == 0 ? 1 : 0;
-        }
-        return leaves;
     }
 
     private static InvalidInputException encrypted(InputFile file) {

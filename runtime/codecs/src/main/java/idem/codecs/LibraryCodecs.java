@@ -4,6 +4,7 @@ import idem.api.InputFile;
 import idem.api.InvalidInputException;
 import idem.api.spi.Field;
 import idem.api.spi.TableCodecs;
+import idem.api.spi.TableCodecs.Nesting;
 import idem.api.spi.Values;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,9 +28,27 @@ public final class LibraryCodecs implements TableCodecs {
     }
 
     @Override
-    public Page readPage(InputFile file, Field field, Chunk chunk, Page previous, long rowsLeft, long unwantedRows) {
+    public long[] chunkStarts(byte[] footer) {
         try {
-            return new PageReader(file, field, chunk, previous).read(rowsLeft, unwantedRows);
+            return Footers.chunkStarts(footer);
+        } catch (IOException | RuntimeException _) {
+            return new long[0];
+        }
+    }
+
+    @Override
+    public Page readPage(
+            InputFile file,
+            Field field,
+            Nesting nesting,
+            Chunk chunk,
+            Page previous,
+            long rowsLeft,
+            long unwantedRows) {
+        try {
+            return nesting.isRepeated()
+                    ? ListReader.read(file, field, nesting, chunk, rowsLeft)
+                    : new PageReader(file, field, nesting, chunk, previous).read(rowsLeft, unwantedRows);
         } catch (InvalidInputException e) {
             throw e;
         } catch (FileRange.Unread e) {

@@ -4,6 +4,7 @@ import idem.api.InputFile;
 import idem.api.InvalidInputException;
 import idem.api.spi.Field;
 import idem.api.spi.TableCodecs.Chunk;
+import idem.api.spi.TableCodecs.Nesting;
 import idem.api.spi.TableCodecs.Page;
 import idem.api.spi.Values;
 import java.io.IOException;
@@ -19,21 +20,28 @@ import org.apache.parquet.format.Util;
 
 //   version 1:  header | compressed( length of the null flags, in 4 bytes | null flags | values )
 //   version 2:  header | null flags | compressed( values )
-/** Reads one page of a column that is not nested. Only an optional one has null flags. */
+/**
+ * Reads one page. Only a column that may be absent has null flags, which say how many of the groups around each value are there. A column in a
+ * list has the like before those, which say whether each entry goes on with the row of the last. Its page counts entries, and not rows.
+ */
 final class PageReader {
     /** A page may be larger only if the footer agrees, so that one damaged number does not fill the heap. */
     private static final int SURELY_SMALL_BYTES = 1 << 24;
 
     private final InputFile file;
     private final Field field;
+    private final Nesting nesting;
     private final Chunk chunk;
     private final Page previous;
     private final CompressionCodec codec;
     private final ValueDecoder decoder;
+    private int[] continuations = {};
+    private int[] depths = {};
 
-    PageReader(InputFile file, Field field, Chunk chunk, Page previous) {
+    PageReader(InputFile file, Field field, Nesting nesting, Chunk chunk, Page previous) {
         this.file = file;
         this.field = field;
+        this.nesting = nesting;
         this.chunk = chunk;
         this.previous = previous;
         this.codec = CompressionCodec.findByValue(chunk.compression());
@@ -74,21 +82,34 @@ final class PageReader {
             case DATA_PAGE -> {
                 DataPageHeader data = header.getData_page_header();
                 ByteBuffer content = unpacked(body, 0, length, true);
-                require(!field.optional() || data.getDefinition_level_encoding() == Encoding.RLE);
-                int flagBytes = field.optional() ? content.getInt() : 0;
-                ByteBuffer flags = content.slice(content.position(), flagBytes);
-                content.position(content.position() + flagBytes);
-                yield dataPage(data.getNum_values(), rowsLeft, flags, data.getEncoding(), content, in.position());
+                require(nesting.depth() == 0 || data.getDefinition_level_encoding() == Encoding.RLE);
+                require(!nesting.isRepeated() || data.getRepetition_level_encoding() == Encoding.RLE);
+                ByteBuffer repeats = takeFlags(content, nesting.isRepeated());
+                ByteBuffer flags = takeFlags(content, nesting.depth() > 0);
+                yield dataPage(
+                        data.getNum_values(), rowsLeft, repeats, flags, data.getEncoding(), content, in.position());
             }
             case DATA_PAGE_V2 -> {
                 DataPageHeaderV2 data = header.getData_page_header_v2();
                 ByteBuffer flags = ByteBuffer.wrap(
                         body, data.getRepetition_levels_byte_length(), data.getDefinition_levels_byte_length());
                 ByteBuffer content = unpacked(body, flags.limit(), length - flags.limit(), data.isIs_compressed());
-                yield dataPage(data.getNum_values(), rowsLeft, flags, data.getEncoding(), content, in.position());
+                ByteBuffer repeats = ByteBuffer.wrap(body, 0, data.getRepetition_levels_byte_length());
+                yield dataPage(
+                        data.getNum_values(), rowsLeft, repeats, flags, data.getEncoding(), content, in.position());
             }
             case INDEX_PAGE -> new Page(0, previous.values(), previous.dictionary(), in.position());
         };
+    }
+
+    /** {@return whether an entry of the page that was read belongs to the row of the one before} */
+    boolean continuesRow(int entry) {
+        return continuations[entry] != 0;
+    }
+
+    /** {@return whether an entry is an element of its list, rather than the mark of one that is empty or null} */
+    boolean isElement(int entry) {
+        return depths.length == 0 || depths[entry] >= nesting.listDepth();
     }
 
     static int checksum(byte[] body) {
@@ -97,18 +118,37 @@ final class PageReader {
         return (int) checksum.getValue();
     }
 
-    private Page dataPage(int rows, long rowsLeft, ByteBuffer flags, Encoding encoding, ByteBuffer content, long end)
+    private static ByteBuffer takeFlags(ByteBuffer content, boolean areThere) {
+        int bytes = areThere ? content.getInt() : 0;
+        ByteBuffer flags = content.slice(content.position(), bytes);
+        content.position(content.position() + bytes);
+        return flags;
+    }
+
+    private Page dataPage(
+            int rows,
+            long rowsLeft,
+            ByteBuffer repeats,
+            ByteBuffer flags,
+            Encoding encoding,
+            ByteBuffer content,
+            long end)
             throws IOException {
         require(rows >= 0 && rows <= rowsLeft);
         boolean[] nulls = {};
         int count = rows;
-        if (field.optional() && rows > 0 && !Runs.allPresent(flags, rows)) {
-            int[] present = Runs.decode(flags, 1, rows);
+        if (nesting.isRepeated()) {
+            continuations = Runs.decode(repeats, 1, rows);
+        }
+        int depth = nesting.depth();
+        if (depth > 0 && rows > 0 && !Runs.allAre(depth, flags, rows)) {
+            int[] found = Runs.decode(flags, Integer.SIZE - Integer.numberOfLeadingZeros(depth), rows);
+            depths = found;
             nulls = new boolean[rows];
             count = 0;
             for (int row = 0; row < rows; row++) {
-                nulls[row] = present[row] == 0;
-                count += present[row];
+                nulls[row] = found[row] != depth;
+                count += found[row] == depth ? 1 : 0;
             }
         }
         PageArrays values = new PageArrays(previous.values(), rows);
@@ -149,7 +189,7 @@ final class PageReader {
         return content.order(ByteOrder.LITTLE_ENDIAN);
     }
 
-    private static void require(boolean sound) throws IOException {
+    static void require(boolean sound) throws IOException {
         if (!sound) {
             throw new IOException("the page contradicts itself");
         }

@@ -16,11 +16,11 @@ final class Runs {
 
     private Runs() {}
 
-    /** {@return whether the flags begin with one run that says that none of {@code count} values is null} */
-    static boolean allPresent(ByteBuffer flags, int count) {
+    /** {@return whether the flags begin with one run that gives each of {@code count} values this {@code depth}} */
+    static boolean allAre(int depth, ByteBuffer flags, int count) {
         ByteBuffer in = flags.duplicate();
         int header = varint(in);
-        return header % 2 == 0 && header >>> 1 >= count && in.get() == 1;
+        return header % 2 == 0 && header >>> 1 >= count && in.get() == depth;
     }
 
     /** {@return {@code count} numbers, and perhaps a few more} */

@@ -26,7 +26,7 @@ final class Schemas {
 
     private Schemas() {}
 
-    /** {@return the field for a column at the top of the schema} */
+    /** {@return the field for an element of the schema, as if it were at the top} A group or a list has no values itself. */
     static Field fieldOf(SchemaElement column) {
         String meaning = meaningOf(column);
         if (column.getNum_children() > 0 || !column.isSetType()) {
@@ -34,6 +34,12 @@ final class Schemas {
         } else if (column.getRepetition_type() == FieldRepetitionType.REPEATED) {
             return unreadable(column, "a list");
         }
+        return valuesOf(column);
+    }
+
+    /** {@return the field for the values of a leaf} */
+    static Field valuesOf(SchemaElement column) {
+        String meaning = meaningOf(column);
         Type storage = column.getType();
         boolean whole = storage == Type.INT32 || storage == Type.INT64;
         boolean bytes = storage == Type.BYTE_ARRAY || storage == Type.FIXED_LEN_BYTE_ARRAY;
@@ -93,7 +99,7 @@ final class Schemas {
     }
 
     /** {@return the name of a column's annotation, or the empty string} A new one is named as the old one that is like it. */
-    private static String meaningOf(SchemaElement column) {
+    static String meaningOf(SchemaElement column) {
         LogicalType logical = column.getLogicalType();
         if (logical == null) {
             return column.isSetConverted_type() ? column.getConverted_type().name() : "";
@@ -137,7 +143,7 @@ final class Schemas {
                 column.getRepetition_type() == FieldRepetitionType.OPTIONAL);
     }
 
-    private static Field unreadable(SchemaElement column, String type) {
+    static Field unreadable(SchemaElement column, String type) {
         return new Field(column.getName(), type, Kind.UNREADABLE, 0, 0, 0, 0, true);
     }
 }

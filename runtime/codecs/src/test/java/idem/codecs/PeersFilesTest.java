@@ -12,9 +12,11 @@ import idem.api.TableWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -134,9 +136,9 @@ class PeersFilesTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            list    | the column list is a list, which can't be read
-            struct  | the column struct is a struct, which can't be read
-            map     | the column map is a map, which can't be read
+            list    | the column list is a list, where one value was expected
+            struct  | the column struct is a struct, where one value was expected
+            map     | the column map is a map, where one value was expected
             time    | the column time is of the type TIME, which can't be read
             blob    | the column blob holds bytes that are not UTF-8
             absent  | the table has no column absent, only list,struct,
@@ -150,6 +152,65 @@ class PeersFilesTest {
         assertThatThrownBy(() -> Table.open(file("duckdb-types"), column).longIntegers(column))
                 .isInstanceOf(InvalidInputException.class)
                 .hasMessageStartingWith("t.parquet: " + message);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"pyarrow-nested", "pyarrow-nested-v2", "duckdb-nested"})
+    void readsStructsListsAndMaps(String name) throws IOException {
+        int row = 0;
+        for (Split split : Table.splits(file(name), 1, "site", "losses", "claims", "limits")) {
+            for (Table rows = Table.open(split); rows.next(); row++) {
+                int n = row;
+                assertThat(rows.text("site.city")).isEqualTo(n % 5 == 0 || n % 7 == 0 ? "" : "city " + n % 3);
+                assertThat(rows.text("Site.Place.Zone")).isEqualTo(n % 5 == 0 || n % 2 == 0 ? "" : "" + n);
+                assertThat(rows.elements("losses").numbers("losses", -1))
+                        .isEqualTo(IntStream.range(0, n % 11 == 0 ? 0 : n % 9)
+                                .mapToDouble(at -> at == 2 ? -1 : n + at / 4.0)
+                                .toArray());
+                Table claims = rows.elements("claims");
+                assertThat(claims.remainingRows()).isEqualTo(n % 3);
+                while (claims.next()) {
+                    assertThat(claims.longInteger("claims.id")).isEqualTo(10L * n + claims.row());
+                    assertThat(claims.date("claims.day")).isEqualTo(LocalDate.ofEpochDay(n));
+                }
+                assertThat(rows.elements("limits").texts("limits.key")).containsExactly("wind", "flood");
+                assertThat(rows.elements("limits").longIntegers("limits.value")).containsExactly(n, -n);
+            }
+        }
+        assertThat(row).isEqualTo(600);
+    }
+
+    @Test
+    void namesWhatIsWrongWithANestedColumn() throws IOException {
+        Table rows = Table.open(file("pyarrow-nested"));
+        IntStream.range(0, 4).forEach(_ -> rows.next());
+        assertThatThrownBy(() -> rows.elements("losses").numbers("losses"))
+                .hasMessageContaining("row 4, element 3: losses must be a finite number, but is null");
+        assertThatThrownBy(() -> rows.number("losses")).hasMessageEndingWith("elements(\"losses\")");
+        assertThatThrownBy(() -> rows.number("claims.id")).hasMessageEndingWith("elements(\"claims\")");
+        assertThatThrownBy(() -> rows.elements("site"))
+                .hasMessageEndingWith("but that is no list, or has only lists or values that can't be read");
+        assertThatThrownBy(() -> rows.elements("grid")).hasMessageContaining("has only lists");
+        assertThatThrownBy(
+                        () -> Table.open(Table.splits(file("pyarrow-nested"), 1).getFirst())
+                                .elements("losses"))
+                .hasMessageEndingWith("losses; name it to splits()");
+        assertThat(rows.columns()).containsExactly("site", "losses", "claims", "limits", "grid");
+    }
+
+    @Test
+    void theFoldersOfAPartitionedTableAreItsColumns() throws IOException {
+        InputFile file = InputFile.of(
+                "t/year=2027/zone=007/region=M%C3%B6rel%2F$1/day=2027-01-31/gap=__HIVE_DEFAULT_PARTITION__/n=9/part-0.parquet",
+                bytes("pyarrow-required"));
+        Table rows = Table.open(Table.splits(file, 1, "n", "Year").getFirst());
+        assertThat(rows.longIntegers("year")).hasSize(50).containsOnly(2027);
+        assertThat(rows.numbers("year")).containsOnly(2027);
+        rows.next();
+        assertThat(List.of(rows.text("year"), rows.text("zone"), rows.text("region"), rows.text("n")))
+                .containsExactly("2027", "007", "Mörel/$1", "0");
+        assertThat(rows.date("day")).isEqualTo("2027-01-31");
+        assertThat(rows.isEmpty("gap")).isTrue();
     }
 
     @Test

@@ -37,6 +37,11 @@ public record Field(
         this(name, type, kind.ordinal(), storage, width, precision, scale, optional);
     }
 
+    /** {@return the same under another name} */
+    public Field named(String other) {
+        return new Field(other, type, kindNumber, storage, width, precision, scale, optional);
+    }
+
     /** {@return what the values mean} */
     public Kind kind() {
         return KINDS[kindNumber];

@@ -20,7 +20,9 @@ public final class TableValues {
             "idem.api.CsvSplit",
             "idem.api.CsvHeader",
             "idem.api.ParquetSplit",
+            "idem.api.NestedSplit",
             "idem.api.spi.Field",
+            "idem.api.spi.TableCodecs$Nesting",
             "idem.api.spi.TableCodecs$RowGroup",
             "idem.api.spi.TableCodecs$Chunk");
 

@@ -22,6 +22,15 @@ public record Values(
         return new Values(new long[0], new double[0], new Object[0], new boolean[0]);
     }
 
+    /** {@return values as {@link #get} has given them} */
+    public static Values boxed(@Nullable Object[] objects) {
+        boolean[] nulls = new boolean[objects.length];
+        for (int row = 0; row < nulls.length; row++) {
+            nulls[row] = objects[row] == null;
+        }
+        return new Values(new long[0], new double[0], objects, nulls);
+    }
+
     /** {@return whether a row has no value} */
     public boolean isNull(int row) {
         return nulls.length > 0 && nulls[row];

@@ -102,6 +102,41 @@ class TablesTest {
         assertThat(Simulation.runWithRoundTrips(subject).violations()).isEmpty();
     }
 
+    @Test
+    void aNestedSplitTravelsAndAListsElementsAreRestored() {
+        byte[] file = new FolderInput(Path.of("../../runtime/codecs/src/test/files")).bytes("pyarrow-nested.parquet");
+        Subject subject = new Workload(Lists.class, new MemoryInput(Map.of("year=7/t.parquet", file)), "").subject();
+
+        assertThat(new String(subject.results().get("seen.txt"), UTF_8))
+                .isEqualTo("[7 10 1970-01-02, 7 20 1970-01-03, 7 21 1970-01-03]");
+        assertThat(Simulation.runWithRoundTrips(subject).violations()).isEmpty();
+    }
+
+    /** Lists the claims in the first rows. */
+    public static final class Lists implements Program {
+        public interface Reader {
+            void read(Split split);
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher results = wiring.publisher("seen.txt");
+            Reader reader = split -> {
+                List<String> seen = new ArrayList<>();
+                for (Table rows = Table.open(split); rows.next() && rows.row() < 4; ) {
+                    for (Table claims = rows.elements("claims"); claims.next(); ) {
+                        seen.add(rows.longInteger("year") + " " + claims.longInteger("claims.id") + " "
+                                + claims.date("claims.day"));
+                    }
+                }
+                results.publish("seen.txt", seen.toString());
+            };
+            wiring.create("reader", Reader.class, reader)
+                    .read(Table.splits(wiring.input().file("year=7/t.parquet"), 1, "claims", "year")
+                            .getFirst());
+        }
+    }
+
     /** Notes all that it sees in each file, and carries on whatever is thrown. */
     public static final class ReadsOn implements Program {
         @Override

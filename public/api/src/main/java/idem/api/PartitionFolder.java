@@ -1,0 +1,62 @@
+package idem.api;
+
+import idem.api.spi.Field;
+import idem.api.spi.Values;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A folder such as {@code year=2027}, in whose name Spark, Hive, pyarrow and DuckDB keep a column that they leave out of its files.
+ *
+ * @param text null for a null
+ */
+record PartitionFolder(String column, @Nullable String text) {
+    private static final String NULL = "__HIVE_DEFAULT_PARTITION__";
+    private static final Pattern ESCAPES = Pattern.compile("(%\\p{XDigit}{2})++");
+    private static final Pattern NUMBER = Pattern.compile("-?(0|[1-9]\\d{0,37})(\\.\\d{1,38})?");
+
+    /** {@return those that a file lies in, but for any that name one of its own {@code columns}} */
+    static List<PartitionFolder> of(String file, List<String> columns) {
+        List<PartitionFolder> folders = new ArrayList<>();
+        String[] names = file.split("/", -1);
+        for (int at = 0; at < names.length - 1; at++) {
+            String[] parts = names[at].split("=", 2);
+            if (parts.length == 2 && ColumnNames.matching(columns, unescaped(parts[0])).length == 0) {
+                folders.add(
+                        new PartitionFolder(unescaped(parts[0]), parts[1].equals(NULL) ? null : unescaped(parts[1])));
+            }
+        }
+        return folders;
+    }
+
+    Field field() {
+        return new Field(column, "text", Field.Kind.TEXT, Field.BYTES, 0, 0, 0, true);
+    }
+
+    /** {@return its one value, which is a number if that would be written just so} */
+    Values value() {
+        boolean isNumber = text != null
+                && NUMBER.matcher(text).matches()
+                && new BigDecimal(text).toPlainString().equals(text);
+        return Values.boxed(new @Nullable Object[] {isNumber ? new BigDecimal(text) : text});
+    }
+
+    private static String unescaped(String name) {
+        return ESCAPES.matcher(name)
+                .replaceAll(escapes ->
+                        Matcher.quoteReplacement(new String(bytesOf(escapes.group()), StandardCharsets.UTF_8)));
+    }
+
+    private static byte[] bytesOf(String escapes) {
+        byte[] bytes = new byte[escapes.length() / 3];
+        for (int at = 0; at < bytes.length; at++) {
+            bytes[at] = (byte) Integer.parseInt(escapes.substring(3 * at + 1, 3 * at + 3), 16);
+        }
+        return bytes;
+    }
+}
