@@ -7,27 +7,39 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 
 /**
  * What {@code analysis_settings.json} asks for, beside the numbers that {@link ShownOptions} takes from it.
  *
  * @param variants for a table of which a model has several, what ends the name of the one to take, such as {@code _p}
+ * @param eventIds those to run in place of the model's set, in ascending order, or none
  */
-record AnalysisSettings(String file, Map<String, String> variants, List<Request> requests) {
-    /** The kinds of loss that can be reported: ground-up, insured, and net of reinsurance. */
-    static final List<String> KINDS = List.of("gul", "il", "ri");
+record AnalysisSettings(String file, Map<String, String> variants, long[] eventIds, List<Request> requests) {
+    /** The kinds of loss that can be reported: ground-up, insured, net of reinsurance, and ceded to it. */
+    static final List<String> KINDS = List.of("gul", "il", "ri", "rl");
+
+    private static final int MOST_EVENTS = 50_000_000;
 
     /** These name the run, or shaped the tables when Oasis wrote them. */
     private static final String HARMLESS =
             "version|name|description|\\w+_tag|model_(name|supplier|version)_id|module_supplier_id"
-                    + "|(lookup|correlation|data)_settings|rl_summaries";
+                    + "|(lookup|correlation|data)_settings";
 
     /**
      * The tables that are wanted for one summary set.
      *
-     * @param grouped whether it has summaries by fields of the exposure, rather than one of everything
+     * @param fields those of the exposure by which it has summaries, or none if it has one of everything
      */
-    record Request(String kind, int setId, boolean grouped, Set<String> flags) {
+    record Request(String kind, int setId, List<String> fields, Set<String> flags) {
+        boolean isGrouped() {
+            return !fields.isEmpty();
+        }
+
+        boolean isOfReinsurance() {
+            return kind.startsWith("r");
+        }
+
         boolean wants(String pattern) {
             return flags.stream().anyMatch(flag -> flag.matches(pattern));
         }
@@ -53,8 +65,9 @@ record AnalysisSettings(String file, Map<String, String> variants, List<Request>
                 addRequests(kind, summaries, requests);
             }
         }
+        long[] eventIds = eventIds(json);
         json.refuseOthers(HARMLESS + "|number_of_samples|model_default_samples|gul_threshold");
-        return new AnalysisSettings(file, variants, requests);
+        return new AnalysisSettings(file, variants, eventIds, requests);
     }
 
     /** {@return whether a table is wanted for what only samples give, unlike the moments and the average loss} */
@@ -65,6 +78,26 @@ record AnalysisSettings(String file, Map<String, String> variants, List<Request>
     /** {@return the name of the model's table of this kind that is to be used} */
     String variantOf(String table) {
         return table + variants.getOrDefault(table, "");
+    }
+
+    private static long[] eventIds(JsonObject json) {
+        LongStream.Builder ids = LongStream.builder();
+        json.integers("event_ids", Integer.MAX_VALUE).forEach(ids::add);
+        long count = 0;
+        for (String range : json.text("event_ranges").isBlank()
+                ? new String[0]
+                : json.text("event_ranges").split(",", -1)) {
+            String[] ends = range.split("-", -1);
+            boolean isRange = range.matches("\\s*\\d{1,10}\\s*(-\\s*\\d{1,10}\\s*)?");
+            long first = isRange ? Long.parseLong(ends[0].strip()) : 0;
+            long last = isRange ? Long.parseLong(ends[ends.length - 1].strip()) : -1;
+            count += last - first + 1;
+            if (last < first || count > MOST_EVENTS) {
+                throw json.mustBe("event_ranges", "such as 1-5,10,89-100, with at most " + MOST_EVENTS + " events");
+            }
+            LongStream.rangeClosed(first, last).forEach(ids::add);
+        }
+        return ids.build().sorted().distinct().toArray();
     }
 
     private static String variant(JsonObject model, JsonObject applied, String name) {
@@ -91,7 +124,7 @@ record AnalysisSettings(String file, Map<String, String> variants, List<Request>
                 }
             }
             output.refuseOthers("alct_confidence");
-            requests.add(new Request(kind, id, summary.isSet("oed_fields"), flags));
+            requests.add(new Request(kind, id, summary.texts("oed_fields"), flags));
             summary.refuseOthers("");
         }
     }

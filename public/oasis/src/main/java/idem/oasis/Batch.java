@@ -50,8 +50,13 @@ public record Batch(Analysis analysis, List<Hazard> hazards) {
         GroundUp groundUp = new GroundUp(analysis.portfolio(), analysis.sampling(), width);
         List<Losses> stages = new ArrayList<>(List.of(groundUp.losses()));
         List<Stage> calculators = new ArrayList<>();
+        List<Calculator> reinsurance = new ArrayList<>();
         for (Programme programme : analysis.programmes()) {
-            calculators.add(new Calculator(programme, stages.getLast()));
+            Calculator calculator = new Calculator(programme, stages.getLast());
+            calculators.add(calculator);
+            if (programme.net()) {
+                reinsurance.add(calculator);
+            }
             stages.add(calculators.getLast().outputs());
         }
         for (Tree tree : analysis.trees()) {
@@ -60,7 +65,7 @@ public record Batch(Analysis analysis, List<Hazard> hazards) {
         }
         List<Summariser> summarisers = new ArrayList<>();
         for (SummarySet set : analysis.summarySets()) {
-            summarisers.add(new Summariser(set, stages.get(set.stage()), analysis.columns()));
+            summarisers.add(new Summariser(set, stages.get(set.stage()), reinsurance, analysis.columns()));
         }
         LossStream stream = new LossStream(analysis.portfolio(), groundUp, analysis.sampling());
 

@@ -88,6 +88,33 @@ final class JsonObject {
         return objects;
     }
 
+    /** {@return a list of whole numbers from 0 to {@code max}} */
+    List<Integer> integers(String name, int max) {
+        List<Integer> numbers = new ArrayList<>();
+        for (Object element : get(name, List.class, List.of(), "a list")) {
+            if (!(element instanceof Double number && number >= 0 && number <= max && number == Math.rint(number))) {
+                throw mustBe(name, "a list of whole numbers of at most " + max);
+            }
+            numbers.add(number.intValue());
+        }
+        return numbers;
+    }
+
+    /** {@return a list of strings, for which a single one may stand} */
+    List<String> texts(String name) {
+        if (isText(name)) {
+            return text(name).isEmpty() ? List.of() : List.of(text(name));
+        }
+        List<String> texts = new ArrayList<>();
+        for (Object element : isSet(name) ? get(name, List.class, List.of(), "a list") : List.of()) {
+            if (!(element instanceof String text)) {
+                throw mustBe(name, "a list of strings");
+            }
+            texts.add(text);
+        }
+        return texts;
+    }
+
     boolean isObject(String name) {
         return members.get(name) instanceof JsonObject;
     }

@@ -10,13 +10,16 @@ import idem.oasis.model.Losses;
 import idem.oasis.model.Portfolio;
 import idem.oasis.model.Timeline;
 import idem.oasis.model.Vulnerabilities;
+import idem.oasis.reports.Grouping;
 import idem.oasis.reports.OrdReport;
+import idem.oasis.reports.SummaryInfo;
 import idem.oasis.reports.SummarySet;
 import idem.oasis.sampling.Sampling;
 import idem.oasis.tables.Folder;
 import idem.oasis.tables.Rows;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -69,7 +72,8 @@ final class ModelRun {
             shown.add(Options.SAMPLES, analysis.integer(OtherSettings.SAMPLES, Sampling.MAX_SAMPLES, 0), file);
         }
         if (!streamed && settings.requests().isEmpty()) {
-            throw new InvalidInputException(file, "asks for no results; set gul_output, il_output or ri_output");
+            throw new InvalidInputException(
+                    file, "asks for no results; set gul_output, il_output, ri_output or rl_output");
         }
         if (!streamed && !folder.hasFile(ShownOptions.APPLIED_SETTINGS)) {
             OtherSettings.refuseDefaults(folder, wiring.input().files(), analysis, options.has(Options.SAMPLES));
@@ -96,11 +100,12 @@ final class ModelRun {
 
     void wire(String harmless) {
         Sampling sampling = options.sampling();
-        long[] eventIds = Footprint.eventIds(folder, table("events"));
+        boolean listsEvents = settings.eventIds().length > 0;
+        long[] eventIds = listsEvents ? settings.eventIds() : Footprint.eventIds(folder, table("events"));
         Vulnerabilities vulnerabilities =
                 new Vulnerabilities(folder, model, model + settings.variantOf("vulnerability"), true);
         Items items = Items.read(folder, PORTFOLIO, true, vulnerabilities::knows);
-        requireInts(table("events"), "event_id", eventIds);
+        requireInts(listsEvents ? settings.file() : table("events"), "event_id", eventIds);
         requireInts(PORTFOLIO + "items", "item_id", items.ids());
         Portfolio portfolio = Portfolio.read(folder, PORTFOLIO, items, vulnerabilities, true);
         long groups = Math.max(
@@ -117,20 +122,23 @@ final class ModelRun {
                 : Programme.policies(folder, PORTFOLIO, items, true, options.allocatesByGroundUp())
                         .withReinsurance(folder, directories.subList(1, directories.size()));
         List<SummarySet> sets = new ArrayList<>();
+        List<SummaryInfo> descriptions = new ArrayList<>();
         for (AnalysisSettings.Request request : settings.requests()) {
-            int stage =
-                    request.kind().equals("ri") ? programmes.size() : AnalysisSettings.KINDS.indexOf(request.kind());
-            sets.add(
-                    stage == 0
-                            ? summarySet(request, 0, PORTFOLIO, items.ids())
-                            : summarySet(
-                                    request,
-                                    stage,
-                                    directories.get(stage - 1),
-                                    programmes.get(stage - 1).outputIds()));
+            int stage = request.isOfReinsurance() ? programmes.size() : AnalysisSettings.KINDS.indexOf(request.kind());
+            long[] ids = stage == 0 ? items.ids() : programmes.get(stage - 1).outputIds();
+            Optional<Grouping> grouping = request.isGrouped()
+                    ? Grouping.read(folder, PORTFOLIO, request.fields(), stage == 0, ids)
+                    : Optional.empty();
+            SummarySet set =
+                    summarySet(request, stage, stage == 0 ? PORTFOLIO : directories.get(stage - 1), ids, grouping);
+            sets.add(request.kind().equals("rl") ? set.ofCededLosses() : set);
+            descriptions.add(grouping.map(found -> found.describe(set))
+                    .orElseGet(() -> !request.isGrouped() && set.summaryIds().length == 1
+                            ? SummaryInfo.ofAll(items.totalValue())
+                            : SummaryInfo.none()));
         }
         requireOptions(portfolio, sampling.samples(), sets);
-        List<OrdReport> reports = reports(eventIds, items, sampling.samples(), sets);
+        List<OrdReport> reports = reports(eventIds, sampling.samples(), descriptions);
         List<Hazard> hazards =
                 Footprint.read(folder, model + settings.variantOf("footprint"), eventIds, portfolio.cellIds());
         folder.refuseUnread(harmless + "|" + unwanted(directories.size()));
@@ -190,45 +198,48 @@ final class ModelRun {
         List<String> kinds =
                 settings.requests().stream().map(AnalysisSettings.Request::kind).toList();
         List<String> directories = new ArrayList<>();
-        if (kinds.contains("il") || kinds.contains("ri")) {
+        boolean isReinsured = kinds.contains("ri") || kinds.contains("rl");
+        if (kinds.contains("il") || isReinsured) {
             directories.add(PORTFOLIO);
         }
-        if (kinds.contains("ri")) {
+        if (isReinsured) {
             directories.addAll(Reinsurance.directories(folder));
             if (directories.size() == 1) {
                 throw new InvalidInputException(
-                        settings.file(), "ri_output is true, but there is no " + PORTFOLIO + "RI_1/");
+                        settings.file(),
+                        (kinds.contains("ri") ? "ri" : "rl") + "_output is true, but there is no " + PORTFOLIO
+                                + "RI_1/");
             }
         }
         return directories;
     }
 
-    private SummarySet summarySet(AnalysisSettings.Request request, int stage, String directory, long[] ids) {
+    private SummarySet summarySet(
+            AnalysisSettings.Request request, int stage, String directory, long[] ids, Optional<Grouping> grouping) {
         String prefix = directory + (stage == 0 ? "gul" : "fm");
         String table = stage < 2
                 ? prefix + "summaryxref"
-                : folder.firstOf(directory + "risummaryxref", prefix + "summaryxref");
-        SummarySet set = request.grouped() || folder.has(table)
+                : request.kind().equals("rl")
+                        ? directory + "rlsummaryxref"
+                        : folder.firstOf(directory + "risummaryxref", prefix + "summaryxref");
+        SummarySet set = folder.has(table) || (request.isGrouped() && grouping.isEmpty())
                 ? SummarySet.read(folder, table, request.setId(), stage, ids)
-                : SummarySet.whole(stage, ids.length);
+                : grouping.map(groups -> groups.summarySet(stage)).orElseGet(() -> SummarySet.whole(stage, ids.length));
         return stage < 2 && request.wants("elt_sample") && folder.has(prefix + "_summary_map")
                 ? set.withRisks(folder.openHeaded(prefix + "_summary_map", "loc_id"), ids)
                 : set;
     }
 
-    private List<OrdReport> reports(long[] eventIds, Items items, int samples, List<SummarySet> sets) {
+    private List<OrdReport> reports(long[] eventIds, int samples, List<SummaryInfo> descriptions) {
         Timeline timeline = wanted("(plt|alt|ept|psept)_.*")
                 ? Timeline.read(folder, table("occurrence"), eventIds, options.years(0), wanted("plt_.*"))
                 : new Timeline(1, List.of());
         double[] quantiles = wanted(".*_quantile") ? quantiles() : new double[0];
-        double value = 0;
-        for (int item = 0; item < items.size(); item++) {
-            value += item > 0 && items.coverages()[item] == items.coverages()[item - 1] ? 0 : items.values()[item];
-        }
+
         List<OrdReport> reports = new ArrayList<>();
         for (AnalysisSettings.Request request : settings.requests()) {
             boolean listed = request.wants("return_period_file") && request.wants("(ps)?ept_.*");
-            boolean whole = !request.grouped() && sets.get(reports.size()).summaryIds().length == 1;
+
             reports.add(new OrdReport(
                     name(request) + "_",
                     request.flags(),
@@ -239,7 +250,7 @@ final class ModelRun {
                                     .filled())
                             : new double[0],
                     quantiles,
-                    whole ? value : Double.NaN));
+                    descriptions.get(reports.size())));
         }
         return reports;
     }

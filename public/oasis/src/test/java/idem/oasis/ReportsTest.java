@@ -123,6 +123,48 @@ class ReportsTest {
                         "7,1,3,4,750 7,1,3,2,750 7,1,4,4,750 7,1,4,2,750 8,1,3,4,750 8,1,3,2,250 8,1,4,4,750 8,1,4,2,500");
     }
 
+    @Test
+    void listedEventsTakeThePlaceOfTheModelsSet() throws Exception {
+        folder.text(SETTINGS, folder.text(SETTINGS).replace("\"p\"", "\"h\""));
+        String settings = folder.text(SETTINGS);
+        folder.text(SETTINGS, settings.replace("\"rl_output\": false", "\"event_ids\": [2, 2, 9]"));
+        assertThat(folder.run().rows("gul_S1_qelt")).isEqualTo("2,1,0.25,250");
+        folder.text(
+                SETTINGS, settings.replace("\"rl_output\": false", "\"event_ids\": [2], \"event_ranges\": \"7, 0-1\""));
+        assertThat(folder.run().rows("gul_S1_qelt")).isEqualTo("1,1,0.25,1000 2,1,0.25,250");
+    }
+
+    /** The first step takes half of 400, and the second a quarter of what is left. Of the exposed 3,400 they take 1,700 and 425. */
+    @Test
+    void cededLossesAreThoseOfAllSteps() throws Exception {
+        for (String table : List.of("programme", "policytc", "xref")) {
+            folder.text("input/RI_2/fm_" + table + ".csv", folder.text("input/RI_1/fm_" + table + ".csv"));
+        }
+        folder.table("input/RI_2/fm_profile", OasisFolder.PROFILES + "1,25,0,0,0,0,0,0.25,1,1");
+        folder.text(SETTINGS, """
+                {"number_of_samples": 0, "event_ids": [1], "rl_output": true, "rl_summaries": [{"ord_output": {"elt_moment": true}}]}""");
+        assertThat(folder.run().rows("rl_S1_melt")).isEqualTo("1,1,1,nan,0,250,0,250,1700,1700,1700");
+    }
+
+    @Test
+    void summariesByFieldsOfTheExposureAreDescribedAndNeedNoCrossReference() throws Exception {
+        folder.table("settings", "key,value years,4 samples,0");
+        folder.table(
+                "input/gul_summary_map",
+                "item_id,loc_id,loc_idx,LocNumber,coverage_type_id,tiv 1,1,1,b,1,1000 2,2,0,a,4,3000.25");
+        folder.table("input/location", "AccNumber,LocNumber,City 1,a,Leeds 1,b,\"York,UK\"");
+        ask("\"oed_fields\": [\"City\", \"is_property_damage\"], \"ord_output\": {\"elt_sample\": true}");
+        OasisFolder.Results results = folder.run();
+        assertThat(results.rows("gul_S1_summary-info")).isEqualTo("1,\"York,UK\",True,1000 2,Leeds,False,3000.25");
+        assertThat(results.rows("gul_S1_selt")).contains("1,1,-1,250,1000", "1,2,-1,750,3000");
+
+        folder.table("input/gulsummaryxref", "item_id,summary_id,summaryset_id 1,8,1 2,7,1");
+        assertThat(folder.run().rows("gul_S1_summary-info")).isEqualTo("7,Leeds,False,3000.25 8,\"York,UK\",True,1000");
+
+        folder.table("input/location", "AccNumber,LocNumber,City 1,b,York 1,a,Leeds");
+        assertThat(folder.run().files()).as("another location file").doesNotContainKey("gul_S1_summary-info.csv");
+    }
+
     /** Of 20 years, two lose 1,500 and 1,000. Both 16 and 12 lie between them, and 8 lies beyond the lesser. */
     @Test
     void pointsBetweenRanksAreThoseOfOasis() throws Exception {
@@ -218,7 +260,9 @@ class ReportsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            "rl_output": false        | "rl_output": true                   | rl_output is a setting that this program does not apply
+            "rl_output": false        | "rl_output": true                   | rl_summaries must be given
+            "rl_output": false        | "event_ranges": "5-1"               | event_ranges must be such as 1-5
+            "rl_output": false        | "event_ids": [1.5]                  | event_ids must be a list of whole numbers
             "rl_output": false        | "vulnerability_adjustments": {"a":1} | vulnerability_adjustments is a setting
             "alct_convergence": false | "alct_convergence": true            | gul_summaries[0].ord_output.alct_convergence is a setting
             "event_set": "p"          | "event_set": "p", "surge": 2        | model_settings.surge is a setting

@@ -44,6 +44,15 @@ public final class Calculator implements Stage {
         return outputs;
     }
 
+    /** {@return what a step of reinsurance has taken of an input, in a column that has been computed} Its outputs have the same rows. */
+    public double ceded(int input, int column) {
+        double sum = 0;
+        for (int layer = 0; layer < sheet.layers(input); layer++) {
+            sum += sheet.losses.values()[sheet.at(input, layer) + column];
+        }
+        return sum;
+    }
+
     @Override
     public void begin() {
         sheet.begin(inputs, programme.layers());

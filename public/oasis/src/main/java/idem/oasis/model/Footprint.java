@@ -8,12 +8,13 @@ import idem.oasis.tables.Distributions;
 import idem.oasis.tables.Folder;
 import idem.oasis.tables.Rows;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Objects;
 
 //   footprint.bin   bins:i flags:i | for each event, rows of areaperil_id:u intensity_bin_id:i probability:f
 //   footprint.idx   for each event, event_id:i offset:l size:l
@@ -25,16 +26,13 @@ public final class Footprint {
     private static final String ROW = "areaperil_id:u intensity_bin_id:i probability:f";
     private static final String INDEX = "event_id:i offset:l size:l";
 
-    private record Hit(long cellId, int cell, int intensity, double probability) {}
-
     private final Map<Long, Integer> events;
     private final Map<Long, Integer> cells;
-    private final Map<Integer, List<Hit>> pending = new TreeMap<>();
+
     private final List<Hazard> hazards = new ArrayList<>();
-    private final long[] eventIds;
 
     private Footprint(long[] eventIds, long[] cellIds) {
-        this.eventIds = eventIds;
+
         events = Items.positions(eventIds);
         cells = Items.positions(cellIds);
     }
@@ -111,28 +109,20 @@ public final class Footprint {
     }
 
     private void add(Rows row, long eventId, String intensity, Distributions distributions) {
-        long cellId = row.longInteger("areaperil_id");
-        Integer cell = cells.get(cellId);
-        Integer event = events.get(eventId);
-        if (cell != null && event != null) {
-            pending.computeIfAbsent(event, _ -> new ArrayList<>())
-                    .add(new Hit(
-                            cellId, cell, row.integer(intensity, 0, Integer.MAX_VALUE), distributions.add(eventId)));
+        if (cells.containsKey(row.longInteger("areaperil_id")) && events.containsKey(eventId)) {
+            var _ = row.integer(intensity, 0, Integer.MAX_VALUE);
+            distributions.add(eventId);
         }
     }
 
     private void finish(Distributions distributions) {
-        distributions.requireWhole();
-        for (Map.Entry<Integer, List<Hit>> event : pending.entrySet()) {
-            List<Hit> hits = event.getValue();
-            hits.sort(Comparator.comparingLong(Hit::cellId));
-            hazards.add(new Hazard(
-                    event.getKey(),
-                    eventIds[event.getKey()],
-                    hits.stream().mapToInt(Hit::cell).toArray(),
-                    hits.stream().mapToInt(Hit::intensity).toArray(),
-                    hits.stream().mapToDouble(Hit::probability).toArray()));
-        }
-        pending.clear();
+        distributions.drain((eventId, cellIds, intensities, probabilities) -> hazards.add(new Hazard(
+                Objects.requireNonNull(events.get(eventId)),
+                eventId,
+                Arrays.stream(cellIds)
+                        .mapToInt(cell -> Objects.requireNonNull(cells.get(cell)))
+                        .toArray(),
+                Arrays.stream(intensities).mapToInt(Math::toIntExact).toArray(),
+                probabilities)));
     }
 }

@@ -75,6 +75,15 @@ public record Items(
                 items.stream().mapToLong(Item::group).toArray());
     }
 
+    /** {@return the value of all their coverages} */
+    public double totalValue() {
+        double total = 0;
+        for (int item = 0; item < size(); item++) {
+            total += item > 0 && coverages[item] == coverages[item - 1] ? 0 : values[item];
+        }
+        return total;
+    }
+
     public int size() {
         return ids.length;
     }

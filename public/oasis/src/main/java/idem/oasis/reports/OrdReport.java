@@ -15,7 +15,6 @@ import java.util.TreeMap;
  * @param prefix what the results' names begin with, such as {@code gul_S1_}
  * @param flags what {@code ord_output} asks for in the analysis settings
  * @param returnPeriods none if a curve is to have a point for each loss
- * @param insuredValue that of the whole portfolio, if the set has the one summary of everything, or else NaN
  */
 public record OrdReport(
         String prefix,
@@ -24,7 +23,7 @@ public record OrdReport(
         Timeline timeline,
         double[] returnPeriods,
         double[] quantiles,
-        double insuredValue)
+        SummaryInfo info)
         implements Report {
     /** The flags that can be set. */
     public static final String FLAGS = "[ep]lt_(sample|moment|quantile)|alt_period|return_period_file|parquet_format"
@@ -47,10 +46,8 @@ public record OrdReport(
             }
         }
         publishByPeriod(losses, occurrences, results);
-        if (!Double.isNaN(insuredValue)) {
-            ResultTable info = format().table("summary_id,_not_set_,tiv");
-            info.whole(1).text("All-Risks").decimal(insuredValue, 1).endRow();
-            publish(results, "summary-info", info);
+        if (!info.summaries().isEmpty()) {
+            results.publish(prefix + "summary-info" + format().ending, info.bytes(format()));
         }
     }
 

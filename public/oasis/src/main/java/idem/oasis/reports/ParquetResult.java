@@ -45,11 +45,6 @@ final class ParquetResult implements ResultTable {
     }
 
     private static Column column(String name) {
-        return switch (name) {
-            case "summary_id" -> Column.int64(name);
-            case "_not_set_" -> Column.text(name);
-            case "tiv" -> Column.float64(name);
-            default -> name.matches(INTS) ? Column.int32(name) : Column.float32(name);
-        };
+        return name.matches(INTS) ? Column.int32(name) : Column.float32(name);
     }
 }

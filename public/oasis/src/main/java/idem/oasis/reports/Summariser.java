@@ -1,5 +1,6 @@
 package idem.oasis.reports;
 
+import idem.oasis.financial.Calculator;
 import idem.oasis.model.Hazard;
 import idem.oasis.model.Losses;
 import idem.oasis.tables.Groups;
@@ -12,6 +13,7 @@ import java.util.List;
 public final class Summariser {
     private final SummarySet set;
     private final Losses losses;
+    private final List<Calculator> reinsurance;
     private final int columns;
     private final Slots summaries;
     private final Slots risks;
@@ -19,7 +21,9 @@ public final class Summariser {
     private final List<EventLoss> all = new ArrayList<>();
     private Groups rows = new Groups(new int[1], new int[0]);
 
-    public Summariser(SummarySet set, Losses losses, int columns) {
+    /** Takes the steps of reinsurance too, for a set of ceded losses. */
+    public Summariser(SummarySet set, Losses losses, List<Calculator> reinsurance, int columns) {
+        this.reinsurance = reinsurance;
         this.set = set;
         this.losses = losses;
         this.columns = columns;
@@ -46,6 +50,10 @@ public final class Summariser {
 
     /** Takes in the stage's values, which are {@code count} of the event's columns from {@code first} on. */
     public void add(int first, int count) {
+        if (set.isCeded()) {
+            reinsurance.forEach(step -> addCeded(step, first, count));
+            return;
+        }
         double[] values = losses.values();
         int[] members = rows.members();
         for (int slot = 0; slot < summaries.size(); slot++) {
@@ -66,6 +74,21 @@ public final class Summariser {
         return all.stream()
                 .filter(loss -> Arrays.stream(loss.columns()).anyMatch(column -> column > 0))
                 .toList();
+    }
+
+    /** Every step has the same exposure before it, so, as in Oasis, a summary's exposed value is the largest of theirs. */
+    private void addCeded(Calculator step, int first, int count) {
+        for (int slot = 0; slot < summaries.size(); slot++) {
+            double[] totals = all.get(all.size() - summaries.size() + slot).columns();
+            for (int column = 0; column < count; column++) {
+                double sum = 0;
+                for (int member = rows.starts()[slot]; member < rows.starts()[slot + 1]; member++) {
+                    sum += step.ceded(rows.members()[member], column);
+                }
+                int at = first + column;
+                totals[at] = at == Losses.EXPOSED ? Math.max(totals[at], sum) : totals[at] + sum;
+            }
+        }
     }
 
     private int countRisks(int slot) {

@@ -15,13 +15,14 @@ import java.util.stream.IntStream;
  * @param stage 0 for the items' ground-up losses, and n for the outputs of the nth stage after them
  * @param summaryOf each item's or output's summary, numbered from 0
  * @param riskOf each one's pair of building and summary, numbered from 0; empty if the buildings are not known
+ * @param isCeded whether it is of what all steps of reinsurance take, rather than of what the last, which is its stage, leaves
  */
-public record SummarySet(int stage, int[] summaryOf, int[] summaryIds, int[] riskOf) {
+public record SummarySet(int stage, int[] summaryOf, int[] summaryIds, int[] riskOf, boolean isCeded) {
     private record Risk(int summary, long location, long building) {}
 
     /** {@return the set with one summary of everything} */
     public static SummarySet whole(int stage, int rows) {
-        return new SummarySet(stage, new int[rows], new int[] {1}, new int[0]);
+        return new SummarySet(stage, new int[rows], new int[] {1}, new int[0], false);
     }
 
     /** Reads one set from a table such as {@code gulsummaryxref}, for the items or outputs with these ids. */
@@ -45,7 +46,8 @@ public record SummarySet(int stage, int[] summaryOf, int[] summaryIds, int[] ris
                 stage,
                 summaryOf,
                 IntStream.range(0, summaries.size()).map(summaries::key).toArray(),
-                new int[0]);
+                new int[0],
+                false);
     }
 
     /** {@return this set, with the buildings that a table such as {@code gul_summary_map} gives} */
@@ -64,7 +66,11 @@ public record SummarySet(int stage, int[] summaryOf, int[] summaryIds, int[] ris
             riskOf[row] = risk;
         }
         requireAll(riskOf, ids, rows.file(), column);
-        return new SummarySet(stage, summaryOf, summaryIds, riskOf);
+        return new SummarySet(stage, summaryOf, summaryIds, riskOf, isCeded);
+    }
+
+    public SummarySet ofCededLosses() {
+        return new SummarySet(stage, summaryOf, summaryIds, riskOf, true);
     }
 
     private static int[] unset(int length) {

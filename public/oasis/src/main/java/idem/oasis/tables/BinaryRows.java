@@ -108,7 +108,7 @@ public final class BinaryRows extends Rows {
     }
 
     @Override
-    double exactNumber(String column) {
+    public double exactNumber(String column) {
         Field field = field(column);
         return field.type() == 'f' ? bytes.getFloat(position(field)) : (double) longInteger(column);
     }

@@ -129,7 +129,8 @@ public final class Folder {
         }
     }
 
-    private boolean hasHeaded(String table) {
+    /** {@return whether a table is there in a form that names its columns} */
+    public boolean hasHeaded(String table) {
         return hasFile(table + ".csv") || hasFile(table + ".csv.gz") || hasFile(table + ".parquet");
     }
 

@@ -28,7 +28,13 @@ public abstract class Rows {
 
     abstract boolean hasMore();
 
-    abstract double exactNumber(String column);
+    /** {@return a number as it is written, whatever the precision of the folder} */
+    public abstract double exactNumber(String column);
+
+    /** {@return a field without the spaces around it} */
+    public String text(String column) {
+        return Long.toString(longInteger(column));
+    }
 
     /** {@return the name of a column that Oasis's versions and documents call by two} */
     public final String either(String column, String otherName) {

@@ -76,7 +76,12 @@ final class TableRows extends Rows {
     }
 
     @Override
-    double exactNumber(String column) {
+    public double exactNumber(String column) {
         return table.number(column);
+    }
+
+    @Override
+    public String text(String column) {
+        return table.trimmed(column);
     }
 }
