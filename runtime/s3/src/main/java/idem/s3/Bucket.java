@@ -118,28 +118,24 @@ public final class Bucket {
     }
 
     /**
-     * Reads these bytes of an object as it was when it had an ETag, or returns nothing if that is gone. It names the version only
+     * Fills an array from an object as it was when it had an ETag, or returns false if that is gone. It names the version only
      * once the object has been replaced, since that takes a right of its own.
      *
      * @param versionId may be empty
      */
-    public Optional<byte[]> readPinned(String key, String tag, String versionId, long position, int length)
-            throws IOException {
-        Optional<byte[]> current = readIfTagged(key, tag, null, position, length);
-        return current.isPresent() || versionId.isEmpty()
-                ? current
-                : readIfTagged(key, tag, versionId, position, length);
+    public boolean readPinned(String key, String tag, String versionId, long position, byte[] into) throws IOException {
+        return readIfTagged(key, tag, null, position, into)
+                || (!versionId.isEmpty() && readIfTagged(key, tag, versionId, position, into));
     }
 
-    private Optional<byte[]> readIfTagged(String key, String tag, @Nullable String versionId, long position, int length)
+    private boolean readIfTagged(String key, String tag, @Nullable String versionId, long position, byte[] bytes)
             throws IOException {
-        byte[] bytes = new byte[length];
         var request = GetObjectRequest.builder()
                 .bucket(name)
                 .key(key)
                 .versionId(versionId)
                 .ifMatch('"' + tag + '"');
-        boolean isThere = length == 0
+        return bytes.length == 0
                 || server.send("read " + nameOf(key), s3 -> {
                     try {
                         return readRange(s3, request, position, bytes, answer -> hasTag(answer.eTag(), tag));
@@ -150,7 +146,6 @@ public final class Bucket {
                         return false;
                     }
                 });
-        return isThere ? Optional.of(bytes) : Optional.empty();
     }
 
     /** A proxy that may compress marks a tag as weak. */

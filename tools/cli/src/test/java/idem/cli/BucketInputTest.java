@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.api.Column;
+import idem.api.TableWriter;
 import idem.cli.archive.FaultyProxy;
 import idem.cli.archive.Minio;
 import idem.cli.manifest.InputHasher;
@@ -31,6 +33,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -222,6 +225,34 @@ class BucketInputTest {
                 .doesNotContain(
                         Sha256.of(Arrays.copyOf(large, ChunkedBlob.CHUNK_BYTES)), Sha256.of(zipped.toByteArray()));
         assertThat(as("bob", 2, "submit", jar, "--input=s3://runs/bob")).contains("odd.csv", "loss");
+    }
+
+    @Test
+    void aRunFetchesOnlyTheColumnThatItReads() throws Exception {
+        Jars.pack(Path.of("target/test-classes"), "idem/samples/Ledgers", jar);
+        TableWriter table =
+                TableWriter.of("t.parquet", Column.int64("noise"), Column.int32("loss"), Column.float64("more"));
+        var random = new Random(1);
+        IntStream.range(0, 200_000)
+                .forEach(row -> table.add(random.nextLong())
+                        .add(row % 10)
+                        .add(random.nextDouble())
+                        .endRow());
+        byte[] file = put("in/t.parquet", table.finish());
+        found(1);
+        try (ClusterClient client = connect("ann")) {
+            assertThat(client.inputInBucket("s3://runs/in", _ -> {})
+                            .orElseThrow()
+                            .open("t.parquet")
+                            .sha256())
+                    .isEqualTo(Sha256.of(file));
+        }
+        long hashed = proxy.bytesRead();
+
+        as("ann", 0, "submit", jar, "--input=s3://runs/in", "--out", root.resolve("out"));
+
+        assertThat(root.resolve("out/sum")).hasContent("900000");
+        assertThat(proxy.bytesRead() - hashed).isLessThan(file.length / 10);
     }
 
     @Test

@@ -11,8 +11,8 @@ sealed interface BucketAnswer {
     /** A page, and the token of the next, which is empty after the last. */
     record Listed(List<BucketRequest.Hash> objects, String next) implements BucketAnswer {}
 
-    /** The hashes of one version, whose ID is empty if the bucket keeps none, and the time that it was listed with. */
-    record Hashed(String version, long writtenMs, ChunkedBlob content) implements BucketAnswer {}
+    /** The hashes of one version, whose ID is empty if the bucket keeps none, and the time that it was listed with. It may be cut in several ways, the coarsest first. */
+    record Hashed(String version, long writtenMs, List<ChunkedBlob> cuts) implements BucketAnswer {}
 
     record Piece(byte[] bytes) implements BucketAnswer {}
 

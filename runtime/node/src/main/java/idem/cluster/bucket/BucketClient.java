@@ -39,8 +39,8 @@ public final class BucketClient {
     private static final Duration TIMEOUT = BucketService.MOST_WAIT.plusSeconds(4);
     private static final int PIECES_AT_ONCE = 4;
 
-    /** An object's hash, and its chunks with their places. */
-    record Pinned(String sha256, List<BlobRef> chunks) {}
+    /** An object's hash, and its chunks with their places, for each of its {@link BucketAnswer.Hashed#cuts}. */
+    record Pinned(String sha256, List<List<BlobRef>> cuts) {}
 
     private final Transport transport;
     private final Supplier<Collection<NodeRecord>> nodes;
@@ -61,7 +61,9 @@ public final class BucketClient {
         BucketRange source = Objects.requireNonNull(chunks.getFirst().source());
         long size = chunks.stream().mapToLong(BlobRef::size).sum();
         Pinned found = pin(new BucketRequest.Hash(NodeBuckets.placeOf(source), size, source.tag()));
-        return hashesAndSizes(found.chunks).equals(hashesAndSizes(chunks)) ? found.sha256 : "";
+        return found.cuts.stream().map(BucketClient::hashesAndSizes).anyMatch(hashesAndSizes(chunks)::equals)
+                ? found.sha256
+                : "";
     }
 
     /** Returns the node's refusal, if it may not read a folder. */
@@ -87,21 +89,22 @@ public final class BucketClient {
     Pinned pin(BucketRequest.Hash object) {
         Place place = object.place();
         var hashed = expect(BucketAnswer.Hashed.class, ask(place.toString(), object));
-        ChunkedBlob content = hashed.content();
         return new Pinned(
-                content.sha256(),
-                IntStream.range(0, content.chunks().size())
-                        .mapToObj(index -> new BlobRef(
-                                content.blob(index).sha256(),
-                                content.blob(index).size(),
-                                List.of(),
-                                new BucketRange(
-                                        place.bucket(),
-                                        place.key(),
-                                        object.tag(),
-                                        hashed.version(),
-                                        content.startOf(index))))
+                hashed.cuts().getFirst().sha256(),
+                hashed.cuts().stream()
+                        .map(cut -> chunksOf(cut, object, hashed.version()))
                         .toList());
+    }
+
+    private static List<BlobRef> chunksOf(ChunkedBlob cut, BucketRequest.Hash object, String version) {
+        Place place = object.place();
+        return IntStream.range(0, cut.chunks().size())
+                .mapToObj(index -> new BlobRef(
+                        cut.blob(index).sha256(),
+                        cut.blob(index).size(),
+                        List.of(),
+                        new BucketRange(place.bucket(), place.key(), object.tag(), version, cut.startOf(index))))
+                .toList();
     }
 
     byte[] fetch(BlobRef chunk) {

@@ -4,6 +4,7 @@ import idem.api.InvalidInputException;
 import idem.cluster.client.ClusterException;
 import idem.cluster.input.ChunkedFile;
 import idem.cluster.input.FetchedChunks;
+import idem.engine.ports.BlobRef;
 import idem.verifier.input.FileContent;
 import idem.verifier.input.RandomAccessInput;
 import idem.verifier.input.UnreadableInputError;
@@ -14,9 +15,12 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 
-/** The objects under a prefix, as the nodes have hashed them. They stay in their bucket, and only what the wiring reads is fetched, through a node. */
+/** The objects under a prefix, as the nodes have hashed them. They stay in their bucket, and only what the client itself reads is fetched, through a node. */
 public final class BucketInput implements RandomAccessInput {
     private static final int OBJECTS_AT_ONCE = 256;
+
+    /** Every node holds the plan, which names each chunk. An input with more of the finest gets the coarsest. */
+    private static final int MOST_FINE_CHUNKS = 65_536;
 
     private final Map<String, FileContent> byName = new TreeMap<>();
 
@@ -27,12 +31,17 @@ public final class BucketInput implements RandomAccessInput {
                     folder.toString(), "has nothing under it; give --input the prefix of the input's files");
         }
         var fetched = new FetchedChunks(client::fetch);
-        objects.stream()
+        List<Map.Entry<String, BucketClient.Pinned>> files = objects.stream()
                 .gather(Gatherers.mapConcurrent(
                         OBJECTS_AT_ONCE,
                         object -> Map.entry(
                                 object.place().key().substring(folder.key().length()), client.pin(object))))
-                .forEachOrdered(file -> byName.put(file.getKey(), contentOf(file.getKey(), file.getValue(), fetched)));
+                .toList();
+        boolean isFine = files.stream()
+                        .mapToLong(file -> file.getValue().cuts().getLast().size())
+                        .sum()
+                <= MOST_FINE_CHUNKS;
+        files.forEach(file -> byName.put(file.getKey(), contentOf(file.getKey(), file.getValue(), isFine, fetched)));
         if (!client.list(folder).equals(objects)) {
             throw new InvalidInputException(
                     folder.toString(), "changed while it was read; try again once it is written");
@@ -66,10 +75,12 @@ public final class BucketInput implements RandomAccessInput {
         return content;
     }
 
-    private static FileContent contentOf(String name, BucketClient.Pinned object, FetchedChunks fetched) {
-        return new ChunkedFile(object.sha256(), object.chunks(), (chunk, position, into, offset, length) -> {
+    private static FileContent contentOf(
+            String name, BucketClient.Pinned object, boolean isFine, FetchedChunks fetched) {
+        List<BlobRef> chunks = isFine ? object.cuts().getLast() : object.cuts().getFirst();
+        return new ChunkedFile(object.sha256(), chunks, (chunk, position, into, offset, length) -> {
             try {
-                fetched.read(object.chunks().get(chunk), position, into, offset, length);
+                fetched.read(chunks.get(chunk), position, into, offset, length);
             } catch (ClusterException e) {
                 throw new UnreadableInputError(name, e);
             }

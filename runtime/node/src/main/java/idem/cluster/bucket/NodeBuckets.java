@@ -43,21 +43,39 @@ public final class NodeBuckets {
 
     /** Returns a chunk that has a source, and the right hash. Otherwise it throws {@link UnreadableObjectException}. */
     public byte[] read(BlobRef chunk) {
+        objectionToSize(chunk).ifPresent(odd -> {
+            throw odd;
+        });
+        byte[] bytes = new byte[chunk.size()];
+        read(chunk, bytes);
+        return bytes;
+    }
+
+    /** Refuses a chunk for which no array should be made. */
+    public static Optional<UnreadableObjectException> objectionToSize(BlobRef chunk) {
+        BucketRange source = Objects.requireNonNull(chunk.source());
+        return chunk.size() < 0 || chunk.size() > ChunkedBlob.CHUNK_BYTES || source.start() < 0
+                ? Optional.of(new UnreadableObjectException(
+                        placeOf(source) + " can't have a chunk of " + chunk.size() + " bytes at " + source.start(),
+                        false))
+                : Optional.empty();
+    }
+
+    /** Does as {@link #read(BlobRef)}, into an array of the chunk's size. */
+    public void read(BlobRef chunk, byte[] into) {
         BucketRange source = Objects.requireNonNull(chunk.source());
         Place place = placeOf(source);
         try {
-            if (chunk.size() < 0 || chunk.size() > ChunkedBlob.CHUNK_BYTES || source.start() < 0) {
-                throw new IOException(place + " can't have a chunk of " + chunk.size() + " bytes at " + source.start());
+            if (source.packedSize() == 0) {
+                fill(place, source.tag(), source.version(), source.start(), into);
+            } else {
+                unpacker.read(source, into);
             }
-            byte[] bytes = source.packedSize() == 0
-                    ? read(place, source.tag(), source.version(), source.start(), chunk.size())
-                    : unpacker.read(source, chunk.size());
-            if (!Sha256.of(bytes).equals(chunk.sha256())) {
+            if (!Sha256.of(into).equals(chunk.sha256())) {
                 throw new IOException(
                         place
                                 + " has other bytes than were hashed, under the same ETag; write it again, and submit the run again");
             }
-            return bytes;
         } catch (IOException e) {
             boolean mayPass = e instanceof BucketException failure && failure.mayPass();
             if (mayPass) {
@@ -107,13 +125,15 @@ public final class NodeBuckets {
     }
 
     byte[] read(Place place, String tag, String version, long start, int length) throws IOException {
-        return bucketOf(place)
-                .readPinned(place.key(), tag, version, start, length)
-                .orElseThrow(() -> new IOException(gone(place)));
+        byte[] bytes = new byte[length];
+        fill(place, tag, version, start, bytes);
+        return bytes;
     }
 
-    private static String gone(Place place) {
-        return place + " has been changed or deleted since it was hashed; submit the run again";
+    private void fill(Place place, String tag, String version, long start, byte[] into) throws IOException {
+        if (!bucketOf(place).readPinned(place.key(), tag, version, start, into)) {
+            throw new IOException(place + " has been changed or deleted since it was hashed; submit the run again");
+        }
     }
 
     private synchronized Bucket bucketOf(Place place) throws IOException {

@@ -16,8 +16,34 @@ import java.util.stream.LongStream;
 record ObjectHasher(NodeBuckets buckets, int chunksAtOnce) {
     private record Chunk(byte[] bytes, String sha256) {}
 
+    /** Hashes the pieces that end at some positions. */
+    private static final class Pieces {
+        private final long[] ends;
+        private final MessageDigest digest = Sha256.digest();
+        private final List<ChunkedBlob.Chunk> hashed = new ArrayList<>();
+        private long position;
+
+        Pieces(long[] ends) {
+            this.ends = ends;
+        }
+
+        void take(byte[] next) {
+            for (int done = 0; done < next.length && hashed.size() < ends.length; ) {
+                int count = (int) Math.min(next.length - done, ends[hashed.size()] - position);
+                digest.update(next, done, count);
+                done += count;
+                position += count;
+                if (position == ends[hashed.size()]) {
+                    hashed.add(new ChunkedBlob.Chunk(Sha256.of(digest), position));
+                }
+            }
+        }
+    }
+
     BucketAnswer.Hashed hash(BucketRequest.Hash object) throws IOException {
         String version = buckets.versionOf(object);
+        var columns = new Pieces(ColumnCuts.endsIn(
+                object.size(), (start, length) -> buckets.read(object.place(), object.tag(), version, start, length)));
         MessageDigest whole = Sha256.digest();
         List<BlobRef> chunks = new ArrayList<>();
         try {
@@ -26,21 +52,28 @@ record ObjectHasher(NodeBuckets buckets, int chunksAtOnce) {
                     .gather(Gatherers.mapConcurrent(chunksAtOnce, start -> read(object, version, start)))
                     .forEachOrdered(chunk -> {
                         whole.update(chunk.bytes);
+                        columns.take(chunk.bytes);
                         chunks.add(new BlobRef(chunk.sha256, chunk.bytes.length, List.of()));
                     });
         } catch (UncheckedIOException e) {
             throw Objects.requireNonNull(e.getCause());
         }
-        return new BucketAnswer.Hashed(version, object.writtenMs(), ChunkedBlob.of(Sha256.of(whole), chunks));
+        ChunkedBlob plain = ChunkedBlob.of(Sha256.of(whole), chunks);
+        return new BucketAnswer.Hashed(
+                version,
+                object.writtenMs(),
+                columns.hashed.isEmpty()
+                        ? List.of(plain)
+                        : List.of(plain, new ChunkedBlob(plain.sha256(), columns.hashed)));
     }
 
     /** An empty object has one chunk, as an uploaded file does. */
-    static LongStream startsIn(long objectSize) {
+    private static LongStream startsIn(long objectSize) {
         return LongStream.iterate(
                 0, start -> start < Math.max(1, objectSize), start -> start + ChunkedBlob.CHUNK_BYTES);
     }
 
-    static int sizeOfChunk(long objectSize, long start) {
+    private static int sizeOfChunk(long objectSize, long start) {
         return (int) Math.min(ChunkedBlob.CHUNK_BYTES, objectSize - start);
     }
 

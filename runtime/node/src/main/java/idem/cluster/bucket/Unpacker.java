@@ -2,11 +2,11 @@ package idem.cluster.bucket;
 
 import idem.engine.ports.BucketRange;
 import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.Objects;
@@ -20,6 +20,7 @@ import java.util.zip.GZIPInputStream;
 final class Unpacker {
     private static final int MOST_IDLE_STREAMS = 16;
     private static final int FETCH_BYTES = 1 << 20;
+    private static final int SKIP_BYTES = 1 << 16;
 
     /** Gives the bytes of an object as they are stored. */
     interface Stored {
@@ -35,10 +36,9 @@ final class Unpacker {
         this.objects = objects;
     }
 
-    /** Returns fewer bytes if the file ends first. */
-    byte[] read(BucketRange from, int length) throws IOException {
+    void read(BucketRange from, byte[] into) throws IOException {
         try {
-            return unpack(from, length);
+            unpack(from, into);
         } catch (UncheckedIOException e) {
             throw Objects.requireNonNull(e.getCause());
         } catch (IOException e) {
@@ -49,17 +49,17 @@ final class Unpacker {
         }
     }
 
-    private byte[] unpack(BucketRange from, int length) throws IOException {
+    private void unpack(BucketRange from, byte[] into) throws IOException {
         Idle nearest = takeNearest(from).orElse(null);
         InputStream stream = nearest != null ? nearest.stream : new GZIPInputStream(new Packed(from), 1 << 16);
-        byte[] bytes = new byte[length];
-        for (long left = from.start() - (nearest == null ? 0 : nearest.position.start()); left > 0 && length > 0; ) {
-            int count = stream.read(bytes, 0, (int) Math.min(length, left));
-            left = count < 0 ? 0 : left - count;
+        byte[] skipped = new byte[SKIP_BYTES];
+        for (long left = from.start() - (nearest == null ? 0 : nearest.position.start());
+                left > 0;
+                left -= SKIP_BYTES) {
+            new DataInputStream(stream).readFully(skipped, 0, (int) Math.min(SKIP_BYTES, left));
         }
-        int count = stream.readNBytes(bytes, 0, length);
-        keep(new Idle(from.unpackedAt(from.start() + length, from.packedSize()), stream));
-        return count == length ? bytes : Arrays.copyOf(bytes, count);
+        new DataInputStream(stream).readFully(into);
+        keep(new Idle(from.unpackedAt(from.start() + into.length, from.packedSize()), stream));
     }
 
     private synchronized Optional<Idle> takeNearest(BucketRange wanted) {

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -30,13 +31,17 @@ import org.slf4j.LoggerFactory;
 /**
  * The chunks of input that a node has checked against their hashes, for all its runs. One of which the node holds a durable copy
  * is read in place. Others are fetched once, and kept in files that take at most a quarter of the disk's spare room. The least
- * recently read go first. It is thread-safe, and never blocks.
+ * recently read go first. One from a bucket gets a file only if it can't be among the {@link PassingChunks}. It is thread-safe, and never blocks.
  */
 public final class ChunkCache implements AutoCloseable {
     /** Bounds the checksums, which take 1 KiB of heap for each chunk. */
     private static final int MOST_CHUNKS = 8_192;
 
     private static final int DISK_SHARE = 4;
+
+    /** A fetch counts as a whole number of these against what may be on its way at once. */
+    private static final int TURN_BYTES = ChunkedBlob.CHUNK_BYTES / 8;
+
     private static final Logger LOG = LoggerFactory.getLogger(ChunkCache.class);
 
     private enum Tier {
@@ -61,6 +66,7 @@ public final class ChunkCache implements AutoCloseable {
     private final LongSupplier freeDiskBytes;
     private final long heapBytes;
     private final Semaphore fetches;
+    private final PassingChunks passing;
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("input-", 0).daemon().factory());
 
@@ -71,14 +77,16 @@ public final class ChunkCache implements AutoCloseable {
     /**
      * Deletes what an earlier process left in {@code folder}.
      *
-     * @param heapBytes how much may be on its way at once, and how much is kept in the heap if the disk takes nothing
+     * @param heapBytes how much may be on its way at once, and how much is kept in the heap if the disk takes nothing; twice as much may be passing
      */
     public ChunkCache(Path folder, DurableFiles durable, LongSupplier freeDiskBytes, long heapBytes) {
         this.folder = folder;
         this.durable = durable;
         this.freeDiskBytes = freeDiskBytes;
         this.heapBytes = heapBytes;
-        fetches = new Semaphore(Math.clamp(heapBytes / ChunkedBlob.CHUNK_BYTES, 1, 64), true);
+        fetches = new Semaphore(
+                Math.clamp(heapBytes / ChunkedBlob.CHUNK_BYTES, 1, 64) * turnsFor(ChunkedBlob.CHUNK_BYTES), true);
+        passing = new PassingChunks(2 * heapBytes);
         Stream.ofNullable(folder.toFile().listFiles()).flatMap(Stream::of).forEach(left -> delete(left.toPath()));
     }
 
@@ -87,19 +95,39 @@ public final class ChunkCache implements AutoCloseable {
      *
      * @param fetch blocks until it has bytes with the right hash; it is called only if nobody else is fetching them
      */
-    synchronized CompletableFuture<FileContent> get(BlobRef chunk, Supplier<byte[]> fetch) {
-        return find(Key.of(chunk)).orElseGet(() -> {
-            CompletableFuture<FileContent> load = CompletableFuture.supplyAsync(() -> load(chunk, fetch), threads);
-            loading.put(Key.of(chunk), load);
-            return load;
-        });
+    CompletableFuture<FileContent> get(BlobRef chunk, Supplier<byte[]> fetch) {
+        return findOrLoad(
+                chunk,
+                () -> keep(
+                        chunk,
+                        checkDurableCopy(chunk).orElseGet(() -> inTurn(chunk, () -> store(chunk, fetch.get())))));
+    }
+
+    /** Does the same for a chunk in a bucket, with what blocks until it has put the right bytes into an array. */
+    CompletableFuture<FileContent> getFromBucket(BlobRef chunk, Consumer<byte[]> fill) {
+        return findOrLoad(
+                chunk,
+                () -> inTurn(
+                        chunk,
+                        () -> pass(chunk, fill).orElseGet(() -> {
+                            byte[] bytes = new byte[chunk.size()];
+                            fill.accept(bytes);
+                            return keep(chunk, store(chunk, bytes));
+                        })));
+    }
+
+    /** Says whether a chunk is here or on its way, or has just passed through. */
+    synchronized boolean hasHad(Key key) {
+        return find(key).isPresent() || passing.hasPassed(key);
     }
 
     /** Yields a chunk if it is here, or on its way. */
     synchronized Optional<CompletableFuture<FileContent>> find(Key key) {
         Entry entry = entries.get(key);
         if (entry == null) {
-            return Optional.ofNullable(loading.get(key));
+            return passing.find(key)
+                    .map(CompletableFuture::completedFuture)
+                    .or(() -> Optional.ofNullable(loading.get(key)));
         }
         entries.putLast(key, entry);
         return Optional.of(CompletableFuture.completedFuture(entry.content()));
@@ -116,9 +144,10 @@ public final class ChunkCache implements AutoCloseable {
     synchronized void release() {
         trim(Tier.CACHE_FILE, 0);
         trim(Tier.HEAP, 0);
+        passing.clear();
     }
 
-    /** Counts the bytes that have come from other nodes. */
+    /** Counts the bytes that have come from other nodes, or from buckets. */
     synchronized long fetchedBytes() {
         return fetchedBytes;
     }
@@ -128,16 +157,49 @@ public final class ChunkCache implements AutoCloseable {
         threads.shutdownNow();
     }
 
-    private FileContent load(BlobRef chunk, Supplier<byte[]> fetch) {
+    private synchronized CompletableFuture<FileContent> findOrLoad(BlobRef chunk, Supplier<FileContent> loader) {
+        Key key = Key.of(chunk);
+        return find(key).orElseGet(() -> {
+            CompletableFuture<FileContent> load = CompletableFuture.supplyAsync(() -> load(key, loader), threads);
+            loading.put(key, load);
+            return load;
+        });
+    }
+
+    private FileContent load(Key key, Supplier<FileContent> loader) {
         try {
-            Entry entry = checkDurableCopy(chunk).orElseGet(() -> fetchInTurn(chunk, fetch));
-            add(Key.of(chunk), entry, freeDiskBytes.getAsLong());
-            return entry.content();
+            return loader.get();
         } finally {
             synchronized (this) {
-                loading.remove(Key.of(chunk));
+                loading.remove(key);
             }
         }
+    }
+
+    private FileContent keep(BlobRef chunk, Entry entry) {
+        add(Key.of(chunk), entry, freeDiskBytes.getAsLong());
+        return entry.content();
+    }
+
+    private Optional<FileContent> pass(BlobRef chunk, Consumer<byte[]> fill) {
+        Optional<byte[]> room;
+        synchronized (this) {
+            room = passing.reserve(Key.of(chunk), chunk.size());
+        }
+        return room.map(bytes -> {
+            try {
+                fill.accept(bytes);
+            } catch (RuntimeException | Error e) {
+                synchronized (this) {
+                    passing.cancel(bytes);
+                }
+                throw e;
+            }
+            synchronized (this) {
+                fetchedBytes += bytes.length;
+                return passing.add(Key.of(chunk), bytes);
+            }
+        });
     }
 
     private Optional<Entry> checkDurableCopy(BlobRef chunk) {
@@ -150,14 +212,21 @@ public final class ChunkCache implements AutoCloseable {
         }
     }
 
-    private Entry fetchInTurn(BlobRef chunk, Supplier<byte[]> fetch) {
-        fetches.acquireUninterruptibly();
+    private <T> T inTurn(BlobRef chunk, Supplier<T> fetch) {
+        fetches.acquireUninterruptibly(turnsFor(chunk.size()));
         try {
-            byte[] bytes = fetch.get();
-            return write(chunk.sha256(), bytes).orElseGet(() -> new Entry(FileContent.of(bytes), Tier.HEAP, null));
+            return fetch.get();
         } finally {
-            fetches.release();
+            fetches.release(turnsFor(chunk.size()));
         }
+    }
+
+    private static int turnsFor(int bytes) {
+        return Math.ceilDiv(Math.clamp(bytes, 1, ChunkedBlob.CHUNK_BYTES), TURN_BYTES);
+    }
+
+    private Entry store(BlobRef chunk, byte[] bytes) {
+        return write(chunk.sha256(), bytes).orElseGet(() -> new Entry(FileContent.of(bytes), Tier.HEAP, null));
     }
 
     private Optional<Entry> write(String sha256, byte[] bytes) {

@@ -85,7 +85,9 @@ public final class NodeInput implements BucketService.Chunks, AutoCloseable {
     /** Takes a chunk that is in a bucket. Each node reads those for itself. */
     @Override
     public CompletableFuture<FileContent> load(BlobRef chunk) {
-        return cache.get(chunk, () -> buckets.read(chunk));
+        return NodeBuckets.objectionToSize(chunk)
+                .map(CompletableFuture::<FileContent>failedFuture)
+                .orElseGet(() -> cache.getFromBucket(chunk, into -> buckets.read(chunk, into)));
     }
 
     @Override
@@ -179,7 +181,7 @@ public final class NodeInput implements BucketService.Chunks, AutoCloseable {
 
             private boolean hasThoseBefore(int index) {
                 return chunks.subList(Math.max(0, index - CHUNKS_BEFORE_READING_AHEAD), index).stream()
-                        .allMatch(chunk -> cache.find(ChunkCache.Key.of(chunk)).isPresent());
+                        .allMatch(chunk -> cache.hasHad(ChunkCache.Key.of(chunk)));
             }
 
             private FileContent contentOf(BlobRef chunk) {

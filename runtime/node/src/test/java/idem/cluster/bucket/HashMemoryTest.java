@@ -14,8 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 class HashMemoryTest {
     private static final Place PLACE = new Place("runs", "in/claims");
     private static final BucketRequest.Hash OBJECT = new BucketRequest.Hash(PLACE, 10, "tag", 1_000);
-    private static final BucketAnswer.Hashed HASHED =
-            new BucketAnswer.Hashed("v1", 1_000, new ChunkedBlob("whole", List.of(new ChunkedBlob.Chunk("chunk", 10))));
+    private static final BucketAnswer.Hashed HASHED = new BucketAnswer.Hashed(
+            "v1", 1_000, List.of(new ChunkedBlob("whole", List.of(new ChunkedBlob.Chunk("chunk", 10)))));
 
     @TempDir
     Path folder;

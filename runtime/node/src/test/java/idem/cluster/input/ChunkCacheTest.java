@@ -79,15 +79,39 @@ class ChunkCacheTest {
         try (ChunkCache cache = onDiskOf(16L * BYTES)) {
             for (String key : List.of("bob/salaries", "ann/anything", "bob/salaries")) {
                 var chunk = new BlobRef(hash, BYTES, List.of(), new BucketRange("runs", key, "tag", "", 0));
-                cache.get(chunk, () -> {
-                            fetched.add(key.length());
-                            return bytesOf(1);
-                        })
-                        .join();
+                cache.getFromBucket(chunk, _ -> fetched.add(key.length())).join();
             }
             assertSound(cache, 1);
             assertThat(fetched).containsExactly(12, 12, 1);
         }
+    }
+
+    @Test
+    void aScanOfABucketWritesNoFileButASecondPassDoes() {
+        try (ChunkCache cache = onDiskOf(64L * BYTES)) {
+            FileContent first = readFromBucket(cache, 1);
+            IntStream.rangeClosed(2, 9).forEach(chunk -> readFromBucket(cache, chunk));
+            assertThat(files()).isEmpty();
+            assertThatThrownBy(() -> first.read(0, 1))
+                    .as("its array has other bytes now")
+                    .isInstanceOf(UnreadableInputError.class);
+
+            IntStream.of(1, 1, 9).forEach(chunk -> readFromBucket(cache, chunk));
+
+            assertThat(fetched).containsExactly(1, 2, 3, 4, 5, 6, 7, 8, 9, 1);
+            assertThat(files()).hasSize(1);
+        }
+    }
+
+    private FileContent readFromBucket(ChunkCache cache, int chunk) {
+        var blob = new BlobRef("" + chunk, BYTES, List.of(), new BucketRange("runs", "in", "tag", "", chunk));
+        FileContent content = cache.getFromBucket(blob, into -> {
+                    fetched.add(chunk);
+                    Arrays.fill(into, (byte) chunk);
+                })
+                .join();
+        assertThat(Arrays.mismatch(content.read(0, BYTES), bytesOf(chunk))).isEqualTo(-1);
+        return content;
     }
 
     private ChunkCache onDiskOf(long bytes) {

@@ -174,7 +174,7 @@ public final class ProgramOptions {
     SubmittedProgram.Unwired checkCode() {
         PassedCode code = passCode();
         InputSums.of(files(), _ -> false).ifPresent(this::check);
-        warnOnce(code.warnings(), false);
+        warnOnce(code.warnings(), !settings.isEmpty() && code.mayDeclareSettings());
         return new SubmittedProgram.Unwired(code, inputAsSeen());
     }
 

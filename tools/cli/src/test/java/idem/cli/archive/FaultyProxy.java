@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -23,6 +24,7 @@ public final class FaultyProxy implements AutoCloseable {
     private final Map<String, Integer> attempts = new ConcurrentHashMap<>();
     private final AtomicInteger brokenOff = new AtomicInteger();
     private final AtomicInteger reads = new AtomicInteger();
+    private final AtomicLong bytesRead = new AtomicLong();
     private final Address server;
     private volatile boolean refusesReads;
     private volatile boolean hasStoppedClock;
@@ -41,7 +43,12 @@ public final class FaultyProxy implements AutoCloseable {
         return reads.get();
     }
 
-    /** Has it answer all of those with 503. */
+    /** Counts the bytes of the whole answers to those. */
+    public long bytesRead() {
+        return bytesRead.get();
+    }
+
+    /** Has it answer all such requests with 503. */
     public void refuseReads(boolean refuses) {
         refusesReads = refuses;
     }
@@ -100,6 +107,7 @@ public final class FaultyProxy implements AutoCloseable {
                 brokenOff.incrementAndGet();
                 return Arrays.copyOf(answer, answer.length - 1);
             }
+            bytesRead.addAndGet(isRead ? answer.length : 0);
             boolean isLost = (attempt == 3 && request.matches("POST .*uploadId.*")) || head.contains("If-None-Match");
             return isLost ? new byte[0] : answer;
         }

@@ -169,11 +169,13 @@ class S3StoreTest {
         var _ = bucket.put("claims", new byte[] {4, 5, 6}, true);
 
         assertThat(bucket.versionIdOf(listed)).isEmpty();
-        assertThat(bucket.readPinned("claims", listed.version(), "", 1, 2)).isEmpty();
-        assertThat(bucket.readPinned("claims", listed.version(), version, 1, 2)).contains(new byte[] {2, 3});
+        assertThat(bucket.readPinned("claims", listed.version(), "", 1, new byte[2]))
+                .isFalse();
+        assertThat(readPinned(bucket, listed, version)).containsExactly(2, 3);
         bucket.delete("claims");
-        assertThat(bucket.readPinned("claims", listed.version(), "", 1, 2)).isEmpty();
-        assertThat(bucket.readPinned("claims", listed.version(), version, 1, 2)).contains(new byte[] {2, 3});
+        assertThat(bucket.readPinned("claims", listed.version(), "", 1, new byte[2]))
+                .isFalse();
+        assertThat(readPinned(bucket, listed, version)).containsExactly(2, 3);
     }
 
     @Test
@@ -198,5 +200,12 @@ class S3StoreTest {
         Map<String, String> environment = minio.environment();
         environment.put(variable, value);
         return new S3Store("s3://runs/prefix", environment);
+    }
+
+    private static byte[] readPinned(Bucket bucket, Bucket.Entry listed, String version) throws IOException {
+        byte[] bytes = new byte[2];
+        assertThat(bucket.readPinned(listed.key(), listed.version(), version, 1, bytes))
+                .isTrue();
+        return bytes;
     }
 }
