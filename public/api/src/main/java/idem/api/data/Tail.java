@@ -73,11 +73,12 @@ sealed interface Tail {
             implements Tail {
         @Override
         public Output open() {
-            var totals = new KeyedTotals(reducer, true);
+            var totals = new KeyedTotals(reducer, true, 0);
             return new Output() {
                 @Override
                 public void accept(Object element) {
-                    totals.add(key.apply(element), value.apply(element));
+                    Object itsKey = key.apply(element);
+totals.add(Keys.placeOf(itsKey), itsKey, value.apply(element));
                 }
 
                 @Override

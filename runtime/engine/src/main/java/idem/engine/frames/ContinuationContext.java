@@ -96,10 +96,14 @@ public final class ContinuationContext {
 
     /** Lets more polls pass between yield tests while those come {@code tooSoon}, as they do in a tight loop. */
     public void spacePolls(boolean tooSoon) {
-        // A smaller quantum than the default is a test's, which wants to be asked that often.
-        boolean mayGrow = quantum >= DEFAULT_QUANTUM && quantum < MOST_SPACED_QUANTUM;
+        boolean mayGrow = quantum < mostSpaced(quantum);
         quantum = !tooSoon ? leastQuantum : mayGrow ? 2 * quantum : quantum;
         fuel = quantum;
+    }
+
+    /** {@return how far a quantum may grow in a tight loop} One below the default is a test's, which wants to be asked that often. */
+    public static int mostSpaced(int quantum) {
+        return quantum < DEFAULT_QUANTUM ? quantum : Math.max(quantum, MOST_SPACED_QUANTUM);
     }
 
     /** Sets what decides whether running code is pre-empted. It may throw an error to abort that code. */

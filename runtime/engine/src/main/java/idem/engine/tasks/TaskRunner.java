@@ -75,7 +75,7 @@ public final class TaskRunner implements Dispatcher {
      * Makes a runner.
      *
      * @param sliceOver says when to give the thread back; it may throw an error to abandon the shard
-     * @param pollQuantum the most loop iterations that pass between looks at the clock
+     * @param pollQuantum how many loop iterations pass between looks at the clock, unless they are brief
      * @param roundTrips whether to replace a task with a snapshot of itself at every suspension, as a test
      */
     public TaskRunner(
@@ -92,7 +92,7 @@ public final class TaskRunner implements Dispatcher {
         this.nanoClock = nanoClock;
         this.sliceNs = sliceNs;
         this.roundTrips = roundTrips;
-        mostQuantum = pollQuantum;
+        mostQuantum = ContinuationContext.mostSpaced(pollQuantum);
         spare = new Execution(program);
     }
 
