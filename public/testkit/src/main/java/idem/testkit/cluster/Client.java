@@ -113,6 +113,7 @@ final class Client {
                         case Reply.Submitted submitted -> accepted.accept(submitted.run());
                         case Reply.KeyTaken taken ->
                             world.breach(Promise.PROGRESS).accept(taken.why());
+                        case Reply.Unfit unfit -> world.breach(Promise.PROGRESS).accept(unfit.why());
                         case Reply.StoreAgain _, Reply.StillWiring _ ->
                             core.after(REFRESH, () -> submit(identity, code, booking, accepted));
                     }
@@ -163,8 +164,8 @@ final class Client {
         var _ = ask(new Request.Status(), Reply.Status.class).thenAccept(reply -> {
             ClusterStatus status = reply.status();
             cluster = status;
-            directory.dropErased(status.nodes());
-            directory.update(status.nodes(), status.voters(), status.nextVoters());
+            directory.dropErased(status.processes());
+            directory.update(status.processes(), status.voters(), status.nextVoters());
             search.votersAre(status.voters());
             long shown = status.runs().stream()
                     .limit(1)
