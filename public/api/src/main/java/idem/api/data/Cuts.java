@@ -59,7 +59,12 @@ final class Cuts {
             // A bucket of many segments has tasks enough.
             cuts.halve(all, stage.shift() - 1, stage.head().isJoin() && left.count() >= MANY_ROWS ? 0 : halvings);
         } else {
-            int parts = stage.head().isSort() ? 1 : Math.clamp(Integer.highestOneBit(ENOUGH_TASKS_IN_ORDER / stage.blocks()), 1, 1 << Math.min(halvings, MOST_HALVINGS_IN_ORDER));
+            int parts = stage.head().isSort()
+                    ? 1
+                    : Math.clamp(
+                            Integer.highestOneBit(ENOUGH_TASKS_IN_ORDER / stage.blocks()),
+                            1,
+                            1 << Math.min(halvings, MOST_HALVINGS_IN_ORDER));
             cuts.chop(all, Math.ceilDiv(left.count(), parts));
         }
         return cuts.cuts;

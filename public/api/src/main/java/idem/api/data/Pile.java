@@ -63,7 +63,8 @@ final class Pile {
             packedBytes += looseBytes;
         } else {
             packed.addAll(loose);
-            var totals = new KeyedTotals(reducer.newReducer(), false, packed.getFirst().count());
+            var totals = new KeyedTotals(
+                    reducer.newReducer(), false, packed.getFirst().count());
             for (Rows rows : packed) {
                 totals.addAll(rows);
             }

@@ -78,7 +78,7 @@ sealed interface Tail {
                 @Override
                 public void accept(Object element) {
                     Object itsKey = key.apply(element);
-totals.add(Keys.placeOf(itsKey), itsKey, value.apply(element));
+                    totals.add(Keys.placeOf(itsKey), itsKey, value.apply(element));
                 }
 
                 @Override

@@ -200,12 +200,7 @@ public final class Columns {
 
     /** {@return a record of the same class with other {@link #components}} No constructor of the program's runs. */
     public static Object withComponents(Record record, @Nullable Object[] components) {
-        RecordLayout layout = Objects.requireNonNull(RecordLayout.of(record.getClass()));
-        Object[] arrays = layout.newArrays(1);
-        for (int at = 0; at < arrays.length; at++) {
-            Array.set(arrays[at], 0, components[at]);
-        }
-        return Objects.requireNonNull(layout.putTogether(arrays, 1, false)[0]);
+        return Objects.requireNonNull(RecordLayout.of(record.getClass())).make(components, false);
     }
 
     /** Makes a column of records out of the arrays of their {@link RecordLayout}. */

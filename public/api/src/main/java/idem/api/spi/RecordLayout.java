@@ -8,6 +8,7 @@ import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +95,15 @@ final class RecordLayout {
             throw RecordLayout.<RuntimeException>rethrow(thrown);
         }
         return records;
+    }
+
+    /** Does the same for one record, whose components are boxed. */
+    Object make(@Nullable Object[] values, boolean isNew) {
+        Object[] arrays = newArrays(1);
+        for (int at = 0; at < arrays.length; at++) {
+            Array.set(arrays[at], 0, values[at]);
+        }
+        return Objects.requireNonNull(putTogether(arrays, 1, isNew)[0]);
     }
 
     /** Returns a handle of {@code (arrays, row, record)}. */

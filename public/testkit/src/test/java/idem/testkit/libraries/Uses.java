@@ -18,6 +18,8 @@ import com.google.common.collect.Sets;
 import com.google.common.collect.TreeBasedTable;
 import com.google.common.collect.TreeMultiset;
 import com.google.common.collect.TreeRangeMap;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
 import idem.corpus.Scenario;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
@@ -72,6 +74,7 @@ import org.apache.commons.statistics.descriptive.Statistic;
 import org.apache.commons.statistics.distribution.ParetoDistribution;
 import org.apache.commons.statistics.distribution.TDistribution;
 import org.ejml.simple.SimpleMatrix;
+import org.json.JSONObject;
 
 /**
  * Ordinary uses of the libraries that modellers know. Each waits while it holds the library's objects, so that they are
@@ -93,6 +96,25 @@ public final class Uses {
                             + classic.nextGaussian(1, 2)
                             + classic.nextExponential())
                     .sum();
+        }
+    }
+
+    public static final class GsonTree extends Scenario {
+        @Override
+        public Object compute() {
+            JsonObject terms = JsonParser.parseString("{\"limits\":[5,7.5],\"name\":\"A\"}")
+                    .getAsJsonObject();
+            terms.addProperty(
+                    "sum", terms.getAsJsonArray("limits").get(pause(1)).getAsDouble() + 1);
+            return terms.keySet() + " " + terms;
+        }
+    }
+
+    public static final class OrgJsonTree extends Scenario {
+        @Override
+        public Object compute() {
+            JSONObject terms = new JSONObject("{\"limits\":[5,7.5]}");
+            return terms.getJSONArray("limits").put(terms.getJSONArray("limits").getDouble(pause(1)) + 1) + " " + terms;
         }
     }
 

@@ -79,6 +79,12 @@ record EditedModel(String source, Map<String, String> input) {
                 String describe() { return "a deal"; }
             }
 
+            record Bundle(List<Part> parts) {}
+
+            record Part(List<Long> rates) {
+                Part { rates.addAll(List.copyOf(rates)); }
+            }
+
             record Span(int from, int to) {}
 
             record Pair(long low, long high) {}
@@ -163,7 +169,7 @@ record EditedModel(String source, Map<String, String> input) {
                             deal.size() * 43, helper(), CONSTANT, deal.peril().factor, deal.peril().load(), deal.span(),
                             Arrays.toString(Peril.class.getEnumConstants()), Tables.SCALE[0], Tables.ORDER, Tables.LATER.get(),
                             plain.fee(), plain.tax(), plain, Objects.hash(plain), marked instanceof Fee, step.applyAsLong(1),
-                            new Trouble().toString(), caught(), tariff()).toString();
+                            new Trouble().toString(), caught(), tariff(), Json.parse("{\\"parts\\": [{\\"rates\\": [1]}]}", Bundle.class)).toString();
                 }
 
                 static String twin(Deal deal) { return "twin"; }

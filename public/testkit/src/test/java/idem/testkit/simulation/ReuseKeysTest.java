@@ -47,6 +47,11 @@ class ReuseKeysTest {
                         "a declared decimal mark",
                         BASE.file("csv-settings.csv", "key,value\ncsv.decimal_mark:rates,comma\n")),
                 argumentSet("a resource", BASE.file("model/tariff.txt", "60")),
+                argumentSet(
+                        "a type argument that JSON is read by", BASE.code("List<Long> rates", "List<Double> rates")),
+                argumentSet(
+                        "a constructor that JSON calls",
+                        BASE.code("rates.addAll(List.copyOf(rates))", "rates.clear()")),
                 argumentSet("the function", BASE.code("* 43", "* 44")),
                 argumentSet("a method that it calls", BASE.code("return 47", "return 48")),
                 argumentSet("a lambda that it makes", BASE.code("n + 41", "n + 42")),

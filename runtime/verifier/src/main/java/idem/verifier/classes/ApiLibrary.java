@@ -20,7 +20,9 @@ public final class ApiLibrary {
     private static final String FUNCTION = "idem/api/data/Fn";
 
     private static final String RECORD_TABLES = "idem/api/spi/RecordTables";
-    private static final Set<String> INTERNALS = Set.of(RECORD_TABLES, "idem/api/spi/Columns", "idem/api/spi/Misuse");
+    private static final String RECORD_TYPES = "idem/api/spi/RecordTypes";
+    private static final Set<String> INTERNALS =
+            Set.of(RECORD_TABLES, RECORD_TYPES, "idem/api/spi/Columns", "idem/api/spi/Misuse");
     private static final Set<String> NAMES = Set.of(Group.class.getName(), Replies.class.getName());
 
     private ApiLibrary() {}
@@ -49,7 +51,8 @@ public final class ApiLibrary {
 
     /** {@return whether a method leads to the construction of records whose class it is given} */
     public static boolean readsRecords(String owner, String method) {
-        return owner.equals(RECORD_TABLES) && method.equals("names");
+        return (owner.equals(RECORD_TABLES) && method.equals("names"))
+                || (owner.equals(RECORD_TYPES) && method.equals("construct"));
     }
 
     /** {@return whether lambdas of an interface are values, if all that they capture is} */

@@ -13,7 +13,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
@@ -32,6 +35,8 @@ import org.objectweb.asm.tree.TypeInsnNode;
  * this, because {@link Outline} deletes the code of all other methods.
  */
 final class Reachability {
+    private static final Pattern CLASS_IN_SIGNATURE = Pattern.compile("L([^;<]+)[;<]");
+
     private final Hierarchy hierarchy;
     private final Findings findings;
     private final Lambdas lambdas;
@@ -46,7 +51,7 @@ final class Reachability {
     private final Set<ClassNode> initialized = new HashSet<>();
     private final Set<Object> linked = new HashSet<>();
 
-    /** The records whose class literals the code has. Any of them may be what a table is read as. */
+    /** The records whose class literals the code has. Any of them, or of those in them, may be what a table or JSON is read as. */
     private final Map<ClassNode, Site> namedRecords = new LinkedHashMap<>();
 
     private boolean readsRecords;
@@ -130,19 +135,11 @@ final class Reachability {
                 initialize(field.owner(), site);
             }
         } else if (instruction instanceof LdcInsnNode constant && constant.cst instanceof Type literal) {
-            String name = literal.getInternalName();
-            ClassNode type =
-                    literal.getSort() != Type.OBJECT || Hierarchy.isPlatform(name) ? null : hierarchy.find(name);
-            if (type != null
-                    && type.recordComponents != null
-                    && namedRecords.putIfAbsent(type, site) == null
-                    && readsRecords) {
-                readRecord(type, site);
-            }
+            nameRecordsIn(literal.getDescriptor(), site);
         } else if (instruction instanceof MethodInsnNode call) {
             if (!readsRecords && ApiLibrary.readsRecords(call.owner, call.name)) {
                 readsRecords = true;
-                namedRecords.forEach(this::readRecord);
+                new LinkedHashMap<>(namedRecords).forEach(this::readRecord);
             }
             Method called = hierarchy.resolve(call);
             if (called == null || !called.isProgram()) {
@@ -162,6 +159,18 @@ final class Reachability {
         }
     }
 
+    private void nameRecordsIn(String signature, Site literal) {
+        for (Matcher names = CLASS_IN_SIGNATURE.matcher(signature); names.find(); ) {
+            ClassNode type = Hierarchy.isPlatform(names.group(1)) ? null : hierarchy.find(names.group(1));
+            if (type != null
+                    && type.recordComponents != null
+                    && namedRecords.putIfAbsent(type, literal) == null
+                    && readsRecords) {
+                readRecord(type, literal);
+            }
+        }
+    }
+
     /** Adds all that follows from the platform's calling a record's canonical constructor. */
     private void readRecord(ClassNode record, Site literal) {
         String parameters = record.recordComponents.stream()
@@ -169,6 +178,8 @@ final class Reachability {
                 .collect(Collectors.joining("", "(", ")V"));
         reach(hierarchy.resolve(record.name, "<init>", parameters), literal);
         instantiate(record, literal, literal);
+        record.recordComponents.forEach(component ->
+                nameRecordsIn(Objects.requireNonNullElse(component.signature, component.descriptor), literal));
     }
 
     private void instantiate(ClassNode type, Site site, @Nullable Site caller) {
