@@ -212,8 +212,7 @@ public final class Verifier {
                 run.input(),
                 code.warnings(),
                 source.originals(),
-                input,
-                run.declaresSettings());
+                input);
     }
 
     private static List<String> patternsOf(Node node) {

@@ -57,8 +57,7 @@ class UncheckedProgramTest {
                 checked.input(),
                 checked.warnings(),
                 checked.originals(),
-                checked.wiringInput(),
-                checked.declaresSettings());
+                checked.wiringInput());
     }
 
     public static final class Now implements Program {

@@ -54,7 +54,10 @@ class JsonTest {
                     \uFEFF[{"Name": "\\u00e9\\"\\n\\ud83d", "layers": [{"number": 1e1, "annual_limit": 2.5}],\r
                      "rates": {"flash flood": [1, -0.0], "WIND": []}, "fee": 0.10, "net": true, "notes": {"a": [null, 1]}, "cap": null}]
                     """;
-String written = Idem.task(file -> Json.write(Json.read(file, Terms[].class)[0]), InputFile.of("terms.json", saved.getBytes(UTF_16LE))).get();
+            String written = Idem.task(
+                            file -> Json.write(Json.read(file, Terms[].class)[0]),
+                            InputFile.of("terms.json", saved.getBytes(UTF_16LE)))
+                    .get();
             return written + " " + written.equals(Json.write(Json.parse(written, Terms.class)));
         }
     }

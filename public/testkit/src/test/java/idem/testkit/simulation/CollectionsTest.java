@@ -7,6 +7,9 @@ import idem.api.Input;
 import idem.api.InputFile;
 import idem.api.Program;
 import idem.api.Table;
+import idem.api.Wiring;
+import idem.api.data.Dataset;
+import idem.api.data.Pipeline;
 import idem.reference.Rehearsal;
 import idem.testkit.simulation.Claims.Claim;
 import idem.testkit.simulation.Claims.Policy;
@@ -21,6 +24,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -150,6 +154,60 @@ class CollectionsTest {
                 .subject();
         assertThat(subject.outcome().reportWithTraces()).isEmpty();
         assertThat(Simulation.runWithRoundTrips(subject).violations()).isEmpty();
+    }
+
+    /** All the keys with the same exclusive or of their halves have one hash. */
+    public static final class SharedHashes implements Program {
+        static long keyOf(long number) {
+            return number % 40 << Integer.SIZE | number % 37;
+        }
+
+        static boolean isOnTheRight(long number) {
+            return number < 50 || number % 300 == 0;
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            Pipeline data = Pipeline.of(wiring).withWorkers(2);
+            Dataset<Long> all = data.range(0, 3_000);
+            var sums = all.reduceByKey(SharedHashes::keyOf, number -> number, Long::sum)
+                    .map(sum -> sum.key() + "=" + sum.value())
+                    .toList();
+            var pairs = all.leftJoin(
+                            all.filter(SharedHashes::isOnTheRight),
+                            SharedHashes::keyOf,
+                            SharedHashes::keyOf,
+                            (left, right) -> left + "&" + right.orElse(-1L))
+                    .toList();
+            data.publish(
+                    out -> out.publish("all", String.join(" ", sums.get()) + " " + String.join(" ", pairs.get())),
+                    "all");
+        }
+    }
+
+    @Test
+    void keysThatShareAHashStayApart() {
+        Map<Long, Long> sums = new HashMap<>();
+        List<String> expected = new ArrayList<>();
+        List<Long> rights = LongStream.range(0, 3_000)
+                .filter(SharedHashes::isOnTheRight)
+                .boxed()
+                .toList();
+        for (long left = 0; left < 3_000; left++) {
+            sums.merge(SharedHashes.keyOf(left), left, Long::sum);
+            List<Long> matches = having(rights, SharedHashes::keyOf, SharedHashes.keyOf(left));
+            for (long right : matches.isEmpty() ? List.of(-1L) : matches) {
+                expected.add(left + "&" + right);
+            }
+        }
+        sums.forEach((key, sum) -> expected.add(key + "=" + sum));
+
+        assertThat(Stream.of(rehearse(SharedHashes.class, MemoryInput.EMPTY)
+                                .text("all")
+                                .split(" ", -1))
+                        .sorted()
+                        .toList())
+                .isEqualTo(expected.stream().sorted().toList());
     }
 
     /** The hot key has more than one segment of rows, and the table has several row groups. */

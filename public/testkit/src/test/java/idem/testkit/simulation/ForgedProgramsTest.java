@@ -117,8 +117,7 @@ class ForgedProgramsTest {
                 program.input(),
                 program.warnings(),
                 originals,
-                program.wiringInput(),
-                program.declaresSettings());
+                program.wiringInput());
     }
 
     private static WiredObject with(WiredObject object, int[] senders, List<String> patterns) {

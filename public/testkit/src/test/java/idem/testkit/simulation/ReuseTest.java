@@ -336,7 +336,6 @@ class ReuseTest {
                 new RunInput(files),
                 right.warnings(),
                 right.originals(),
-                right.wiringInput(),
-                right.declaresSettings());
+                right.wiringInput());
     }
 }

@@ -21,7 +21,6 @@ import java.util.SortedMap;
  * @param warnings the forbidden instructions in its libraries, each of which fails if it is reached
  * @param originals what {@code classes} were made from
  * @param wiringInput what the wiring was given
- * @param declaresSettings whether it has said which keys {@code settings.csv} may have
  */
 public record CheckedProgram(
         SortedMap<String, byte[]> classes,
@@ -33,5 +32,4 @@ public record CheckedProgram(
         RunInput input,
         List<Refusal> warnings,
         Originals originals,
-        RecordedInput wiringInput,
-        boolean declaresSettings) {}
+        RecordedInput wiringInput) {}

@@ -2,6 +2,7 @@ package idem.verifier.wiring;
 
 import idem.api.Csv;
 import idem.api.Input;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,12 +12,18 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 
 /** The settings that a wiring has declared, and their values. */
-final class Settings {
+public final class Settings {
     private static final String FILE = "settings.csv";
     private static final String KEY = "key";
     private static final String VALUE = "value";
+
+    private static final Set<String> DECLARING = Set.of("idem/api/Wiring.setting", "idem/api/Input.declareSettings");
 
     private record Reading(String key, Class<?> type) {}
 
@@ -34,8 +41,17 @@ final class Settings {
         declared.addAll(List.of(keys));
     }
 
-    boolean areDeclared() {
-        return !declared.isEmpty();
+    /** Says whether a program's checked classes declare any. A client can ask even if a node will run the wiring. */
+    public static boolean areDeclaredIn(Collection<byte[]> classFiles) {
+        return classFiles.stream()
+                .flatMap(bytes -> {
+                    var type = new ClassNode();
+                    new ClassReader(bytes).accept(type, ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);
+                    return type.methods.stream();
+                })
+                .flatMap(method -> Stream.of(method.instructions.toArray()))
+                .anyMatch(instruction ->
+                        instruction instanceof MethodInsnNode call && DECLARING.contains(call.owner + "." + call.name));
     }
 
     /** Declares the key, and has {@code reader} take its value from a row and a column. */
@@ -48,7 +64,7 @@ final class Settings {
 
     /** Throws if the program declares settings, and a row would have no effect. */
     void refuseStrays() {
-        if (!areDeclared() || !input.has(FILE)) {
+        if (declared.isEmpty() || !input.has(FILE)) {
             return;
         }
         Set<String> met = new HashSet<>();

@@ -19,12 +19,7 @@ import java.util.function.Supplier;
  * @param nodes in wiring order; empty if a refusal cut the wiring short
  * @param input the files that it handed to objects
  */
-public record WiringRun(
-        List<Node> nodes,
-        List<WiringRequest> requests,
-        RunInput input,
-        boolean declaresSettings,
-        List<Refusal> refusals) {
+public record WiringRun(List<Node> nodes, List<WiringRequest> requests, RunInput input, List<Refusal> refusals) {
     /**
      * Hears how the wiring uses its input.
      *
@@ -57,16 +52,12 @@ public record WiringRun(
                 program.get().wire(wiring);
                 settings.refuseStrays();
             })) {
-                return new WiringRun(List.of(), List.of(), RunInput.EMPTY, false, findings.refusals());
+                return new WiringRun(List.of(), List.of(), RunInput.EMPTY, findings.refusals());
             }
             validations.await();
         }
         Consumables.refuse(statics, findings);
         return new WiringRun(
-                wiring.nodes(),
-                activity.requests(),
-                activity.input().handedOver(),
-                settings.areDeclared(),
-                findings.refusals());
+                wiring.nodes(), activity.requests(), activity.input().handedOver(), findings.refusals());
     }
 }

@@ -27,6 +27,7 @@ import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.Originals;
 import idem.verifier.program.PassedCode;
 import idem.verifier.refusal.Refusal;
+import idem.verifier.wiring.Settings;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -161,7 +162,7 @@ public final class ProgramOptions {
             throw e;
         }
         sums.ifPresent(this::check);
-        warnOnce(checked.warnings(), checked.declaresSettings());
+        warnOnce(checked.warnings(), checked.classes());
         return checked;
     }
 
@@ -174,7 +175,7 @@ public final class ProgramOptions {
     SubmittedProgram.Unwired checkCode() {
         PassedCode code = passCode();
         InputSums.of(files(), _ -> false).ifPresent(this::check);
-        warnOnce(code.warnings(), false);
+        warnOnce(code.warnings(), code.classes());
         return new SubmittedProgram.Unwired(code, inputAsSeen());
     }
 
@@ -184,18 +185,18 @@ public final class ProgramOptions {
         return Verifier.pass(source);
     }
 
-    private void warnOnce(List<Refusal> warnings, boolean declaresSettings) {
+    private void warnOnce(List<Refusal> warnings, Map<String, byte[]> classes) {
         if (hasWarned.getAndSet(true)) {
             return;
         }
         if (!warnings.isEmpty()) {
             RefusalReport.printWarnings(warnings, stderr());
         }
-        if (areSettingsRecorded || settings.isEmpty() || declaresSettings) {
+        if (areSettingsRecorded || settings.isEmpty()) {
             return;
         }
         List<String> added = overlay().addedKeys();
-        if (!added.isEmpty()) {
+        if (!added.isEmpty() && !Settings.areDeclaredIn(classes.values())) {
             Errors.warn(
                     stderr(),
                     "--set adds " + String.join(", ", added) + " to settings.csv, which may have no effect;"
