@@ -8,13 +8,14 @@ import idem.cluster.transport.ClusterConfig;
 import idem.engine.run.SavedResult;
 import idem.engine.shard.Tuning;
 import idem.testkit.simulation.Campaign;
+import idem.testkit.simulation.Clerks;
 import idem.testkit.simulation.Conditions;
 import idem.testkit.simulation.Noise;
 import idem.testkit.simulation.Scribes;
 import idem.testkit.simulation.Subject;
 import org.junit.jupiter.api.Test;
 
-/** Random schedules of faults on whole nodes, while results are written in pieces. */
+/** Random schedules of faults on whole nodes, while results are written in pieces, or packed together. */
 class ChunkedResultsTest {
     private static final int SCHEDULES = Integer.getInteger("idem.schedules", 40);
 
@@ -29,6 +30,18 @@ class ChunkedResultsTest {
                 .as(() -> campaign.describeFailure(seed -> "seed " + seed))
                 .isEmpty();
         assertThat(campaign.coverage().of("records of chunks")).isGreaterThan(SCHEDULES);
+    }
+
+    @Test
+    void soDoesEveryScheduleWithResultsInPacks() {
+        Subject subject = Clerks.workload().subject();
+
+        Campaign campaign = Campaign.run(
+                seed -> ClusterSimulation.run(subject, 0, seed), Integer.getInteger("idem.skip", 0), SCHEDULES / 2, 3);
+
+        assertThat(campaign.failures())
+                .as(() -> campaign.describeFailure(seed -> "seed " + seed))
+                .isEmpty();
     }
 
     /** With {@code -Didem.chunks=20000}, disks also rest between surveys for longer than the least time. */
