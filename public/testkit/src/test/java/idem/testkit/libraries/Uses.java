@@ -114,7 +114,8 @@ public final class Uses {
         @Override
         public Object compute() {
             JSONObject terms = new JSONObject("{\"limits\":[5,7.5]}");
-            return terms.getJSONArray("limits").put(terms.getJSONArray("limits").getDouble(pause(1)) + 1) + " " + terms;
+            return terms.put("sum", terms.getJSONArray("limits").getDouble(pause(1)) + 1)
+                    .getDouble("sum");
         }
     }
 
