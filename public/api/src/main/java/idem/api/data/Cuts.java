@@ -18,9 +18,6 @@ final class Cuts {
     private static final int MOST_HALVINGS_IN_ORDER = 3;
     private static final int BYTES_PER_ROW = 64;
 
-    /** A block in one piece needs no second reduction. */
-    private static final int ENOUGH_TASKS_IN_ORDER = 1024;
-
     /** Tasks are made small, to be shared out and remembered, until a stage's tasks copy this much beside their rows. */
     private static final long STAGE_BYTES = 2L << 30;
 
@@ -59,12 +56,7 @@ final class Cuts {
             // A bucket of many segments has tasks enough.
             cuts.halve(all, stage.shift() - 1, stage.head().isJoin() && left.count() >= MANY_ROWS ? 0 : halvings);
         } else {
-            int parts = stage.head().isSort()
-                    ? 1
-                    : Math.clamp(
-                            Integer.highestOneBit(ENOUGH_TASKS_IN_ORDER / stage.blocks()),
-                            1,
-                            1 << Math.min(halvings, MOST_HALVINGS_IN_ORDER));
+            int parts = stage.head().isSort() ? 1 : 1 << Math.min(halvings, MOST_HALVINGS_IN_ORDER);
             cuts.chop(all, Math.ceilDiv(left.count(), parts));
         }
         return cuts.cuts;
