@@ -23,11 +23,13 @@ final class Views {
     private static final long REPORTS_PER_SECOND = 1000;
 
     private static final long LEAST_REPORT_GAP_NS = 20_000_000;
+    private static final int GAPS_PER_ROUTINE_REPORT = 6;
 
     private final RunState state;
     private final List<Member> hosts;
     private final boolean shortHanded;
     private final boolean replaysAgreed;
+    private final int agreedEpoch;
     /** Filled when it is first needed, which it is not for a change of owners. */
     private final Map<Integer, Retention> retentionsByNode = new HashMap<>();
 
@@ -44,16 +46,22 @@ final class Views {
             RunState state,
             List<Member> hosts,
             boolean shortHanded,
-            boolean replaysAgreed,
+            ResultCommitter results,
             Supplier<List<Integer>> slow) {
         this.state = state;
         this.shortHanded = shortHanded;
-        this.replaysAgreed = replaysAgreed;
+        replaysAgreed = !results.awaitsReplays();
+        agreedEpoch = results.agreedEpoch();
         this.hosts = hosts;
         dedicated = Dedication.nodesOf(state.line(), state.execution().nodes(), hosts);
         this.slow = slow;
         spared = latestSpared();
         reportGapNs = Math.max(LEAST_REPORT_GAP_NS, hosts.size() * 1_000_000_000L / REPORTS_PER_SECOND);
+    }
+
+    /** Returns how much later than in a small cluster a host's routine report falls due, and gets through to a busy leader. */
+    long reportDelayNs() {
+        return GAPS_PER_ROUTINE_REPORT * (reportGapNs - LEAST_REPORT_GAP_NS);
     }
 
     List<Integer> dedicated() {
@@ -86,6 +94,7 @@ final class Views {
                 execution.slackWords(),
                 execution.ended(),
                 replaysAgreed,
+                agreedEpoch,
                 reportGapNs);
 
         // An abandoned epoch's layers must go before the next are stored, or they could leave no room for any commit.
