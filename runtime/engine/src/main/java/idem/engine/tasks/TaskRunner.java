@@ -215,7 +215,8 @@ public final class TaskRunner implements Dispatcher {
         Execution execution = requireNonNull(suspended.execution);
         execution.stintNs += Math.min(ranNs, MOST_SLICES_COUNTED_AT_ONCE * sliceNs);
         boolean isLong = queue.runsInTurn && !execution.hasGivenWay;
-        long slices = (isLong ? firstStintInTurnSlices : SLICES_PER_STINT) + suspended.argumentWords / ARGUMENT_WORDS_PER_FURTHER_SLICE;
+        long slices = (isLong ? firstStintInTurnSlices : SLICES_PER_STINT)
+                + suspended.argumentWords / ARGUMENT_WORDS_PER_FURTHER_SLICE;
         if (suspended.awaited && execution.stintNs >= slices * sliceNs) {
             firstStintInTurnSlices *= isLong ? 2 : 1;
             execution.stintNs = 0;
