@@ -41,3 +41,10 @@ with another locale, compiler and identity hashes, and gave the reference's byte
 
 **Weaknesses.** A library that caught `Throwable` could turn a trap into a fallback, and so give one answer that was not plain
 Java's, until [no handler saw one](bugs/trap-in-an-initializer-is-silent.md). A library with a cache that is not in the table is refused, with no way for its user to vouch for it.
+
+## JSON
+Binding libraries need reflection and concurrent maps, so `idem.api.data.Json` binds records itself. It is added to the program as the collections are, so its maps are the stable ones, it can be suspended, and only
+`spi/RecordTypes` is trusted. A member for which a record has no component is refused, unlike a table's other columns, since a misspelt optional member would otherwise pass unseen.
+
+Gson's tree needed a line in `caching.txt`, and subclasses of `Writer` for its `toString`. Those brought a hazard that `JdkHazardsTest` did not find: `PrintWriter` interrupts its thread if a writer throws
+`InterruptedIOException`. Its replacement now hides that. org.json's writer also sets `Writer.lock`, with which objects could block each other, so its `toString` still fails. Jackson's tree needs its `ObjectMapper`, and does not work.
