@@ -6,9 +6,13 @@ import java.util.List;
 
 /** Loops for ever under a frame of the JDK's, where it can't be paused, so that its shard never answers. */
 public final class Wedge implements Program {
+    public interface Spinner {
+        void start();
+    }
+
     @Override
     public void wire(Wiring wiring) {
-        wiring.create("wedged", Jam.Task.class, () -> List.of(1L).forEach(Wedge::spin))
+        wiring.create("wedged", Spinner.class, () -> List.of(1L).forEach(Wedge::spin))
                 .start();
     }
 
