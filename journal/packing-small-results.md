@@ -1,0 +1,38 @@
+# Packing small results
+
+**Problem.** A result of 20 bytes was a blob: a file and three syncs on each of four disks, a record of 110 bytes in the log and three in each index, and objects in six maps. That came to 4.6 kB of every voter's
+disk, 1.3 kB of the leader's heap and 4 ms of the processor. Three nodes saved 600 a second. The targets were 10,000 a second, and under 100 bytes of a voter's heap for each.
+
+## Where to pack
+Only the last was built, so the rest is reasoning.
+
+| option | verdict |
+| --- | --- |
+| Each disk keeps small blobs in a log, or in an embedded store such as RocksDB | It saves files and syncs, but not the put, the check, the holders and the repair of each result, which are most of the time and heap. It is also a new kind of file for every guard and every offline reader to learn. |
+| The bytes of a tiny result go in its record | It needs no blob, but helps only up to a few dozen bytes, and those would stay in every voter's heap. |
+| The ledger has only a count and the hash of a list, [as first planned](store-for-terabytes.md) | The heap would not grow at all. But the ledger drops a replay's repeats by name, and every guard would depend on a blob that may be out of reach. |
+| **The shard puts many results in one blob** | Chosen. The store does not change, so neither do its quorum, its repair or its sweeps of faults. A result was already known by its own hash, whatever its chunks, so a replay may pack otherwise. |
+
+So the list of results is *not* on disk alone, as the plan had it. It is in the heap in its stored form, at 42 bytes a result, of which 32 are the hash.
+
+## The steps
+| step | why |
+| --- | --- |
+| `Packer` | A pack is sealed when it is full, or when its first result is the next to be saved. So a lone result waits for nothing, and a burst shares a put. |
+| The first 64 results of a shard stay alone. | Equal runs then still share their blobs, and a small run does just what it did. |
+| A pause after each pack, which grows with the shard's results, up to 0.2 s | Many shards that each publish steadily would otherwise make packs of a few results, at a kilobyte of heap for each pack. |
+| `ResultPage`, for every list of results | A list that was written element by element would repeat the pack's reference, and decode to 400 bytes of objects for each result. One hook in the codec covers the log, snapshots, indexes and messages, and old lists are told apart by one byte, so there is nothing to import. |
+| `Fingerprints` | Sorted arrays of longs, merged as in a log-structured tree. The ledger's versions must share their memory, which no library's table of primitives allows, and a persistent map took about 100 bytes an entry. |
+| The index's digests, the table of blobs, and a recovery's entries look only at the pages that changed. | Each went through all of a run's results at each change. For a recovery of a million, that was a thousand passes. |
+| The index is read through a window. | It was read whole, and then copied record by record. |
+
+## What went wrong
+- **The first run of a million fell over at 750,000.** A disk reports by name each result that was confirmed to it ahead of the ledger's order. Its follower took 1,000 results a second, and then 4,000 for each request, but every request carried all the names
+  that it was behind by. So the further behind it was, the slower it caught up, until the leader's heap was full. A follower that is far behind now asks without a report. Reporting one name for each pack would not be exact, since a restored history may have saved others in another order.
+- **`--input-from` first uploaded each packed result again.** That broke the manual's promise that results stay in the cluster. A reference may now name a place in a pack (`BlobRef.InPack`), and keeps the result's own hash, so the keys of tasks don't change.
+- **We guessed that SHA-256 made the fingerprints slow,** and tried a cheaper hash. It was 3% of the samples in reading an index. Missing the cache in binary searches was 37%, so the search now begins where an even spread puts the value.
+- **The independent check counted copies by the results' hashes,** which no pack's file has. It now finds packs' contents from the indexes, and hashes them itself (`testing/promises/packs.py`).
+
+## What it costs
+A replay stores saved results again in new packs. Disks don't label those whose names they know to be saved, so such a pack is collected like any blob that nothing names.
+A run that is submitted again no longer brings back an earlier run's lost results by having the same blobs. A restart reads the whole index, which took 4 to 5 s for a million results on a busy machine.
