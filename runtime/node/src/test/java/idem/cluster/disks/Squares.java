@@ -21,7 +21,9 @@ import java.util.stream.IntStream;
 
 /** A short run, and the check of what it saved. Each run's results are its own, so that none makes up for another's. */
 final class Squares {
-    private static final int RESULTS = 3;
+    /** From 65 on, the results are in a pack. It is set before the first run, if at all. */
+    static volatile int resultsPerRun = 3;
+
     private static final Map<Integer, CheckedProgram> BY_RUN = new ConcurrentHashMap<>();
 
     public interface Task {
@@ -32,9 +34,10 @@ final class Squares {
         @Override
         public void wire(Wiring wiring) {
             int run = wiring.input().bytes("run")[0];
+            int count = wiring.input().bytes("run")[1];
             Publisher results = wiring.publisher("square-*");
             wiring.create("publisher", Task.class, () -> {
-                        for (int i = 0; i < RESULTS; i++) {
+                        for (int i = 0; i < count; i++) {
                             results.publish("square-" + i, run + ": " + i * i);
                         }
                     })
@@ -49,7 +52,7 @@ final class Squares {
                 site.status().runs().size() + 1,
                 run -> Verifier.check(
                         ProgramSource.ofClass(Publishing.class),
-                        new MemoryInput(Map.of("run", new byte[] {run.byteValue()}))));
+                        new MemoryInput(Map.of("run", new byte[] {run.byteValue(), (byte) resultsPerRun}))));
         return site.client.submit("squares", program, new byte[] {1, 2, 3}, Map.of());
     }
 
@@ -71,9 +74,10 @@ final class Squares {
         List<SavedResult> results = client.results(run);
         assertThat(results)
                 .map(SavedResult::name)
-                .containsExactlyElementsOf(
-                        IntStream.range(0, RESULTS).mapToObj(i -> "square-" + i).toList());
-        for (int i = 0; i < RESULTS; i++) {
+                .containsExactlyElementsOf(IntStream.range(0, resultsPerRun)
+                        .mapToObj(i -> "square-" + i)
+                        .toList());
+        for (int i = 0; i < resultsPerRun; i++) {
             assertThat(client.fetch(results.get(i))).asString().isEqualTo(run + ": " + i * i);
         }
     }

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
  * result. It tries a sample, which {@code -Didem.seed} chooses, unless
  * {@code -Didem.sweep} gives a pattern for the trials' names: {@code .} is all of them. That covers every call, but is off
  * since it takes about half an hour. Turn it on after a change to what a node writes. See journal/disks-that-fail.md.
+ * With {@code -Didem.packs=true}, each run's results are in a pack.
  */
 @EnabledOnOs(OS.LINUX)
 public class SweepTest {
@@ -65,10 +66,17 @@ public class SweepTest {
     @Timeout(value = 3, unit = TimeUnit.HOURS)
     void everySavedResultOutlastsAnyOneFault(@TempDir Path folder) throws Exception {
         System.out.print(Shim.run(
-                folder, SweepTest.class, System.getProperty("idem.sweep", ""), System.getProperty("idem.seed", "1")));
+                folder,
+                SweepTest.class,
+                System.getProperty("idem.sweep", ""),
+                System.getProperty("idem.seed", "1"),
+                System.getProperty("idem.packs", "false")));
     }
 
     public static void main(String[] arguments) throws Exception {
+        if (Boolean.parseBoolean(arguments[2])) {
+            Squares.resultsPerRun = 100;
+        }
         List<Trial> trials = choose(allTrials(), arguments[0], Long.parseLong(arguments[1]));
         System.out.println(trials.size() + " trials");
         Map<String, Map<Outcome, Integer>> counts = new TreeMap<>();
