@@ -68,10 +68,11 @@ On 16 real nodes, runs that came seconds apart were each given a trial on all no
 That also removed a special case, in which a young run was started again without a checkpoint.
 
 **A node may stop the wrong run.** `MemoryGuardTest.aGreedyRunFailsAlone` once timed out, and one of 18 repeats showed why: the full heap stopped the harmless run, so the greedy one was sent back with no probation. Both were then taken to need 35%, and it waited for good behind a run that never ends.
-Such a run is now tried alone after 30 s. Giving every evicted run a probation at once would suspend the others for each innocent one. Only the leader that saw the eviction knows of it, so after an election that run still waits for its turn.
+Such a run is now tried alone after 10 s, so that it still fails within 30. Giving every evicted run a probation at once would suspend the others for each innocent one.
+At first only the leader that saw the eviction knew of it. Its ticket now says so. The count of its stops could not serve, since two runs that had each been evicted once would have suspended each other for ever.
 
-**Open: a run on trial loses its place.** An independent review saw later runs of the same submitter start in their turn during a trial, after which that run was suspended and waited 100 s behind them.
-`Scheduler.plan` leaves a trial out of the order until it is overdue. A trial that is not known to be short should keep its place there, and become regular when its turn comes.
+**A run on trial lost its place.** An independent review saw later runs of the same submitter start in their turn during a trial, after which that run was suspended and waited 100 s behind them.
+Those now wait for the end of a trial that is not known to be short. Making the trial regular as soon as its turn came was rejected: that frees its program's one place for trials, so a sweep would have started run after run before any was measured.
 
 **Not built.** Bystanders are still sent each run's views, of which they use only the layers to keep. `MemoryGuard` has runs take equal turns on a tight heap, whatever their weights.
 

@@ -168,6 +168,28 @@ class QueueTest {
         assertThat(run(1).isRunning()).as("its neighbour still runs").isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoesOneThatMadeRoomForTheRunThatANodeStoppedInItsPlace(boolean leaderChanges) {
+        begin(6000);
+        world.heapPercentPerRun = 10;
+        submit("greedy", RunOptions.NONE);
+        scene.await("its start", 10, () -> run(2).isAdmitted());
+        scene.pass(1);
+        fillUntilQueued(1);
+        if (leaderChanges) {
+            scene.restart(world.leader());
+        }
+
+        for (int halves = 0; halves < 2 * (leaderChanges ? 40 : 25) && run(2).isRunning(); halves++) {
+            scene.pass(0.5);
+            world.servers.forEach(server -> server.node.runOutOfMemory(2));
+        }
+
+        assertThat(run(2).state().error()).isEqualTo("the heap is full");
+        assertThat(run(1).isRunning()).as("its neighbour still runs").isTrue();
+    }
+
     @Test
     void aHigherPriorityTakesTheMemoryOfARunWhichGoesOnLaterFromItsCheckpoint() {
         begin(300);

@@ -37,7 +37,10 @@ public record QueueTicket(
         TRIAL,
         /** Without other runs, for long enough to show whether it fills a heap by itself. A queued run with these terms was stopped for one. */
         @Tag(3)
-        PROBATION
+        PROBATION,
+        /** In its turn, or else soon on probation. It is queued since it had to make room for a run that was stopped, and may be to blame. */
+        @Tag(4)
+        EVICTED
     }
 
     /** Replaces a run's ticket. */

@@ -33,8 +33,6 @@ record Claim(
     enum Sign {
         /** It is the next of its submitter and priority, and none of those has started for very long. */
         STARVING,
-        /** It is queued since its last attempt ended for lack of memory, be it its own or another run's. */
-        EVICTED,
         /** It has used up its trial or its probation. */
         OVERDUE,
         /** It must not be suspended now: it has ended, has only just got its turn, or has committed nothing since it resumed. */

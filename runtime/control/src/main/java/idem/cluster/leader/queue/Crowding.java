@@ -38,7 +38,7 @@ final class Crowding {
                 // What the others held may not be free yet, so the next attempt does not count as one of its own.
                 next = goesBack ? next.on(QueueTicket.Terms.PROBATION) : next.admitted(!evicted.isEmpty());
             } else if (evicted.contains(run)) {
-                next = next.with(run.need()).requeued();
+                next = next.with(run.need()).requeued().on(QueueTicket.Terms.EVICTED);
             }
             if (!next.equals(run.ticket())) {
                 changes.add(run.getting(next));

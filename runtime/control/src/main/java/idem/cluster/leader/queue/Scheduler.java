@@ -46,7 +46,7 @@ final class Scheduler {
     static final long CLEARING_MS = 3000;
 
     /** A run that had to make room for another waits so long for its turn, before it is tried alone. */
-    static final long EVICTED_MS = 30_000;
+    static final long EVICTED_MS = 10_000;
 
     static final double BUSY = 0.75;
 
@@ -162,7 +162,7 @@ final class Scheduler {
 
     /** A node may stop the wrong run. The one that then made room may fit no heap, and would wait for as long as the other lasts. */
     private boolean mayHaveFilledTheHeap(Claim run) {
-        return run.is(Sign.EVICTED)
+        return run.isOn(Terms.EVICTED)
                 && run.sinceMs() >= EVICTED_MS
                 && !run.need().isWhole()
                 && running.stream().noneMatch(other -> other.program().equals(run.program()));
@@ -295,7 +295,7 @@ final class Scheduler {
             return new QueueReason(Kind.RECOVERY, 0);
         }
         Load load = room.load();
-        if (load == null) {
+        if (load == null || (run.isQueued() && others.stream().anyMatch(other -> keepsPlaceBefore(other, run)))) {
             return new QueueReason(Kind.MEASURING, 0);
         }
         int claimed = others.stream().mapToInt(Claim::heapPercent).sum();
@@ -315,6 +315,15 @@ final class Scheduler {
         int batch = Math.max(runApart() ? MOST_OPEN_ENDED : 1, regularBefore);
         boolean waitsToMeasure = run.isQueued() && !rivals.isEmpty() && (!hasSettled || startedInTurn >= batch);
         return waitsToMeasure ? new QueueReason(Kind.MEASURING, 0) : null;
+    }
+
+    /** A run on trial may prove long, and must then not find that its submitter's later runs have taken its turn. */
+    private static boolean keepsPlaceBefore(Claim tried, Claim run) {
+        return tried.isOn(Terms.TRIAL)
+                && !tried.is(Sign.OVERDUE)
+                && !tried.need().isShort()
+                && tried.submitter().equals(run.submitter())
+                && Claim.ORDER.compare(tried, run) < 0;
     }
 
     private boolean hasCores(Claim run, List<Claim> rivals, Load load) {

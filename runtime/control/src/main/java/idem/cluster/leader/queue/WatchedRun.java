@@ -49,7 +49,6 @@ final class WatchedRun {
     private OptionalInt fullestHeapPercent = OptionalInt.empty();
 
     private boolean wasStarving;
-    private boolean wasEvicted;
 
     /** Why a node stopped this attempt, or empty. */
     private String lackOfMemory = "";
@@ -94,8 +93,6 @@ final class WatchedRun {
         }
         if (next.tag() != run.tag() || next.isQueued() != run.isQueued()) {
             sinceMs = nowMs;
-            wasEvicted =
-                    next.isQueued() && next.ticket().requeues() > run.ticket().requeues();
             atStart = next.state().execution();
             usage = RunUsage.NONE;
             lackOfMemory = "";
@@ -157,9 +154,6 @@ final class WatchedRun {
                 signs.add(Sign.PROTECTED);
             }
         }
-        if (wasEvicted) {
-            signs.add(Sign.EVICTED);
-        }
         if (isStarving) {
             signs.add(Sign.STARVING);
         }
@@ -201,7 +195,7 @@ final class WatchedRun {
 
     private boolean isOverdue(long forMs) {
         return switch (run.ticket().terms()) {
-            case Terms.REGULAR -> false;
+            case Terms.REGULAR, Terms.EVICTED -> false;
             case Terms.TRIAL -> spanMs() > TRIAL_SPAN_MS || forMs > MOST_TRIAL_MS;
             case Terms.PROBATION -> forMs > PROBATION_MS;
         };

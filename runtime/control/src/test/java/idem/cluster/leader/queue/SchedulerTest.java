@@ -237,7 +237,7 @@ class SchedulerTest {
     void aRunThatMadeRoomForAnotherProgramIsTriedAloneAfterAWhile() {
         Claims wronglyStopped = running(1).with(Claims.SHARED.withHungerOfAtLeast(35));
         Claims evicted =
-                queued(2).with(Claims.SHARED.requeued().withHungerOfAtLeast(35)).is(Sign.EVICTED);
+                queued(2).with(Claims.SHARED.requeued().withHungerOfAtLeast(35).on(Terms.EVICTED));
 
         assertThat(plan(IDLE, wronglyStopped, evicted.since(Scheduler.EVICTED_MS - 1))
                         .leaving())
@@ -251,7 +251,6 @@ class SchedulerTest {
     }
 
     @Test
-    @OpenBug(name = "trial-loses-its-place", symptom = "the runs that start")
     void aLaterRunDoesNotStartInItsTurnAheadOfOneOnTrial() {
         assertThat(started(IDLE, running(1), running(2).on(Terms.TRIAL), queued(3)))
                 .as("the runs that start")
