@@ -59,6 +59,7 @@ public final class Coordinator {
     private final OutcomeCollector outcomes = new OutcomeCollector(Direction.SendFindings::new);
     private final Effort effort = new Effort();
     private final ChurnDetector churn = new ChurnDetector();
+    private final WorkerGrace grace = new WorkerGrace();
     private final OutageTimer outage = new OutageTimer();
 
     /** Since the last commit, or the last wait for nodes that were away. */
@@ -125,6 +126,11 @@ public final class Coordinator {
     /** Names the live nodes that must compute nothing of this run, though their disks may keep its checkpoints. */
     public synchronized void setBystanders(List<Member> nodes) {
         pool.setBystanders(nodes);
+    }
+
+    /** Names the attached workers whose servers are live and not slow, whatever they are themselves. */
+    public synchronized void setWorkersWithWellServers(Set<Integer> nodes) {
+        grace.see(nodes);
     }
 
     /** Has it call for checkpoints as soon as it can, since the run is to leave its nodes. */
@@ -363,12 +369,16 @@ public final class Coordinator {
         if (!lost) {
             pool.judge(now.epoch().owners());
         }
+        boolean lacksOwners = now.isPlaced() && now.hasOwnersOutside(pool.admitted());
+        if (grace.awaits(lacksOwners ? pool.unadmitted(now.epoch().owners()) : Set.of(), nanoClock.getAsLong())) {
+            return;
+        }
         Optional<String> alarm = spotChecks == null ? Optional.empty() : spotChecks.alarm();
         if (alarm.isPresent()) {
             proposer.decide(new RunCommand.Fail(alarm.get()));
         } else if (!now.isPlaced()) {
             mover.start(now);
-        } else if (now.hasOwnersOutside(pool.admitted())) {
+        } else if (lacksOwners) {
             if (lost || pool.slow().stream().anyMatch(now.epoch().owners()::contains)) {
                 scheduler.lost(nanoClock.getAsLong());
             }

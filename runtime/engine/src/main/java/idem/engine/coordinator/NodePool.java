@@ -1,5 +1,6 @@
 package idem.engine.coordinator;
 
+import java.util.HashSet;
 import static java.util.function.Predicate.not;
 
 import idem.engine.ports.Member;
@@ -102,6 +103,12 @@ final class NodePool {
     /** Lists the nodes that can be given shards now. */
     List<Member> admitted() {
         return quarantine.admitted(wanted, nanoClock.getAsLong());
+    }
+
+    Set<Integer> unadmitted(Set<Integer> nodes) {
+        Set<Integer> rest = new HashSet<>(nodes);
+        admitted().forEach(member -> rest.remove(member.node()));
+        return rest;
     }
 
     List<Integer> slow() {

@@ -5,9 +5,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The shards that came to a node while others were away. Nobody knows whether they fit until they have been restored, since
- * other runs are there too, and shards share their values. So the heap is weighed after each, and when it is full the run that
- * shelters most gives way. The host changes it under its own lock.
+ * The shards that came to a node while others were away. One is not fetched unless its checkpoint fits twice, as bytes and as
+ * objects. It may take more, so the heap is weighed after each too. When that is full, the run that shelters most gives way. The host changes it under its own lock.
  */
 final class FailoverAdmission {
     private final Map<Integer, ShardRunner> runners = new ConcurrentHashMap<>();
@@ -34,7 +33,21 @@ final class FailoverAdmission {
 
     /** Says whether the run must give the node up. It may collect garbage. */
     boolean mustGiveWay() {
+        return sheltersMost() && room.isFull();
+    }
+
+    /** Says at once whether there is no need to ask {@link #mustGiveWayBefore}. */
+    boolean surelyFit(long checkpointBytes) {
+        return !room.mayLackRoomFor(2 * checkpointBytes);
+    }
+
+    /** As {@link #mustGiveWay}, before checkpoints of so many bytes are fetched. */
+    boolean mustGiveWayBefore(long checkpointBytes) {
+        return sheltersMost() && room.lacksRoomFor(2 * checkpointBytes);
+    }
+
+    private boolean sheltersMost() {
         long ownBytes = sizeBytes();
-        return room.neighbours().stream().allMatch(bytes -> bytes <= ownBytes) && room.isFull();
+        return room.neighbours().stream().allMatch(bytes -> bytes <= ownBytes);
     }
 }

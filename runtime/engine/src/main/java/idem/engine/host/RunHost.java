@@ -164,7 +164,7 @@ public final class RunHost implements AutoCloseable {
                         cache),
                 workers);
         stateFetcher = new StateFetcher(world, blobs, nanoClock, settings.standbyBytes());
-        starter = new ShardStarter(world, stateFetcher, network, backlog, settings, this::outOfMemory);
+        starter = new ShardStarter(world, workers, stateFetcher, network, backlog, settings, this::outOfMemory);
         var oversight = new Oversight();
         adopter = new ViewAdopter(
                 node,

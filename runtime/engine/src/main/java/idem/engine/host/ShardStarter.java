@@ -1,5 +1,7 @@
 package idem.engine.host;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import idem.engine.channels.Surges;
 import idem.engine.ports.Network;
 import idem.engine.ports.SharedHeap;
@@ -29,7 +31,10 @@ import org.jspecify.annotations.Nullable;
 final class ShardStarter {
     private static final System.Logger LOG = System.getLogger(ShardStarter.class.getName());
 
+    private static final String NO_ROOM = "a node has no room for the program's shards; give the nodes larger heaps, add nodes, or make the program keep less";
+
     private final CompletableFuture<ShardEnvironment> world;
+    private final Threads workers;
     private final StateFetcher stateFetcher;
     private final Network network;
     private final UncommittedBytes backlog;
@@ -39,6 +44,9 @@ final class ShardStarter {
     private final Surges surges;
     private final long standbyBytes;
     private final List<Runnable> postponed = new ArrayList<>();
+
+    /** The launches for which a worker has found room. */
+    private final Queue<Runnable> weighed = new ConcurrentLinkedQueue<>();
 
     /** The incarnations that were handed to this node and can't start, by shard. Any other image would be a replay that nobody checks. */
     private final Map<Integer, Integer> withoutImage = new TreeMap<>();
@@ -54,12 +62,14 @@ final class ShardStarter {
     /** Makes one that tells {@code outOfMemory}, on a worker, when the run must give the node up. */
     ShardStarter(
             CompletableFuture<ShardEnvironment> world,
+            Threads workers,
             StateFetcher stateFetcher,
             Network network,
             UncommittedBytes backlog,
             HostSettings settings,
             Consumer<String> outOfMemory) {
         this.world = world;
+        this.workers = workers;
         this.stateFetcher = stateFetcher;
         this.network = network;
         this.backlog = backlog;
@@ -155,6 +165,9 @@ final class ShardStarter {
             postponed.forEach(Runnable::run);
             postponed.clear();
         }
+        for (Runnable launch = weighed.poll(); launch != null; launch = weighed.poll()) {
+            launch.run();
+        }
         restoreLimiter.advance();
     }
 
@@ -180,19 +193,33 @@ final class ShardStarter {
         admission.add(start.shard(), runner);
         runner.send(_ -> {
             if (admission.mustGiveWay()) {
-                outOfMemory.accept(
-                        "a node has no room for the program's shards; give the nodes larger heaps, add nodes, or make"
-                                + " the program keep less");
+                outOfMemory.accept(NO_ROOM);
             }
         });
         if (stateFetcher.prefetches().has(start.shard())) {
             launch(start, runner, next);
         } else {
-            restoreLimiter.add(
-                    runner,
-                    stateFetcher.bytesToFetch(start.checkpoint(), next.owners().size()),
-                    () -> launch(start, runner, next));
+            long bytes = stateFetcher.bytesToFetch(start.checkpoint(), next.owners().size());
+            restoreLimiter.add(runner, bytes, () -> launchOnceWeighed(bytes, runner, () -> launch(start, runner, next)));
         }
+    }
+
+    private void launchOnceWeighed(long bytes, ShardRunner runner, Runnable launch) {
+        if (admission.surelyFit(bytes)) {
+            launch.run();
+            return;
+        }
+        workers.execute(() -> {
+            if (!runner.isDismissed() && admission.mustGiveWayBefore(bytes)) {
+                outOfMemory.accept(NO_ROOM);
+            } else {
+                weighed.add(() -> {
+                    if (!runner.isDismissed()) {
+                        launch.run();
+                    }
+                });
+            }
+        });
     }
 
     private void launch(Direction.Start start, ShardRunner runner, RunView next) {

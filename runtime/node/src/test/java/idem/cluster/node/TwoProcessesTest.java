@@ -100,8 +100,8 @@ class TwoProcessesTest {
     }
 
     @Test
-    void aHeapThatStaysFullCostsTheOnlyVoterNothing() throws Exception {
-        try (var cluster = LocalCluster.start(1, SPLIT);
+    void aRunThatCannotBeStoppedTakesOnlyOneWorkerAndNoVoter() throws Exception {
+        try (var cluster = LocalCluster.start(3, SPLIT);
                 var client = ClusterClient.connect(cluster.config())) {
             ClusterStatus before = client.status();
 
@@ -111,6 +111,10 @@ class TwoProcessesTest {
             assertThat(end.error()).contains("out of memory");
             assertThat(client.status().leader()).isEqualTo(before.leader());
             assertThat(client.status().live()).isEqualTo(before.live());
+            // A worker that has been suspected, or has restarted, has a new record.
+            assertThat(client.status().liveProcesses())
+                    .filteredOn(before.liveProcesses()::contains)
+                    .hasSizeGreaterThanOrEqualTo(5);
         }
     }
 

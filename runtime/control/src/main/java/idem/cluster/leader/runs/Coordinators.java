@@ -220,6 +220,7 @@ public final class Coordinators {
         if (running.isEmpty()) {
             return;
         }
+        Set<Integer> attached = workersWithWellServers(ledger.roster());
         Map<PoolKey, Pool> pools = new HashMap<>();
         Function<RunRecord, Pool> poolOf = run ->
                 pools.computeIfAbsent(new PoolKey(run.isTwin(), run.origin().build()), _ -> poolOf(run, facts));
@@ -235,6 +236,7 @@ public final class Coordinators {
                 Tagged tagged = byRun.computeIfAbsent(run.id(), _ -> create(run));
                 if (tagged != null) {
                     Coordinator coordinator = tagged.coordinator();
+                    coordinator.setWorkersWithWellServers(attached);
                     coordinator.setBystanders(pool.bystanders());
                     coordinator.setCommitAwaited(queue.awaitsCommit(run.id()));
                     coordinator.update(run.coordinatedState(), pool.live(), pool.suspected());
@@ -265,6 +267,16 @@ public final class Coordinators {
                 members(facts, usable),
                 members(facts, onSide.and(usable.negate())),
                 members(facts, usable.negate().and(NodeRecord::isLive)));
+    }
+
+    private Set<Integer> workersWithWellServers(Roster roster) {
+        Set<Integer> slow = ports.ratings().slow();
+        return roster.disks().stream()
+                .filter(server -> !server.computes() && server.stays() && !slow.contains(server.node()))
+                .flatMap(server -> server.workerAmong(roster.disks()).stream())
+                .filter(worker -> !worker.draining())
+                .map(NodeRecord::node)
+                .collect(Collectors.toSet());
     }
 
     private void noteRoom(long tag, Optional<BlockedReason> blocked) {
@@ -347,7 +359,7 @@ public final class Coordinators {
                 .limit(MOST_NAMED)
                 // A submission that was sent again across a recovery may name a holder by its old number.
                 .flatMap(disk -> roster.disk(disk).stream())
-                .map(node -> node.address().toString())
+                .map(node -> node.address().node().toString())
                 .collect(Collectors.joining(", ", " (", unnamed > 0 ? " and " + unnamed + " more)" : ")"));
         String advice = "start them, or `idem cluster remove` those that are gone for good";
         return switch (blockedReason.lack()) {

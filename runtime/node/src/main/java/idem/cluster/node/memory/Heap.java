@@ -191,6 +191,11 @@ public final class Heap {
         return usedBytes() > NEARLY_FULL * maxBytes && oldExceeds(OLD_NEARLY_FULL);
     }
 
+    /** Says whether it is worth collecting, to see if so many more bytes would fill it. The young generation is mostly garbage. */
+    boolean seemsFullWith(long bytes) {
+        return isFull(usedBytes() + bytes) && oldBytes() + bytes > OLD_SHELTER_FULL * maxBytes;
+    }
+
     /** Says whether it is worth collecting, to see if it {@link #isFullForShelter}. */
     boolean seemsFullForShelter() {
         return isFullForShelter(usedBytes()) && oldExceeds(OLD_SHELTER_FULL);

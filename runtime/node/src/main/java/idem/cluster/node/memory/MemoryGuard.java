@@ -100,6 +100,18 @@ public final class MemoryGuard implements AutoCloseable {
             }
 
             @Override
+            public boolean mayLackRoomFor(long bytes) {
+                Heap heap = watched;
+                return heap != null && heap.seemsFullWith(bytes);
+            }
+
+            @Override
+            public boolean lacksRoomFor(long bytes) {
+                Heap heap = watched;
+                return heap != null && Heap.isFull(liveBytes(heap) + bytes);
+            }
+
+            @Override
             public List<Long> neighbours() {
                 Map<RunWorkers, Long> others = shelteredBytes();
                 others.remove(run);
@@ -240,10 +252,13 @@ public final class MemoryGuard implements AutoCloseable {
 
     /** Collects everything, and returns what is left that a run could be blamed for. */
     private long lastingBytes(Heap heap) {
+        return liveBytes(heap) - excusedBytes(heap);
+    }
+
+    private long liveBytes(Heap heap) {
         BlockPool.dropShared();
         tripwire.excuseCollection();
-        long liveBytes = heap.liveBytes() - tripwire.heldBytes();
-        return liveBytes - excusedBytes(heap);
+        return heap.liveBytes() - tripwire.heldBytes();
     }
 
     private long excusedBytes(Heap heap) {

@@ -1,5 +1,6 @@
 package idem.cluster.node.memory;
 
+import idem.engine.ports.SharedHeap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.node.threads.FairPool;
@@ -19,6 +20,12 @@ class ShelterRoomTest {
         assertThat(SmallHeap.outputOf(ShelterRoomTest.class, livePercent)).isEqualTo(isFull);
     }
 
+    @ParameterizedTest
+    @CsvSource({"10, false", "22, true"})
+    void norOneWhoseCheckpointWouldFillIt(String morePercent, String lacksRoom) throws Exception {
+        assertThat(SmallHeap.outputOf(ShelterRoomTest.class, "52", morePercent)).isEqualTo(lacksRoom);
+    }
+
     public static void main(String[] arguments) throws InterruptedException {
         var run = new RunWorkers(new FairPool(Workers.threads(1), System::nanoTime));
         var guard = new MemoryGuard(System::nanoTime);
@@ -34,7 +41,9 @@ class ShelterRoomTest {
                         _ -> {}));
         watching.await();
         byte[][] shards = SmallHeap.fill(Integer.parseInt(arguments[0]));
-        System.out.print(guard.roomOf(run).isFull());
+        SharedHeap room = guard.roomOf(run);
+        long moreBytes = arguments.length == 1 ? 0 : Runtime.getRuntime().maxMemory() / 100 * Integer.parseInt(arguments[1]);
+        System.out.print(moreBytes == 0 ? room.isFull() : room.mayLackRoomFor(moreBytes) && room.lacksRoomFor(moreBytes));
         Reference.reachabilityFence(shards);
     }
 }
