@@ -63,6 +63,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [incremental-images](incremental-images.md): storing only what has changed.
 - [large-state](large-state.md): checkpoints of millions of small objects that cost what has changed.
 - [what-checkpoints-cost](what-checkpoints-cost.md): their disk and time, and the remedies.
+- [room-for-logs](room-for-logs.md): why a run with little state keeps more of its logs, and what checkpoints and moves cost a million policies.
 - [bounding-the-replay](bounding-the-replay.md): timing checkpoints so that a loss at any moment is soon made good.
 - [interim-checkpoints](interim-checkpoints.md): moves that copy first, hubs that checkpoint by themselves, and the other waits after a fault.
 - [successors](successors.md): sending changes to another node's memory, and starting it before the verdict; five designs, all built and measured.
@@ -78,6 +79,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [a-local-gate](a-local-gate.md): why a loss withheld results for so long, one round of answers, and a design that asks only witnesses.
 - [one-slow-path](one-slow-path.md): why one sick node delayed every detour, and what a fetch after a cut waits for.
 - [one-scheduler](one-scheduler.md): order, trials, suspension, weights and allotments as built, and a design that keeps programs out of the voter's heap.
+- [two-processes](two-processes.md): how a voter's programs got a process of their own behind the same port, and which nodes have one.
 - [stragglers](stragglers.md): how a node that was always slow is told from heavy shards, and why it gets none.
 - [workers-and-zones](workers-and-zones.md): checkpoints that outlive every worker, seats spread over zones, and when a node is forgotten.
 - [partial-commits](partial-commits.md): committing the survivors' checkpoints while machines keep going, and why that is safe.
@@ -149,6 +151,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [lending-tasks](lending-tasks.md): balancing a run by lending its tasks, instead of moving its shards.
 - [six-hundred-machines](six-hundred-machines.md): each attempt at `night` on 600 VMs.
 - [night-on-a-small-fleet](night-on-a-small-fleet.md): a ninth of `night` on 64 rented machines, with faults and sick machines.
+- [night-at-full-size](night-at-full-size.md): `night` on 499 rented machines, and `million` on 64 of eight cores.
 - [what-a-hop-waits-for](what-a-hop-waits-for.md): the stages of a slow hop, and each remedy for the main job's loop, timed alone on 64 VMs.
 - [the-slowest-machine](the-slowest-machine.md): lending between neighbours, sparing slow machines, and lost segments.
 - [compiling-before-the-run](compiling-before-the-run.md): why the warm-up's code did not last, and what makes it.
