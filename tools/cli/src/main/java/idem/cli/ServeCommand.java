@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.cli.connection.ClusterOption;
 import com.google.gson.Gson;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonParseException;
@@ -78,6 +79,7 @@ final class ServeCommand extends Subcommand {
 
     @Override
     public Integer call() throws InterruptedException {
+        ClusterOption.keepConnections();
         PrintStream loose = errorsOf(null);
         sendLooseOutputTo(loose);
         Thread.ofPlatform().name("requests").daemon().start(this::readUntilTheEnd);

@@ -339,7 +339,7 @@ public final class Leadership implements BlobCatalogue {
             case Request.ConfirmGroup asked -> recovery.confirm(asked.generation());
             case Request.AdmitOtherFoundings _ -> registrar.admitOtherFoundings();
             case Request.EndRecovery(long afterMs) -> recovery.end(Math.max(wallClockMs.getAsLong(), afterMs + 1));
-            case Request.Status _ -> term.read().thenCompose(this::status);
+            case Request.Status(List<String> only) -> term.read().thenCompose(ledger -> only == null ? status(ledger) : outline(ledger, only));
             case Request.Unreachable asked -> term.read().thenCompose(ledger -> unreachable(ledger, asked.run()));
             case Request.Locate locate ->
                 term.read().thenCompose(ledger -> term.loop().offload(() -> locate(ledger, locate.sha256())));
@@ -487,11 +487,30 @@ public final class Leadership implements BlobCatalogue {
         return census.count(ledger)
                 .thenCombine(
                         confirmations.ofNewResults(ledger),
-                        (count, _) -> status(ledger, voters, next, groupIsWhole, count.status()));
+                        (count, _) -> status(ledger, voters, next, groupIsWhole, count.status(), _ -> true));
+    }
+
+    private CompletableFuture<Reply> outline(Ledger ledger, List<String> names) {
+        Predicate<RunRecord> isNamed = run -> names.stream()
+                .anyMatch(name -> name.equals(run.identity())
+                        || name.equals(Long.toString(run.id()))
+                        || run.origin().booking().hasKey(name));
+        Reply outline = status(
+                ledger,
+                replicas.addresses(),
+                replicas.nextAddresses(),
+                replicas.isSettled(ledger.roster()),
+                CopyStatus.SOUND,
+                isNamed);
+        return CompletableFuture.allOf(ledger.runs().stream()
+                        .filter(isNamed)
+                        .map(confirmations::of)
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> outline);
     }
 
     private Reply status(
-            Ledger ledger, List<Address> voters, List<Address> next, boolean groupIsWhole, CopyStatus copies) {
+            Ledger ledger, List<Address> voters, List<Address> next, boolean groupIsWhole, CopyStatus copies, Predicate<RunRecord> isListed) {
         Map<String, Long> lacking = recovery.forgottenOn(ledger, _ -> true);
         // A run counts as forgotten until a recovery has added all of it, since a part would seem to have failed.
         Predicate<RunRecord> isKnown = run -> !(run.isArriving() && lacking.containsKey(run.identity()));
@@ -504,9 +523,10 @@ public final class Leadership implements BlobCatalogue {
                 groupIsWhole,
                 copies,
                 ledger.runs().stream()
-                        .filter(isKnown)
+                        .filter(isKnown.and(isListed))
                         .map(run -> runs.status(run, ledger))
                         .toList(),
+                ledger.runs().stream().filter(isKnown.and(isListed.negate())).map(RunRecord::identity).toList(),
                 ledger.lastRun(),
                 lacking.keySet().stream()
                         .filter(run ->

@@ -20,12 +20,14 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * The cluster as its leader sees it.
+ * The cluster as its leader sees it. An <em>outline</em> costs little however many runs there are, since it describes only those that
+ * were asked for, and counts no {@code copies}.
  *
  * @param processes see {@link idem.cluster.ledger.Roster}
  * @param voters where the control group's replicas are
  * @param nextVoters see {@link View#nextVoters}
  * @param groupIsWhole whether every replica is serving, with no change under way
+ * @param otherRuns the identities of the runs that an outline leaves out
  * @param lastRun the highest number that a run has had
  * @param forgottenRuns the runs that some disk knows, and the control group does not
  * @param behind the identities of runs that the control group knows, but with fewer results than a disk, or without their end
@@ -43,6 +45,7 @@ public record ClusterStatus(
         boolean groupIsWhole,
         CopyStatus copies,
         List<RunStatus> runs,
+        List<String> otherRuns,
         long lastRun,
         List<Forgotten> forgottenRuns,
         List<String> behind,

@@ -365,7 +365,12 @@ public sealed interface Request {
     /** Only has the leader log that a certificate has been issued. */
     record NoteIssued(String serial, String name, Role role) implements ForLeader {}
 
-    record Status() implements ForLeader {}
+    /** @param only null for the whole status, or else the numbers, identities and keys of the runs in an {@linkplain ClusterStatus outline} */
+    record Status(@Nullable List<String> only) implements ForLeader {
+        public Status() {
+            this(null);
+        }
+    }
 
     record Locate(String sha256) implements ForLeader {}
 

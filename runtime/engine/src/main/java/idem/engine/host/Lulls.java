@@ -30,6 +30,11 @@ final class Lulls {
         activeNs = nowNs;
     }
 
+    /** Hears that nothing is left to wait for. */
+    void skip(long nowNs) {
+        activeNs = nowNs - MOST_QUIET_NS;
+    }
+
     /** The more nodes there are, and so the longer the {@code reportGapNs}, the longer they wait for each other. */
     boolean isIdle(long nowNs, long reportGapNs) {
         long quietNs = Math.min(Math.clamp(longestNs * 3 / 2, reportGapNs / 4, 2 * reportGapNs), MOST_QUIET_NS);

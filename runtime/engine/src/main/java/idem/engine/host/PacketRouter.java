@@ -32,6 +32,7 @@ final class PacketRouter implements Network {
     private final List<Early> early = new ArrayList<>();
 
     private record Early(int fromNode, byte[] packet) {}
+    private volatile boolean hasSent;
 
     PacketRouter(int node, Network network, UnreachablePeers unreachablePeers, RunClock clock, Runners runners) {
         this.node = node;
@@ -62,6 +63,7 @@ final class PacketRouter implements Network {
 
     @Override
     public void toHostLingering(int to, byte[] packet, long lingerNs) {
+        noteTo(to);
         if (to != node && PacketKind.of(packet) == PacketKind.PROBE) {
             unreachablePeers.asked(to);
         }
@@ -77,8 +79,20 @@ final class PacketRouter implements Network {
 
     @Override
     public void toHostSharing(int to, byte[] head, SharedBytes rest, long lingerNs) {
+        noteTo(to);
         if (to != node || !route(node, head, rest, Transit.NONE)) {
             network.toHostSharing(to, head, rest, lingerNs);
+        }
+    }
+
+    /** Says whether a shard has sent anything to another host. */
+    boolean hasSent() {
+        return hasSent;
+    }
+
+    private void noteTo(int to) {
+        if (to != node && !hasSent) {
+            hasSent = true;
         }
     }
 

@@ -128,6 +128,16 @@ final class Reporter {
         }
     }
 
+    /** Says whether shards that have nothing to do with other hosts' have all come to rest. If so, the next report calls them idle. */
+    boolean haveComeToRest(Collection<ShardRunner> runners) {
+        if (runners.isEmpty() || standing.reportGapNs() > LEAST_GAP_NS || !statusesOf(runners).allMatch(ShardStatus::isIdle)) {
+            return false;
+        }
+        activity = statusesOf(runners).mapToLong(ShardStatus::activity).sum();
+        lulls.skip(nanoClock.getAsLong());
+        return true;
+    }
+
     /** Says whether there is news for the coordinator, or it has heard nothing for too long. */
     boolean isDue(Collection<ShardRunner> runners, boolean crowded, List<Integer> unreachable) {
         long nowNs = nanoClock.getAsLong();

@@ -54,6 +54,8 @@ public final class RunHost implements AutoCloseable {
     /** All the shards answer at once, so they may as well share their writes. */
     private static final long FINDINGS_LINGER_NS = 5_000_000;
 
+    private static final int TICKS_TO_REST_AT_ONCE = 10;
+
     private final int node;
     private final BlobRef plan;
     private final Network network;
@@ -89,6 +91,8 @@ public final class RunHost implements AutoCloseable {
 
     private volatile @Nullable Consumer<String> restart;
     private volatile boolean hasRunOutOfStack;
+    private volatile boolean mayRestAtOnce = true;
+    private long ticks;
     private boolean logsTurns;
     private boolean areWorkersHeld;
 
@@ -251,6 +255,7 @@ public final class RunHost implements AutoCloseable {
         if (lifecycle.isClosed()) {
             return;
         }
+        ticks++;
         if (lifecycle.state() != HostState.FAILED && !runners.isEmpty() && world.isCompletedExceptionally()) {
             failUnlessDisabled(StateFetcher.lost("the program", world.exceptionNow()), world.exceptionNow());
         }
@@ -548,6 +553,16 @@ public final class RunHost implements AutoCloseable {
                 .ifPresent(trouble -> network.toCoordinator(trouble.toPacket()));
     }
 
+    /** A small run may be over within a tick. An object that only waits, as for its input, costs at most one early checkpoint. */
+    private synchronized void reportFirstRest() {
+        if (ticks >= TICKS_TO_REST_AT_ONCE || packetRouter.hasSent()) {
+            mayRestAtOnce = false;
+        } else if (mayRestAtOnce && lifecycle.state() == HostState.RUNNING && reporter.haveComeToRest(runners.all())) {
+            mayRestAtOnce = false;
+            report();
+        }
+    }
+
     /** A node that must restart has no memory left to work this out. */
     private void noteTenants() {
         if (adopter.hasRecentShards()) {
@@ -595,6 +610,9 @@ public final class RunHost implements AutoCloseable {
         @Override
         public void quiet() {
             contention.woke();
+            if (mayRestAtOnce) {
+                reportFirstRest();
+            }
         }
 
         @Override

@@ -1,5 +1,7 @@
 package idem.cluster.client;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import idem.cluster.protocol.Leader;
 import idem.cluster.bucket.BucketClient;
 import idem.cluster.bucket.BucketInput;
 import idem.cluster.ledger.Checks;
@@ -58,6 +60,7 @@ public final class ClusterClient implements AutoCloseable {
     public static final Duration USUAL_PATIENCE = Duration.ofSeconds(60);
 
     private static final Duration POLL = Duration.ofMillis(20);
+    private static final Duration PING_WAIT = Duration.ofMillis(100);
     private static final Duration PROMISE_EVERY = Duration.ofSeconds(5);
     private static final Duration COUNTERS_WAIT = Duration.ofSeconds(1);
 
@@ -75,9 +78,17 @@ public final class ClusterClient implements AutoCloseable {
     private final boolean needsLeaderToFetch;
     private final Map<Long, ShardMap> layouts = new ConcurrentHashMap<>();
 
-    private ClusterClient(ClusterConfig config, Duration patience) throws IOException {
+    private final KeptConnections connections;
+    private final KeptConnections.Key key;
+    private final boolean isResumed;
+    private final AtomicBoolean isClosed = new AtomicBoolean();
+
+    private ClusterClient(ClusterConfig config, Duration patience, KeptConnections connections) throws IOException {
+        this.connections = connections;
+        this.key = KeptConnections.Key.of(config);
         this.needsLeaderToFetch = !config.principal().isNode();
-        this.transport = Transport.client(config);
+        Optional<KeptConnections.Kept> kept = connections.take(key);
+        this.transport = kept.isPresent() ? kept.get().transport() : Transport.client(config);
         this.calls = new Calls(transport);
         this.line = new LeaderClient(config, calls, transport.loop(), patience);
         this.blobs = new BlobClient(transport, line.directory());
@@ -85,6 +96,8 @@ public final class ClusterClient implements AutoCloseable {
         this.submitter = new Submitter(line, blobs, transfers);
         this.watcher = new RunWatcher(line);
         this.patience = patience;
+        this.isResumed = kept.filter(last -> answers(last.leader())).isPresent();
+        kept.filter(_ -> isResumed).ifPresent(last -> line.tryFirst(last.leader()));
     }
 
     /** Returns at once. The first call finds the leader. */
@@ -93,7 +106,17 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     public static ClusterClient connect(ClusterConfig config, Duration patience) throws IOException {
-        return new ClusterClient(config, patience);
+        return connect(config, patience, KeptConnections.NONE);
+    }
+
+    /** Goes on with an earlier client's connections, if there are any, and leaves its own there when it is closed. */
+    public static ClusterClient connect(ClusterConfig config, Duration patience, KeptConnections connections) throws IOException {
+        return new ClusterClient(config, patience, connections);
+    }
+
+    /** Returns the node that has already let this client in, if one has. */
+    public Optional<Address> resumedWith() {
+        return Optional.ofNullable(line.leader()).filter(_ -> isResumed).map(Leader::address);
     }
 
     /**
@@ -146,6 +169,11 @@ public final class ClusterClient implements AutoCloseable {
         return line.status();
     }
 
+    /** Returns an {@linkplain ClusterStatus outline}, with at least the runs that have these numbers, identities or keys. */
+    public ClusterStatus outline(String... runs) {
+        return line.outline(runs);
+    }
+
     /**
      * Finds the leader, and has it begin to check a program's code as soon as that is known. Then it stores the {@code files} that the
      * wiring hands to objects, as they come, until this client's first submission begins. It only saves time.
@@ -169,7 +197,12 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Returns the identity for one submission by this client. */
     public UUID drawIdentity() {
-        return submitter.drawIdentity();
+        return drawIdentity(outline());
+    }
+
+    /** Does the same, with a status that this client has just had. */
+    public UUID drawIdentity(ClusterStatus cluster) {
+        return submitter.drawIdentity(cluster);
     }
 
     /** Waits until at least {@code count} nodes are live. */
@@ -233,7 +266,7 @@ public final class ClusterClient implements AutoCloseable {
             byte[] jar,
             Supplier<InputHashes> inputHashes,
             Consumer<UploadProgress> onProgress) {
-        return submitter.submit(awaitMembers(1), identity, booking, name, program, jar, inputHashes, onProgress);
+        return submitter.submit(outlineWithANode(booking.key()), identity, booking, name, program, jar, inputHashes, onProgress);
     }
 
     /**
@@ -454,9 +487,28 @@ public final class ClusterClient implements AutoCloseable {
 
     @Override
     public void close() {
+        if (isClosed.getAndSet(true)) {
+            return;
+        }
         submitter.giveUpUnsubmitted();
         blobs.close();
-        transport.close();
+        Leader leader = line.leader();
+        if (leader == null) {
+            transport.close();
+        } else {
+            connections.keep(key, transport, leader);
+        }
+    }
+
+    private boolean answers(Leader last) {
+        return calls.send(last.address(), new Request.WhoLeads(), PING_WAIT)
+                .handle((_, failure) -> failure == null)
+                .join();
+    }
+
+    private ClusterStatus outlineWithANode(String runKey) {
+        ClusterStatus outline = outline(runKey);
+        return outline.live().isEmpty() ? awaitMembers(1) : outline;
     }
 
     /** Has later submissions cut finely enough for so many cores, if fewer are live. */

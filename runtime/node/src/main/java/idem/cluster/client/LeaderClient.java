@@ -105,8 +105,27 @@ final class LeaderClient {
         return Optional.of(own.objection());
     }
 
+    /** Returns the last that was known. */
+    @Nullable
+    Leader leader() {
+        return leader;
+    }
+
+    void tryFirst(Leader last) {
+        leader = last;
+    }
+
     ClusterStatus status() {
-        ClusterStatus status = vouchedStatus();
+        return status(new Request.Status());
+    }
+
+    /** See {@link Request.Status}. It may have other runs too. */
+    ClusterStatus outline(String... runs) {
+        return status(new Request.Status(List.of(runs)));
+    }
+
+    private ClusterStatus status(Request.Status request) {
+        ClusterStatus status = vouchedStatus(request);
         learn(status);
         voters = status.voters();
         search.votersAre(status.voters());
@@ -117,14 +136,14 @@ final class LeaderClient {
 
     /** Needs no witness, since the change may be to replace one that is gone. */
     CommandId newCommandId() {
-        return ask(new Request.Status(), Reply.Status.class).status().newCommandId();
+        return ask(new Request.Status(List.of()), Reply.Status.class).status().newCommandId();
     }
 
     /** Hears who votes now. If that is news, other nodes may have come and gone too. */
     void votersAre(List<Address> now) {
         if (!now.equals(voters)) {
             search.votersAre(now);
-            status();
+            outline();
         }
     }
 
@@ -195,10 +214,9 @@ final class LeaderClient {
         };
     }
 
-    private ClusterStatus vouchedStatus() {
-        Supplier<ClusterStatus> ask =
-                () -> ask(new Request.Status(), Reply.Status.class).status();
+    private ClusterStatus vouchedStatus(Request.Status request) {
         Witness outside = witness;
+        Supplier<ClusterStatus> ask = () -> ask(outside != null && outside.needsAllRuns() ? new Request.Status() : request, Reply.Status.class).status();
         while (true) {
             try {
                 return outside == null ? ask.get() : outside.vouchFor(ask);

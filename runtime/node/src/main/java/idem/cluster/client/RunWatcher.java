@@ -66,7 +66,7 @@ final class RunWatcher {
             onStatus.accept(news.status());
             if (news.status().phase() != Phase.RUNNING) {
                 RunStatus end = news.status();
-                refuseIf(cluster -> cluster.doubtAboutResults(end));
+                refuseIf(cluster -> cluster.doubtAboutResults(end), identity);
                 return end;
             }
         }
@@ -115,12 +115,12 @@ final class RunWatcher {
     }
 
     private void refuseDoubtsAbout(RunStatus run) {
-        refuseIf(cluster -> cluster.doubtAboutNumber(run.id()).or(() -> cluster.doubtAboutResults(run)));
+        refuseIf(cluster -> cluster.doubtAboutNumber(run.id()).or(() -> cluster.doubtAboutResults(run)), run.identity());
     }
 
-    private void refuseIf(Function<ClusterStatus, Optional<String>> doubt) {
+    private void refuseIf(Function<ClusterStatus, Optional<String>> doubt, String... runs) {
         if (refusesDoubts) {
-            doubt.apply(line.status()).ifPresent(why -> {
+            doubt.apply(line.outline(runs)).ifPresent(why -> {
                 throw new ClusterException(why);
             });
         }

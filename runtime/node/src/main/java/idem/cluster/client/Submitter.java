@@ -66,8 +66,8 @@ final class Submitter {
         return latestSerial;
     }
 
-    UUID drawIdentity() {
-        var seed = new IdentitySeed(Secrets.draw(), line.status().stamp());
+    UUID drawIdentity(ClusterStatus cluster) {
+        var seed = new IdentitySeed(Secrets.draw(), cluster.stamp());
         seeds.put(seed.identity(), seed);
         return seed.identity();
     }
@@ -78,7 +78,7 @@ final class Submitter {
 
     void sendAhead(CompletableFuture<Originals> code, BlockingQueue<RunInput> files) throws InterruptedException {
         sendsAhead.set(true);
-        line.status();
+        line.outline();
         beginCheck(code.join());
         earlyUploads.storeUntilTaken(files);
     }
@@ -198,7 +198,7 @@ final class Submitter {
                     .flatMap(blobs -> blobs)
                     .toList();
             stored = await(uploads, contents);
-            stamp = line.status().stamp();
+            stamp = line.outline().stamp();
         } catch (ClusterException e) {
             throw giveUp(uploads, e);
         }
@@ -301,7 +301,7 @@ final class Submitter {
         }
         blobs.doubtHoldersOf(lacking);
         LeaderClient.pause(Timeouts.RETRY.multipliedBy(attempt));
-        line.status();
+        line.outline();
         uploads.startAgain(lacking);
     }
 
@@ -315,7 +315,7 @@ final class Submitter {
 
     private boolean isSurelyAbsent(String identity) {
         try {
-            return line.status().runs().stream().noneMatch(run -> run.identity().equals(identity));
+            return line.outline(identity).runs().stream().noneMatch(run -> run.identity().equals(identity));
         } catch (ClusterException silence) {
             return false;
         }

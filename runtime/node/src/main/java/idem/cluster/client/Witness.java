@@ -14,6 +14,9 @@ public interface Witness {
      */
     ClusterStatus vouchFor(Supplier<ClusterStatus> ask) throws IOException;
 
+    /** Says whether it must be shown every run. One that finds out only from a status asks again. */
+    boolean needsAllRuns();
+
     /** Says that the last status showed nothing to remember, so that no further one need be asked for on its account. */
     boolean isIdle();
 }

@@ -157,6 +157,7 @@ class StoringAgainTest {
                 true,
                 CopyStatus.SOUND,
                 List.copyOf(runs),
+List.of(),
                 runs.size(),
                 List.of(),
                 List.of(),

@@ -70,7 +70,7 @@ public final class ArchiveCommand extends ClientCommand {
                     .toList();
         }
         RunOption run = RunOption.naming(name);
-        RunStatus found = run.find(cluster.checkedStatus(client, run, stderr()));
+        RunStatus found = cluster.checkedRun(client, run, stderr());
         if (found.origin().checks().isTwin()) {
             throw CommandException.badUsage(
                     "run " + found.id() + " is a twin, which has no results; archive the run that it confirms");

@@ -1,5 +1,10 @@
 package idem.cli.connection;
 
+import idem.cluster.protocol.RunStatus;
+import idem.cluster.client.KeptConnections;
+import idem.cluster.transport.Address;
+import java.util.function.Supplier;
+import java.util.Optional;
 import idem.cli.command.CommandException;
 import idem.cli.command.Errors;
 import idem.cli.command.Setup;
@@ -25,6 +30,10 @@ import picocli.CommandLine.Spec;
 
 /** {@code --cluster DIR}, the folder that says where a cluster is and lets its holder in. */
 public final class ClusterOption {
+    private static final int MOST_KEPT = 8;
+
+    private static volatile KeptConnections connections = KeptConnections.NONE;
+
     @Option(
             names = "--cluster",
             paramLabel = "DIR",
@@ -39,6 +48,11 @@ public final class ClusterOption {
     private @Nullable ClusterSafeguards safeguards;
     private @Nullable ClientMemory memory;
     private @Nullable Consumer<String> onOutage;
+
+    /** Has this process's later commands use each other's connections. */
+    public static void keepConnections() {
+        connections = new KeptConnections(MOST_KEPT);
+    }
 
     public Path folder() {
         return folder;
@@ -61,8 +75,17 @@ public final class ClusterOption {
 
     /** Asks for the cluster's status, and warns if it has forgotten runs, and refuses a name that would mislead. */
     public ClusterStatus checkedStatus(ClusterClient client, RunOption run, PrintWriter err) throws IOException {
+        return checked(client::status, run, err);
+    }
+
+    /** Does the same for a command that needs to know of no other run, and returns the one that is named. */
+    public RunStatus checkedRun(ClusterClient client, RunOption run, PrintWriter err) throws IOException {
+        return run.find(checked(() -> run.outlineFrom(client), run, err));
+    }
+
+    private ClusterStatus checked(Supplier<ClusterStatus> ask, RunOption run, PrintWriter err) throws IOException {
         SubmissionLog submitted = new SubmissionLog(folder);
-        ClusterStatus status = client.status();
+        ClusterStatus status = ask.get();
         submitted.warnOfForgotten(status, err);
         run.checkAgainst(submitted, status);
         return status;
@@ -109,7 +132,7 @@ public final class ClusterOption {
     /** Is for the command that replaces a witness, which may be gone. */
     public ClusterClient connectWithoutWitness(Duration patience) throws IOException, InterruptedException {
         ClusterConfig config = load();
-        ClusterClient client = Setup.attempt(() -> ClusterClient.connect(config, patience));
+        ClusterClient client = Setup.attempt(() -> ClusterClient.connect(config, patience, connections));
         try {
             KnownNodes known = KnownNodes.forCommand(folder, config);
 
@@ -121,7 +144,8 @@ public final class ClusterOption {
             if (onOutage != null) {
                 client.waitThroughOutages(onOutage);
             }
-            client.alsoAsk(ConnectivityCheck.find(config, known.all()), known.all());
+            Optional<Address> resumed = client.resumedWith();
+            client.alsoAsk(resumed.isPresent() ? resumed.get() : ConnectivityCheck.find(config, known.all()), known.all());
             return client;
         } catch (IOException e) {
             String why = String.valueOf(e.getMessage());

@@ -40,6 +40,7 @@ public final class ClusterSafeguards implements Witness {
     private final PrintWriter err;
     private volatile @Nullable Choice choice;
     private volatile @Nullable ClusterClient client;
+    private volatile boolean hasHadStore;
     private volatile boolean isBrake;
     private volatile boolean isRefused;
     private final AtomicBoolean hasFailed = new AtomicBoolean();
@@ -132,10 +133,15 @@ public final class ClusterSafeguards implements Witness {
         return now != null && now.store().isEmpty();
     }
 
+    @Override
+    public boolean needsAllRuns() {
+        return hasHadStore;
+    }
+
     /** Returns the choice for the last status that a client has had, and asks for one if it has had none. */
     public Choice choiceOf(ClusterClient client) throws IOException {
         Choice now = settledChoice();
-        return now != null ? now : choiceFor(client.status());
+        return now != null ? now : choiceFor(client.outline());
     }
 
     public Choice choiceFor(ClusterStatus status) throws IOException {
@@ -146,6 +152,9 @@ public final class ClusterSafeguards implements Witness {
         Choice now = choice;
         if (now == null || !now.setting().equals(setting)) {
             now = choose(setting);
+            if (now.store().isPresent()) {
+hasHadStore = true;
+}
             choice = now;
         }
         return now;

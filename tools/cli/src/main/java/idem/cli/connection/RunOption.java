@@ -1,5 +1,6 @@
 package idem.cli.connection;
 
+import idem.cluster.client.ClusterClient;
 import idem.cli.archive.Archive;
 import idem.cli.archive.ArchivedRun;
 import idem.cli.command.CommandException;
@@ -32,6 +33,14 @@ public final class RunOption {
 
     public boolean isGiven() {
         return name != null;
+    }
+
+    /** Asks for as little as tells which run this is, or why there is none. */
+    ClusterStatus outlineFrom(ClusterClient client) {
+        return Optional.ofNullable(name)
+                .map(client::outline)
+                .filter(outline -> latestMatch(outline).isPresent())
+                .orElseGet(client::status);
     }
 
     /** Refuses a name that may mean a run which only a disk knows. */

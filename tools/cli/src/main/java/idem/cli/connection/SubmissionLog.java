@@ -93,7 +93,7 @@ public final class SubmissionLog {
     }
 
     public List<Submission> forgottenBy(ClusterStatus cluster) {
-        Set<String> known = cluster.runs().stream().map(RunStatus::identity).collect(Collectors.toSet());
+        Set<String> known = Stream.concat(cluster.runs().stream().map(RunStatus::identity), cluster.otherRuns().stream()).collect(Collectors.toSet());
         return earlier.stream()
                 .filter(run -> !known.contains(run.identity()) && !struckOut.contains(run))
                 .filter(run -> !run.isDeletedFrom(cluster))
@@ -135,15 +135,17 @@ public final class SubmissionLog {
         return warnings;
     }
 
-    /** Comes before a submission, which must not be given a number that is in this log. */
-    public void passOverForgottenNumbers(ClusterClient client, PrintWriter err) {
+    /** Comes before a submission, which must not be given a number that is in this log. Returns the cluster's outline. */
+    public ClusterStatus passOverForgottenNumbers(ClusterClient client, PrintWriter err) {
+        ClusterStatus status = client.outline();
         if (lastNumber() > 0) {
-            ClusterStatus status = client.status();
             warnOfForgotten(status, err);
-            if (status.lastRun() < lastNumber()) {
-                client.skipRuns(lastNumber());
-            }
         }
+        if (status.lastRun() >= lastNumber()) {
+            return status;
+        }
+        client.skipRuns(lastNumber());
+        return client.outline();
     }
 
     /** A folder that can't be written is no reason to fail a run. */

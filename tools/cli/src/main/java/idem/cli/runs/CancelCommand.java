@@ -20,7 +20,7 @@ public final class CancelCommand extends ClientCommand {
 
     @Override
     public int call(ClusterClient client) throws IOException {
-        RunStatus found = run.find(cluster.checkedStatus(client, run, stderr()));
+        RunStatus found = cluster.checkedRun(client, run, stderr());
         long id = found.id();
         json.nameRun(id, found.identity());
         client.cancel(id);

@@ -22,7 +22,7 @@ public final class DeleteCommand extends ClientCommand {
     @Override
     public int call(ClusterClient client) throws IOException {
         RunOption run = RunOption.naming(name);
-        RunStatus found = run.find(cluster.checkedStatus(client, run, stderr()));
+        RunStatus found = cluster.checkedRun(client, run, stderr());
         json.nameRun(found.id(), found.identity());
         client.delete(found.identity());
         json.print("deleted " + StatusReport.line(found), new Json().put("deleted", true));

@@ -33,7 +33,7 @@ public final class HoldCommand extends ClientCommand {
             cluster.safeguards().allowBrake();
         }
         RunOption run = RunOption.naming(name);
-        RunStatus found = run.find(cluster.checkedStatus(client, run, stderr()));
+        RunStatus found = cluster.checkedRun(client, run, stderr());
         json.nameRun(found.id(), found.identity());
         client.hold(found.identity(), hold);
         json.print("run " + found.id() + (release ? " is not held" : " is held"), new Json().put("hold", hold));

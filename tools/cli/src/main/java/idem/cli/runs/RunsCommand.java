@@ -91,7 +91,7 @@ public final class RunsCommand extends Subcommand {
             return cluster.warnOfForgotten(client, stderr()).runs();
         }
         RunOption run = RunOption.naming(named);
-        return List.of(run.find(cluster.checkedStatus(client, run, stderr())));
+        return List.of(cluster.checkedRun(client, run, stderr()));
     }
 
     private boolean isWanted(String phase, String title, String itsKey) {

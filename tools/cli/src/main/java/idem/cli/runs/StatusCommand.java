@@ -59,11 +59,11 @@ public final class StatusCommand extends ClientCommand {
             json.add("behind", true, "an older state");
         });
         if (object != null) {
-            locate(client, run.find(cluster.checkedStatus(client, run, stderr())), object);
+            locate(client, cluster.checkedRun(client, run, stderr()), object);
         } else if (run.isGiven()) {
             showOne(
                     client,
-                    run.find(cluster.checkedStatus(client, run, stderr())).id());
+                    cluster.checkedRun(client, run, stderr()).id());
         } else {
             cluster.warnOfForgotten(client, stderr());
             showAll(client);

@@ -1,5 +1,6 @@
 package idem.cli.submit;
 
+import idem.cluster.protocol.ClusterStatus;
 import idem.cli.archive.ArchiveOption;
 import idem.cli.archive.Archiver;
 import idem.cli.command.Background;
@@ -172,7 +173,7 @@ public final class SubmitCommand extends Subcommand {
     }
 
     private static Optional<RunStatus> runWithKey(RunOptions booking, ClusterClient client) {
-        return client.status().runs().stream()
+        return client.outline(booking.key()).runs().stream()
                 .filter(run -> run.origin().booking().hasKey(booking.key()))
                 .findFirst();
     }
@@ -184,9 +185,9 @@ public final class SubmitCommand extends Subcommand {
         }
         Checks chosen = checks.checks(twinElsewhere
                 || Setup.attempt(() -> ClusterConfig.confirmsByDefault(cluster.folder()))
-                || client.status().safeguards().confirms());
+                || client.outline().safeguards().confirms());
         if (chosen.confirm() && runWithKey(asked, client).isEmpty()) {
-            TwinSubmitter.requireNodes(client.status());
+            TwinSubmitter.requireNodes(client.outline());
         }
         return chosen;
     }
@@ -211,12 +212,12 @@ public final class SubmitCommand extends Subcommand {
         }
         manifest.prepare(out, program);
         SubmissionLog submitted = new SubmissionLog(cluster.folder());
-        submitted.passOverForgottenNumbers(client, stderr());
+        ClusterStatus outline = submitted.passOverForgottenNumbers(client, stderr());
         Optional<Archiver> archiver = twinOf == null ? archive.orThatOf(cluster, client) : Optional.empty();
         if (archiver.isPresent()) {
             archiver.get().addInput(program);
         }
-        UUID identity = client.drawIdentity();
+        UUID identity = client.drawIdentity(outline);
         try (var lastWords = new LastWords(stderr(), "interrupted; the submission may yet run, as " + identity)) {
             SubmittedRun run = candidate.submitTo(client, identity, booking, stderr(), timings::reached);
             String goesOn = "run " + run.id() + " goes on; see `idem wait`, `idem results` and `idem cancel`";

@@ -113,7 +113,7 @@ public final class SubmittedRun {
 
     /** Says at once if the cluster has declined the base, since the run may be long. */
     void warnUnlessReusing(PrintWriter err) {
-        client.status().runs().stream()
+        client.outline(identity).runs().stream()
                 .filter(run -> run.identity().equals(identity))
                 .map(run -> run.origin().booking().reuse())
                 .filter(reuse -> !reuse.whyNot().isEmpty())
@@ -175,7 +175,7 @@ public final class SubmittedRun {
                 Manifest.checksOf(
                         status.origin(), status.error(), status.unconfirmed().isEmpty()),
                 outcome));
-        RunOption.requireAllKnown(status, client.status());
+        RunOption.requireAllKnown(status, client.outline(identity));
         if (archiver != null) {
             archiver.addFollowed(client, status, err);
         }

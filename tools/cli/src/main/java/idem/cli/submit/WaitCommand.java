@@ -62,7 +62,7 @@ public final class WaitCommand extends ClientCommand {
 
     @Override
     public int call(ClusterClient client) throws IOException {
-        RunStatus found = run.find(cluster.checkedStatus(client, run, stderr()));
+        RunStatus found = cluster.checkedRun(client, run, stderr());
         deadline.hear(found);
         json.nameRun(found.id(), found.identity());
         if (out != null) {

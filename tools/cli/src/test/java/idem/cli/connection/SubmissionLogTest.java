@@ -115,6 +115,7 @@ class SubmissionLogTest {
                 true,
                 CopyStatus.SOUND,
                 List.of(run),
+List.of(),
                 number,
                 List.of(),
                 List.of(),

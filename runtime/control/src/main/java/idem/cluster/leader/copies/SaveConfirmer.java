@@ -129,6 +129,9 @@ public final class SaveConfirmer {
                                 tally.sending = false;
                                 tally.confirmed = end;
                                 tally.endIsConfirmed = isLast;
+                                if (isLast) {
+                                    growing.remove(id);
+                                }
                                 advance(id, tally);
                             },
                             term.loop());
