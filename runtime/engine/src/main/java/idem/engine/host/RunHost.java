@@ -169,6 +169,9 @@ public final class RunHost implements AutoCloseable {
                         settings.tuning(),
                         cache),
                 workers);
+        if (cache != null) {
+            var _ = world.thenAccept(surroundings -> cache.loaded(surroundings.program()));
+        }
         stateFetcher = new StateFetcher(world, blobs, nanoClock, settings.standbyBytes());
         starter = new ShardStarter(world, workers, stateFetcher, network, backlog, settings, this::outOfMemory);
         var oversight = new Oversight();
