@@ -1,5 +1,6 @@
 package idem.engine.plan;
 
+import java.nio.charset.StandardCharsets;
 import idem.engine.calls.Stubs;
 import idem.engine.partition.Colocation;
 import idem.engine.partition.Graph;
@@ -44,6 +45,9 @@ public record Submission(
     /** Every commit names a layer of each shard, and every host is told where each one is. */
     private static final int MOST_SHARDS = 8_192;
 
+    /** So few objects, if they have no children, need no more shards, or one for each node. The empty ones are most of what a small run costs the nodes. */
+    private static final int SHARDS_OF_A_SMALL_GRAPH = 3 * SHARDS_PER_CORE;
+
     /** A program with more state than this may need the memory of several nodes. */
     private static final long MOST_COLOCATED_BYTES = 1 << 20;
 
@@ -80,7 +84,11 @@ public record Submission(
         // Choosing takes as long as cutting does, so the cuts that a large graph is likely to get are made meanwhile.
         var inMany = CompletableFuture.supplyAsync(() -> Partition.of(graph, many, nodes));
         var inShuffle = CompletableFuture.supplyAsync(() -> Partition.of(graph, forShuffle, nodes));
-        int wanted = Math.max(ShardGranularity.choose(graph, few, forShuffle, many), hasStages ? forShuffle : 0);
+        boolean staysSmall = graph.size() <= SHARDS_OF_A_SMALL_GRAPH && !hasStages && !maySpawn(program);
+        int wanted = Math.clamp(
+                ShardGranularity.choose(graph, few, forShuffle, many),
+                hasStages ? forShuffle : 0,
+                staysSmall ? Math.clamp(nodes, SHARDS_OF_A_SMALL_GRAPH, MOST_SHARDS) : MOST_SHARDS);
         Together together = hasStages
                 ? Together.NONE
                 : wanted <= MOST_COLOCATED_SHARDS && Colocation.isRing(graph, started)
@@ -165,6 +173,12 @@ public record Submission(
                 partition.shards(),
                 line,
                 null);
+    }
+
+    /** A class that calls {@link idem.api.Idem#spawn} has that name among its constants. */
+    private static boolean maySpawn(CheckedProgram program) {
+        return program.classes().values().stream()
+                .anyMatch(file -> new String(file, StandardCharsets.ISO_8859_1).contains("\0\5spawn"));
     }
 
     private static SortedMap<String, List<BlobRef>> unstoredInput(CheckedProgram program) {

@@ -1,5 +1,6 @@
 package idem.engine.plan;
 
+import idem.api.Idem;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.api.Program;
@@ -19,9 +20,27 @@ class SubmissionTest {
         }
     }
 
+    public static final class Parent implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            wiring.create("parent", Runnable.class, () -> Idem.spawn(Runnable.class, Child::new, 0).run()).run();
+        }
+    }
+
+    private record Child(int number) implements Runnable {
+        @Override
+        public void run() {}
+    }
+
+    @Test
+    void aFewObjectsThatHaveNoChildrenGetFewShards() {
+        CheckedProgram program = Verifier.check(ProgramSource.ofClass(Idle.class), MemoryInput.EMPTY);
+        assertThat(Submission.of(program, 3, 96, _ -> {}, TreeMap::new).shards()).isLessThan(20);
+    }
+
     @Test
     void theLargestClusterGetsABoundedNumberOfShards() {
-        CheckedProgram program = Verifier.check(ProgramSource.ofClass(Idle.class), MemoryInput.EMPTY);
+        CheckedProgram program = Verifier.check(ProgramSource.ofClass(Parent.class), MemoryInput.EMPTY);
         assertThat(Submission.of(program, 1_000, 64_000, _ -> {}, TreeMap::new).shards())
                 .isBetween(8_000, 10_000);
     }

@@ -178,16 +178,16 @@ public final class SubmitCommand extends Subcommand {
                 .findFirst();
     }
 
-    private Checks checksOn(RunOptions asked, ClusterClient client) {
+    private Checks checksOn(RunOptions asked, ClusterClient client, ClusterStatus outline) {
         if (twinOf != null) {
             RunStatus confirmed = RunOption.naming(twinOf).find(client.status());
             return confirmed.origin().checks().ofTwin(confirmed.identity());
         }
         Checks chosen = checks.checks(twinElsewhere
                 || Setup.attempt(() -> ClusterConfig.confirmsByDefault(cluster.folder()))
-                || client.outline().safeguards().confirms());
+                || outline.safeguards().confirms());
         if (chosen.confirm() && runWithKey(asked, client).isEmpty()) {
-            TwinSubmitter.requireNodes(client.outline());
+            TwinSubmitter.requireNodes(outline);
         }
         return chosen;
     }
@@ -201,9 +201,11 @@ public final class SubmitCommand extends Subcommand {
     private int submit(Candidate candidate, RunOptions asked, ClusterClient client, HashCache hashes)
             throws IOException, InterruptedException {
         cluster.require(Role.SUBMITTER);
+        SubmissionLog submitted = new SubmissionLog(cluster.folder());
+        ClusterStatus outline = submitted.passOverForgottenNumbers(client, stderr());
         var notes = new InputNotes(inputFrom.identities(), SettingsOverlay.valueHashes(program.inputAsSeen()));
         RunOptions booking = (twinOf == null ? asked.with(reuse.asked(client)).with(notes) : RunOptions.NONE)
-                .with(checksOn(asked, client));
+                .with(checksOn(asked, client, outline));
         timings.reached("the objects are wired");
         client.expectCores(cores);
         program.requireOutsideInput("--cluster", cluster.folder());
@@ -211,13 +213,12 @@ public final class SubmitCommand extends Subcommand {
             runWithKey(booking, client).map(run -> client.results(run.id())).ifPresent(out::mayHold);
         }
         manifest.prepare(out, program);
-        SubmissionLog submitted = new SubmissionLog(cluster.folder());
-        ClusterStatus outline = submitted.passOverForgottenNumbers(client, stderr());
         Optional<Archiver> archiver = twinOf == null ? archive.orThatOf(cluster, client) : Optional.empty();
         if (archiver.isPresent()) {
             archiver.get().addInput(program);
         }
-        UUID identity = client.drawIdentity(outline);
+        // Archiving the input may have taken long.
+        UUID identity = archiver.isPresent() ? client.drawIdentity() : client.drawIdentity(outline);
         try (var lastWords = new LastWords(stderr(), "interrupted; the submission may yet run, as " + identity)) {
             SubmittedRun run = candidate.submitTo(client, identity, booking, stderr(), timings::reached);
             String goesOn = "run " + run.id() + " goes on; see `idem wait`, `idem results` and `idem cancel`";
