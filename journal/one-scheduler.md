@@ -87,8 +87,12 @@ Three nodes of 456 MiB held 660 MiB of state, and one was killed. The two others
 
 With 560 MiB there were no restarts either, and the run waited too. The machine's load was over 100. The price is that a run waits which would have limped on between the two limits.
 
-**The design was not to place a shard whose known size does not fit. That is not built, since no size is known.** A checkpoint's figure is a generous guess: it multiplies a stream's bytes by a constant, and counts a shared value in every shard that holds it.
-A run with a large broadcast table would have waited for a dead node though it fitted. Only the heap can say, so `FailoverAdmission` stays. For the same reason the scheduler caps a run's state at what the nodes' heaps have shown.
+That was not enough: with two processes the script still restarted four workers, and then one, in two trials. The collector's log showed a heap just under the limit taking one more shard, whose checkpoint and objects were each a thirteenth of it.
+
+**A shard's checkpoint must now fit twice before it is fetched.** The coordinator can't decide that. Its figure is a generous guess, which counts a shared value in every shard that holds it, so a run with a large broadcast table would have waited for a dead node though it fitted.
+The host knows the bytes that it must fetch, and can weigh its heap, which it does only if the old generation is tight. For the same reason the scheduler caps a run's state at what the nodes' heaps have shown.
+
+**The classes that guess who filled a heap are still there.** They could go only if every node had a second process, and workers and machines of one core have none.
 
 ## Small runs
 **A client's calls share one process.** A submission still has one to itself, since a wiring may fill the heap or never end, and four run at a time. Every other command gets an id and a thread. A hundred waits then took one process of 402 MiB, in one trial.

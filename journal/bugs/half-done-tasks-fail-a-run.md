@@ -19,5 +19,5 @@ showed the bug only at times. With 60 passes over the large table in place of 10
 **Cost.** A half-done task's argument stays in the heap and in checkpoints. One of over 4 MiB is still dropped, since keeping it could fail a run that fits, so such a task is not begun again.
 The work on the dropped tasks is done twice.
 
-**Left.** The bug stays open. On cores that were overloaded severalfold, `HalfDoneTasksTest` still failed in three runs of eleven, at least twice after the run had gone back to its checkpoint. So it keeps its mark.
-In the one failure whose log was kept, the node restarted for its full heap, and stopped the run 7 s after it had joined again. So the restore itself may fill the heap, before any task is dropped. That was not confirmed.
+**That was not enough.** On cores that were overloaded severalfold, `HalfDoneTasksTest` still failed in three runs of eleven, at least twice after the run had gone back to its checkpoint.
+In the one failure whose log was kept, the node restarted for its full heap, and stopped the run 7 s after it had joined again. So the restore itself may fill the heap, before any task is dropped. That was not confirmed, but [checkpoints now leave such tasks out](half-done-tasks-overflow-the-restore.md).

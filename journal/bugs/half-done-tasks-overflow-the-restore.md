@@ -1,17 +1,21 @@
 # Half-done tasks fill a smaller heap before they can be dropped
 
-**This bug is open.** No fix was tried, for lack of time.
-
 **Found by** a tester of [the fix for half-done tasks](half-done-tasks-fail-a-run.md).
 
 **How it showed.** Twenty awaited tasks of 15 MiB were half done on a worker of 1 GiB. When it was drained or removed, the run failed for memory on the server of 256 MiB, where it finishes if it begins there.
 
 **Cause.** `TaskImage` decodes the frames of every half-done task, and `TaskSharing` drops them only before the shard's first slice. A heap that the restore itself fills is not excused either.
-A fix would have to skip those frames while it reads the image, and excuse the first try.
+But the checkpoint's 300 MiB must also be fetched whole, which no way of reading it could help.
 
-**Test.** `ParkedTasksTest.theirProgressTakesNoRoomDuringThatRestore` is expected to fail. The node holds 12.8 MB, where 6.3 are allowed.
+**Fix.** A checkpoint leaves out a half-done task that holds over 2 MiB and has run for under 10 s, since doing that again costs about what storing it does. The oldest stays, so that frequent faults can't keep every task from ending.
+The restore drops each parked task as soon as it has read it, and tells the node before it reads one that it keeps, so that a full heap is excused.
+
+**Left.** Tasks that have run for longer keep their progress, or a suspension could cost hours. Their checkpoint must fit the node, as any object's must.
+
+**Test.** `ParkedTasksTest.largeOnesThatHaveDoneLittleStayOutOfCheckpoints` and `theirProgressTakesNoRoomDuringThatRestore`. The latter had failed for a wrong reason: it weighed the host that had run out of memory, before that was replaced.
+It now begins with the next host, and also looks inside slices.
 
 ## Large arguments
-A half-done task drops an argument of over 4 MiB, and so can't be begun again. That is open as `tasks-with-large-arguments-stay-half-done`, and `ParkedTasksTest.soAreThoseWithLargeArguments` is expected to fail.
+A half-done task dropped an argument of over 4 MiB, and so could not be begun again. A limit of 16 MiB had been undone: a task has its own copy of its argument, so keeping the original too could fail a run that fits.
 
-With a limit of 16 MiB the test passed. That was undone: a task has its own copy of its argument, so keeping the original too could fail a run that fits today.
+It now keeps the argument while other tasks may run beside it, and that counts as running side by side. So a full heap is excused, and the node then runs tasks in turn, and drops such arguments as before. `ParkedTasksTest.soAreThoseWithLargeArguments` shows it.

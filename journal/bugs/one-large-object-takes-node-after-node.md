@@ -37,7 +37,11 @@ With the whole fix the script exits with 0, after five trials. Six trials on fiv
 **What no fix can prevent.** A full node is silent, and its shards start elsewhere after a second or two. To wait instead would mean waiting for every paused or cut node. So on a larger cluster the object fills further nodes until the first report arrives.
 One that hoards inside a stream of the JDK's can't be unwound. On five nodes it restarted three, and its run failed after 34 s.
 
-**Open** for that, under this page's name. `MemoryGuardTest.aRunThatCannotBeStoppedTakesOnlyOneNode` is expected to fail, on three real nodes.
+**A fourth fix, for [servers with two processes](../two-processes.md).** A worker that is silent while its server is well is neither paused nor cut off. So its shards wait for it, for up to 10 s (`WorkerGrace`), and its next life reports them.
+A worker that is killed alone then costs its restart, about 2 s, in place of a tenth of that. `TwoProcessesTest.aRunThatCannotBeStoppedTakesOnlyOneWorkerAndNoVoter` shows it.
+A warning from the filling node itself would serve nodes of one process too, but is a race, and is lost if that node leads.
+
+**Open** for nodes of one process, under this page's name. `MemoryGuardTest.aRunThatCannotBeStoppedTakesOnlyOneNode` is expected to fail, on three real nodes.
 
 **Test.** `OpenMemoryBugsTest.aRunThatFillsNodeAfterNodeFailsThoughEachReportIsLate`, the case after it, `OutOfMemoryTest.soDoesWhatHasEachFullNodeSuspectedBeforeItReports`
 and `PagedGraphTest.anImageCanBeAbandoned` show the first fix, and `RestartedNodesTest` and `CrashLoopGuardTest` the second.

@@ -1,6 +1,5 @@
 package idem.cli;
 
-import idem.cli.connection.ClusterOption;
 import com.google.gson.Gson;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonParseException;
@@ -10,6 +9,7 @@ import idem.cli.command.Errors;
 import idem.cli.command.ExitCode;
 import idem.cli.command.FileTrouble;
 import idem.cli.command.Subcommand;
+import idem.cli.connection.ClusterOption;
 import idem.cli.report.Json;
 import java.io.BufferedReader;
 import java.io.IOException;

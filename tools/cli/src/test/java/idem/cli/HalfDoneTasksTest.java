@@ -2,7 +2,6 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -12,7 +11,6 @@ import org.junit.jupiter.api.io.TempDir;
 class HalfDoneTasksTest {
     @Test
     @Timeout(400)
-    @OpenBug(name = "half-done-tasks-fail-a-run", symptom = "out of memory", sometimes = true)
     void tasksThatFitInTurnFinishThoughACheckpointHasThemAllHalfDone(@TempDir Path folder) throws IOException {
         Path jar = folder.resolve("awaited.jar");
         Jars.pack(Path.of("target/test-classes"), "idem/samples/AwaitedTasks", jar);

@@ -7,7 +7,6 @@ import idem.api.Idem;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
-import idem.bugs.OpenBug;
 import idem.engine.host.MemoryHistory;
 import idem.engine.shard.Tuning;
 import idem.examples.common.Scramble;
@@ -33,7 +32,6 @@ class ParkedTasksTest {
     }
 
     @Test
-    @OpenBug(name = "tasks-with-large-arguments-stay-half-done", symptom = "the bytes that were freed")
     void soAreThoseWithLargeArguments() {
         Script script = allHalfDone(LargeArguments.class);
         long before = Footprint.bytesOnFullestNode(script.cluster);
@@ -47,14 +45,21 @@ class ParkedTasksTest {
     }
 
     @Test
-    @OpenBug(name = "half-done-tasks-overflow-the-restore", symptom = "the most bytes during the restore")
     void theirProgressTakesNoRoomDuringThatRestore() {
         Script script = allHalfDone();
         long committed = script.state().committedEpoch();
         List<Long> samples = new ArrayList<>();
+        Node node = script.cluster.nodes.getFirst();
+        Object spent = node.host;
 
         GatheringTest.fill(script, 0);
-        script.runUntil(() -> !script.cluster.nodes.getFirst().host.isSpent());
+        script.runUntil(() -> !node.host.equals(spent));
+        // A shard's first slice follows its restore at once.
+        script.cluster.midSlice = working -> {
+            if (samples.size() < 2_000) {
+                samples.add(Footprint.bytesOn(working));
+            }
+        };
         script.runUntil(() -> {
             samples.add(Footprint.bytesOnFullestNode(script.cluster));
             return script.state().committedEpoch() > committed;
@@ -63,6 +68,19 @@ class ParkedTasksTest {
         assertThat(samples.stream().reduce(0L, Math::max))
                 .as("the most bytes during the restore")
                 .isLessThan(TASKS / 2 * TABLE_BYTES);
+    }
+
+    @Test
+    void largeOnesThatHaveDoneLittleStayOutOfCheckpoints() {
+        Script script = allHalfDone(LargeTables.class);
+
+        assertThat(script.state().execution().shards().stream()
+                        .flatMap(shard -> shard.checkpoint().stream())
+                        .mapToLong(layer -> layer.blob().size())
+                        .sum())
+                .isLessThan(TASKS * TABLE_BYTES);
+        script.restart(script.machineOf("adder"));
+        GatheringTest.assertFinishes(script);
     }
 
     @Test
@@ -164,6 +182,21 @@ class ParkedTasksTest {
         @Override
         public void wire(Wiring wiring) {
             addUp(wiring, steps -> Idem.task(Counter::withTable, steps));
+        }
+    }
+
+    public static final class LargeTables implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            addUp(wiring, steps -> Idem.task(LargeTables::count, steps));
+        }
+
+        private static long count(int steps) {
+            long[] noise = new long[2 * TABLE_BYTES / Long.BYTES];
+            for (int i = 0; i < noise.length; i += 64) {
+                noise[i] = Scramble.mix((long) steps * noise.length + i);
+            }
+            return Counter.withTable(steps) + noise[64];
         }
     }
 

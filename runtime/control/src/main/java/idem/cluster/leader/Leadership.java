@@ -339,7 +339,8 @@ public final class Leadership implements BlobCatalogue {
             case Request.ConfirmGroup asked -> recovery.confirm(asked.generation());
             case Request.AdmitOtherFoundings _ -> registrar.admitOtherFoundings();
             case Request.EndRecovery(long afterMs) -> recovery.end(Math.max(wallClockMs.getAsLong(), afterMs + 1));
-            case Request.Status(List<String> only) -> term.read().thenCompose(ledger -> only == null ? status(ledger) : outline(ledger, only));
+            case Request.Status(List<String> only) ->
+                term.read().thenCompose(ledger -> only == null ? status(ledger) : outline(ledger, only));
             case Request.Unreachable asked -> term.read().thenCompose(ledger -> unreachable(ledger, asked.run()));
             case Request.Locate locate ->
                 term.read().thenCompose(ledger -> term.loop().offload(() -> locate(ledger, locate.sha256())));
@@ -510,7 +511,12 @@ public final class Leadership implements BlobCatalogue {
     }
 
     private Reply status(
-            Ledger ledger, List<Address> voters, List<Address> next, boolean groupIsWhole, CopyStatus copies, Predicate<RunRecord> isListed) {
+            Ledger ledger,
+            List<Address> voters,
+            List<Address> next,
+            boolean groupIsWhole,
+            CopyStatus copies,
+            Predicate<RunRecord> isListed) {
         Map<String, Long> lacking = recovery.forgottenOn(ledger, _ -> true);
         // A run counts as forgotten until a recovery has added all of it, since a part would seem to have failed.
         Predicate<RunRecord> isKnown = run -> !(run.isArriving() && lacking.containsKey(run.identity()));
@@ -526,7 +532,10 @@ public final class Leadership implements BlobCatalogue {
                         .filter(isKnown.and(isListed))
                         .map(run -> runs.status(run, ledger))
                         .toList(),
-                ledger.runs().stream().filter(isKnown.and(isListed.negate())).map(RunRecord::identity).toList(),
+                ledger.runs().stream()
+                        .filter(isKnown.and(isListed.negate()))
+                        .map(RunRecord::identity)
+                        .toList(),
                 ledger.lastRun(),
                 lacking.keySet().stream()
                         .filter(run ->

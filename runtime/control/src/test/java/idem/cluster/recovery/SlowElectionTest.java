@@ -67,7 +67,7 @@ class SlowElectionTest {
                         true,
                         CopyStatus.SOUND,
                         List.of(),
-List.of(),
+                        List.of(),
                         0,
                         List.of(),
                         List.of(),

@@ -1,12 +1,12 @@
 package idem.engine.coordinator;
 
-import java.util.HashSet;
 import static java.util.function.Predicate.not;
 
 import idem.engine.ports.Member;
 import idem.engine.protocol.Report;
 import idem.engine.run.Progress;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

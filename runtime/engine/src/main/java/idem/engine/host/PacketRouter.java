@@ -32,6 +32,7 @@ final class PacketRouter implements Network {
     private final List<Early> early = new ArrayList<>();
 
     private record Early(int fromNode, byte[] packet) {}
+
     private volatile boolean hasSent;
 
     PacketRouter(int node, Network network, UnreachablePeers unreachablePeers, RunClock clock, Runners runners) {

@@ -130,7 +130,10 @@ final class Reporter {
 
     /** Says whether shards that have nothing to do with other hosts' have all come to rest. If so, the next report calls them idle. */
     boolean haveComeToRest(Collection<ShardRunner> runners) {
-        if (runners.isEmpty() || standing.reportGapNs() > LEAST_GAP_NS || !runners.stream().allMatch(runner -> runner.status().isIdle() && !runner.isRunning() && !runner.isQueued())) {
+        if (runners.isEmpty()
+                || standing.reportGapNs() > LEAST_GAP_NS
+                || !runners.stream()
+                        .allMatch(runner -> runner.status().isIdle() && !runner.isRunning() && !runner.isQueued())) {
             return false;
         }
         activity = statusesOf(runners).mapToLong(ShardStatus::activity).sum();

@@ -137,6 +137,11 @@ final class ShardRunner implements Driver, Contention.Contender {
                 Demand.ONLY_MAIL);
     }
 
+    /** The builder calls it, before it starts or restores the shard. */
+    void prepare(Shard fresh) {
+        sharer.prepare(fresh.tasks());
+    }
+
     void send(Consumer<Shard> event) {
         if (!dismissed) {
             try {

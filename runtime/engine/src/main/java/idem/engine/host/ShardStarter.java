@@ -1,7 +1,5 @@
 package idem.engine.host;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import idem.engine.channels.Surges;
 import idem.engine.ports.Network;
 import idem.engine.ports.SharedHeap;
@@ -19,8 +17,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class ShardStarter {
     private static final System.Logger LOG = System.getLogger(ShardStarter.class.getName());
 
-    private static final String NO_ROOM = "a node has no room for the program's shards; give the nodes larger heaps, add nodes, or make the program keep less";
+    private static final String NO_ROOM =
+            "a node has no room for the program's shards; give the nodes larger heaps, add nodes, or make the program keep less";
 
     private final CompletableFuture<ShardEnvironment> world;
     private final Threads workers;
@@ -199,8 +200,10 @@ final class ShardStarter {
         if (stateFetcher.prefetches().has(start.shard())) {
             launch(start, runner, next);
         } else {
-            long bytes = stateFetcher.bytesToFetch(start.checkpoint(), next.owners().size());
-            restoreLimiter.add(runner, bytes, () -> launchOnceWeighed(bytes, runner, () -> launch(start, runner, next)));
+            long bytes =
+                    stateFetcher.bytesToFetch(start.checkpoint(), next.owners().size());
+            restoreLimiter.add(
+                    runner, bytes, () -> launchOnceWeighed(bytes, runner, () -> launch(start, runner, next)));
         }
     }
 

@@ -112,6 +112,7 @@ final class StateFetcher {
                 CompletableFuture.allOf(contents.toArray(CompletableFuture<?>[]::new)),
                 (surroundings, _) -> runner.launch(() -> {
                     var shard = new Shard(index, runView, surroundings, surges, runner);
+                    runner.prepare(shard);
                     if (checkpoint.isEmpty() && interim.isEmpty()) {
                         shard.start(contents.getFirst().join());
                     } else {

@@ -108,19 +108,21 @@ final class TaskSharing {
         private long allocatedBytes;
 
         private boolean isMeasuring;
-        private boolean hasStarted;
 
         Sharer(ShardRunner runner) {
             this.runner = runner;
         }
 
+        /** Comes before the shard is started or restored. */
+        void prepare(TaskQueue tasks) {
+            tasks.whenInterleaving(() -> history.tasksShared());
+            if (history.restartsTasks()) {
+                tasks.restartParkedTasks();
+            }
+        }
+
         void beforeSlice(Shard shard) {
             TaskQueue tasks = shard.tasks();
-            if (!hasStarted) {
-                hasStarted = true;
-                tasks.whenInterleaving(() -> history.tasksShared());
-                reviewRestored(tasks);
-            }
             if (history.runsTasksInTurn()) {
                 tasks.runInTurn();
             }
@@ -141,15 +143,6 @@ final class TaskSharing {
             if (finished > 0) {
                 taskBytes = Math.max(allocatedBytes / finished, taskBytes - taskBytes / FORGETTING);
                 allocatedBytes = 0;
-            }
-        }
-
-        /** Tasks that a checkpoint has half done hold their memory side by side, even if they then run in turn. */
-        private void reviewRestored(TaskQueue tasks) {
-            if (history.restartsTasks()) {
-                tasks.restartParkedTasks();
-            } else if (tasks.hasParkedTasks()) {
-                history.tasksShared();
             }
         }
 

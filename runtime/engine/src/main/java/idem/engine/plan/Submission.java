@@ -1,6 +1,5 @@
 package idem.engine.plan;
 
-import java.nio.charset.StandardCharsets;
 import idem.engine.calls.Stubs;
 import idem.engine.partition.Colocation;
 import idem.engine.partition.Graph;
@@ -12,6 +11,7 @@ import idem.verifier.classes.ApiLibrary;
 import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.WiredObject;
 import idem.verifier.program.WiringRequest;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -84,7 +84,7 @@ public record Submission(
         // Choosing takes as long as cutting does, so the cuts that a large graph is likely to get are made meanwhile.
         var inMany = CompletableFuture.supplyAsync(() -> Partition.of(graph, many, nodes));
         var inShuffle = CompletableFuture.supplyAsync(() -> Partition.of(graph, forShuffle, nodes));
-        boolean staysSmall = graph.size() <= SHARDS_OF_A_SMALL_GRAPH && !hasStages && !maySpawn(program);
+        boolean staysSmall = program.objects().size() <= SHARDS_OF_A_SMALL_GRAPH && !hasStages && !maySpawn(program);
         int wanted = Math.clamp(
                 ShardGranularity.choose(graph, few, forShuffle, many),
                 hasStages ? forShuffle : 0,

@@ -144,6 +144,10 @@ public final class ImageWriter {
         }
     }
 
+    public StaticObjects statics() {
+        return statics;
+    }
+
     /** Has {@code content} write a section, which {@link ImageReader#readSection} reads. Sections don't nest. */
     public Section writeSection(Runnable content) {
         ChunkWriter.Position start = cut().position();

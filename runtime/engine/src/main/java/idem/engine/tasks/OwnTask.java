@@ -20,7 +20,7 @@ public final class OwnTask extends Task implements Cell.Producer, Cell.Lazy {
 
     private static final int[] NO_WORDS = {};
 
-    /** A half-done task keeps an argument of up to 4 MiB, also in checkpoints, so that it can be begun again. */
+    /** A half-done task keeps an argument of up to 4 MiB, also in checkpoints, so that it can be begun again. It keeps a larger one only while others may run beside it. */
     private static final int MOST_WORDS_KEPT = 1 << 20;
 
     private final TaskQueue queue;
@@ -112,7 +112,13 @@ public final class OwnTask extends Task implements Cell.Producer, Cell.Lazy {
     /** A long task's argument takes little memory for the time, and may yet stand for its result in checkpoints. */
     @Override
     void begun() {
-        if (argumentWords > MOST_WORDS_KEPT && saved == null && !queue.costs.areLendable()) {
+        if (argumentWords <= MOST_WORDS_KEPT || saved != null || queue.costs.areLendable()) {
+            return;
+        }
+        if (queue.size() > 1 && !queue.runsInTurn) {
+            // The argument takes room beside its copy, so a full heap must not fail the run.
+            queue.onInterleaving.run();
+        } else {
             queue.losesArgument(this);
             super.begun();
         }

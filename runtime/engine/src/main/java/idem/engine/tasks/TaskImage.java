@@ -7,6 +7,7 @@ import idem.engine.futures.Cell;
 import idem.engine.futures.FutureName;
 import idem.engine.plan.LoadedProgram;
 import idem.engine.snapshot.Externals;
+import idem.engine.snapshot.GraphSize;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
 import idem.verifier.heap.StaticObjects;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A task that finished before anybody waited for it is written as if it had not begun, if its argument is stored already
  * or is much the smaller. Few results are ever lost, so computing those again costs less than storing them all.
+ *
+ * <p>So is a half-done task that has much memory and has done little, unless it is the oldest. Such tasks may fit a heap only in turn, and
+ * their checkpoint must be fetched whole.
  *
  * <pre>
  * count | count x block | count x (caller, number, awaited, entered, frames if so), for the tasks that are either
@@ -59,6 +63,11 @@ public final class TaskImage {
     /** Tasks that are too short to lend are done again with no help. */
     private static final long MOST_REDONE_ALONE_NS = 100_000_000;
 
+    private static final long LARGE_FRAMES_BYTES = 2 << 20;
+
+    /** A task that has run for longer keeps its progress, however large that is. */
+    private static final long YOUNG_NS = 10_000_000_000L;
+
     private TaskImage() {}
 
     /** Writes the queue, and the finished ones among the tasks whose futures the shard's objects hold, which may be listed twice. */
@@ -84,8 +93,13 @@ public final class TaskImage {
             block.write(out);
         }
         out.writeInt(active.size());
+        long oldest = active.stream()
+                .filter(task -> task.execution != null)
+                .mapToLong(OwnTask::number)
+                .min()
+                .orElse(0);
         for (OwnTask task : active) {
-            writeState(task, out);
+            writeState(task, task.number() == oldest || isWorthKeeping(task, out) ? task.execution : null, out);
         }
     }
 
@@ -98,8 +112,9 @@ public final class TaskImage {
         for (OwnTask task : queue.unfinished()) {
             unfinished.put(task.name(), task);
         }
-        for (int left = in.readInt(); left > 0; left--) {
-            readState(requireNonNull(unfinished.get(new FutureName(in.readLong(), in.readLong()))), program, in);
+        for (int place = 0, count = in.readInt(); place < count; place++) {
+            OwnTask task = requireNonNull(unfinished.get(new FutureName(in.readLong(), in.readLong())));
+            readState(task, queue, place == 0, program, in);
         }
         queue.holdRestored();
     }
@@ -167,17 +182,28 @@ public final class TaskImage {
         }
     }
 
-    private static void writeState(OwnTask task, ImageWriter out) {
+    private static boolean isWorthKeeping(OwnTask task, ImageWriter out) {
+        Execution execution = task.execution;
+        return execution == null
+                || task.argument == null
+                || execution.isRestored
+                || task.spentNs > YOUNG_NS
+                || GraphSize.isAtMost(LARGE_FRAMES_BYTES, rootsOf(execution), out.statics(), NO_EXTERNALS);
+    }
+
+    private static void writeState(OwnTask task, @Nullable Execution kept, ImageWriter out) {
         out.writeLong(task.caller());
         out.writeLong(task.number());
         out.writeBoolean(task.awaited);
-        out.writeBoolean(task.execution != null);
-        if (task.execution != null) {
-            writeFrames(task.execution, out);
+        out.writeBoolean(kept != null);
+        if (kept != null) {
+            writeFrames(kept, out);
         }
     }
 
-    private static void readState(OwnTask task, LoadedProgram program, ImageReader in) {
+    /** A task is parked unless it is awaited and runs next. Parked ones hold their memory side by side, even if they then run in turn. */
+    private static void readState(
+            OwnTask task, TaskQueue queue, boolean isFirst, LoadedProgram program, ImageReader in) {
         if (in.readBoolean()) {
             task.hurry();
         }
@@ -187,14 +213,25 @@ public final class TaskImage {
             }
             task.execution = new Execution(program).resetFor(task);
             task.execution.isRestored = true;
+            boolean isParked = !(isFirst && task.awaited);
+            if (isParked && !queue.restartsParkedTasks) {
+                queue.onInterleaving.run();
+            }
             readFrames(task.execution, in);
+            if (isParked && queue.restartsParkedTasks) {
+                task.discardProgress();
+            }
         }
     }
 
     private static void writeFrames(Execution execution, ImageWriter out) {
         out.writeInt(execution.identities);
         out.writeLong(execution.logged);
-        out.writeGraph(new @Nullable Object[] {execution.frames, execution.statics}, NO_EXTERNALS);
+        out.writeGraph(rootsOf(execution), NO_EXTERNALS);
+    }
+
+    private static Object rootsOf(Execution execution) {
+        return new @Nullable Object[] {execution.frames, execution.statics};
     }
 
     private static void readFrames(Execution execution, ImageReader in) {

@@ -84,6 +84,8 @@ public final class TaskQueue extends TaskSource {
     private long argumentWords;
 
     private long finished;
+    boolean restartsParkedTasks;
+
     private boolean lacksRoom;
 
     /** Whether the last call of {@link #lend} was in vain, and no task has come or finished since. */
@@ -173,14 +175,9 @@ public final class TaskQueue extends TaskSource {
         press();
     }
 
-    /** Says whether any task is half done, other than an awaited one that runs next. It looks at them all. */
-    public boolean hasParkedTasks() {
-        return parked().findAny().isPresent();
-    }
-
-    /** Has the {@linkplain #hasParkedTasks parked tasks} begin again when their turn comes. No task may be running. */
+    /** Has the restore that is to come begin the half-done tasks again, but for an awaited one that runs next. */
     public void restartParkedTasks() {
-        parked().forEach(Task::discardProgress);
+        restartsParkedTasks = true;
     }
 
     /** Hears whether the shard's objects must wait for a commit. */
@@ -428,10 +425,6 @@ public final class TaskQueue extends TaskSource {
 
     private boolean isOverBudget() {
         return lacksRoom && Integer.BYTES * resultWords > limitBytes / BYTES_PER_QUEUE_BYTE;
-    }
-
-    private Stream<OwnTask> parked() {
-        return unfinished().stream().skip(hasAwaited() ? 1 : 0).filter(task -> task.execution != null);
     }
 
     /** Objects that went on as soon as one task had finished would need a slice for each. */

@@ -1,8 +1,8 @@
 package idem.engine.plan;
 
-import idem.api.Idem;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.api.Idem;
 import idem.api.Program;
 import idem.api.Wiring;
 import idem.verifier.MemoryInput;
@@ -23,7 +23,11 @@ class SubmissionTest {
     public static final class Parent implements Program {
         @Override
         public void wire(Wiring wiring) {
-            wiring.create("parent", Runnable.class, () -> Idem.spawn(Runnable.class, Child::new, 0).run()).run();
+            wiring.create(
+                            "parent",
+                            Runnable.class,
+                            () -> Idem.spawn(Runnable.class, Child::new, 0).run())
+                    .run();
         }
     }
 
@@ -35,7 +39,8 @@ class SubmissionTest {
     @Test
     void aFewObjectsThatHaveNoChildrenGetFewShards() {
         CheckedProgram program = Verifier.check(ProgramSource.ofClass(Idle.class), MemoryInput.EMPTY);
-        assertThat(Submission.of(program, 3, 96, _ -> {}, TreeMap::new).shards()).isLessThan(20);
+        assertThat(Submission.of(program, 3, 96, _ -> {}, TreeMap::new).shards())
+                .isLessThan(20);
     }
 
     @Test

@@ -1,7 +1,5 @@
 package idem.cluster.client;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import idem.cluster.protocol.Leader;
 import idem.cluster.bucket.BucketClient;
 import idem.cluster.bucket.BucketInput;
 import idem.cluster.ledger.Checks;
@@ -13,6 +11,7 @@ import idem.cluster.ledger.Safeguards;
 import idem.cluster.ledger.StoredBlobs;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
@@ -44,6 +43,7 @@ import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -111,7 +111,8 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     /** Goes on with an earlier client's connections, if there are any, and leaves its own there when it is closed. */
-    public static ClusterClient connect(ClusterConfig config, Duration patience, KeptConnections connections) throws IOException {
+    public static ClusterClient connect(ClusterConfig config, Duration patience, KeptConnections connections)
+            throws IOException {
         return new ClusterClient(config, patience, connections);
     }
 
@@ -267,7 +268,8 @@ public final class ClusterClient implements AutoCloseable {
             byte[] jar,
             Supplier<InputHashes> inputHashes,
             Consumer<UploadProgress> onProgress) {
-        return submitter.submit(outlineWithANode(booking.key()), identity, booking, name, program, jar, inputHashes, onProgress);
+        return submitter.submit(
+                outlineWithANode(booking.key()), identity, booking, name, program, jar, inputHashes, onProgress);
     }
 
     /**

@@ -25,7 +25,9 @@ public final class KeptConnections {
         static Key of(ClusterConfig config) throws IOException {
             return new Key(
                     config,
-                    config.credentials() == null ? "" : Files.readString(config.credentials().certificate()));
+                    config.credentials() == null
+                            ? ""
+                            : Files.readString(config.credentials().certificate()));
         }
     }
 

@@ -216,7 +216,9 @@ final class LeaderClient {
 
     private ClusterStatus vouchedStatus(Request.Status request) {
         Witness outside = witness;
-        Supplier<ClusterStatus> ask = () -> ask(outside != null && outside.needsAllRuns() ? new Request.Status() : request, Reply.Status.class).status();
+        Supplier<ClusterStatus> ask = () -> ask(
+                        outside != null && outside.needsAllRuns() ? new Request.Status() : request, Reply.Status.class)
+                .status();
         while (true) {
             try {
                 return outside == null ? ask.get() : outside.vouchFor(ask);

@@ -115,7 +115,8 @@ final class RunWatcher {
     }
 
     private void refuseDoubtsAbout(RunStatus run) {
-        refuseIf(cluster -> cluster.doubtAboutNumber(run.id()).or(() -> cluster.doubtAboutResults(run)), run.identity());
+        refuseIf(
+                cluster -> cluster.doubtAboutNumber(run.id()).or(() -> cluster.doubtAboutResults(run)), run.identity());
     }
 
     private void refuseIf(Function<ClusterStatus, Optional<String>> doubt, String... runs) {

@@ -316,7 +316,8 @@ final class Submitter {
 
     private boolean isSurelyAbsent(String identity) {
         try {
-            return line.outline(identity).runs().stream().noneMatch(run -> run.identity().equals(identity));
+            return line.outline(identity).runs().stream()
+                    .noneMatch(run -> run.identity().equals(identity));
         } catch (ClusterException silence) {
             return false;
         }

@@ -157,7 +157,7 @@ class StoringAgainTest {
                 true,
                 CopyStatus.SOUND,
                 List.copyOf(runs),
-List.of(),
+                List.of(),
                 runs.size(),
                 List.of(),
                 List.of(),

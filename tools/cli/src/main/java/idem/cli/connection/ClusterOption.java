@@ -1,18 +1,16 @@
 package idem.cli.connection;
 
-import idem.cluster.protocol.RunStatus;
-import idem.cluster.client.KeptConnections;
-import idem.cluster.transport.Address;
-import java.util.function.Supplier;
-import java.util.Optional;
 import idem.cli.command.CommandException;
 import idem.cli.command.Errors;
 import idem.cli.command.Setup;
 import idem.cluster.access.Permissions;
 import idem.cluster.client.ClientMemory;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.client.KeptConnections;
 import idem.cluster.client.KnownNodes;
 import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.RunStatus;
+import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ConnectivityCheck;
 import idem.cluster.transport.Principal;
@@ -22,7 +20,9 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -145,7 +145,8 @@ public final class ClusterOption {
                 client.waitThroughOutages(onOutage);
             }
             Optional<Address> resumed = client.resumedWith();
-            client.alsoAsk(resumed.isPresent() ? resumed.get() : ConnectivityCheck.find(config, known.all()), known.all());
+            client.alsoAsk(
+                    resumed.isPresent() ? resumed.get() : ConnectivityCheck.find(config, known.all()), known.all());
             return client;
         } catch (IOException e) {
             String why = String.valueOf(e.getMessage());

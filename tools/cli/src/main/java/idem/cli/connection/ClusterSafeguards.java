@@ -153,8 +153,8 @@ public final class ClusterSafeguards implements Witness {
         if (now == null || !now.setting().equals(setting)) {
             now = choose(setting);
             if (now.store().isPresent()) {
-hasHadStore = true;
-}
+                hasHadStore = true;
+            }
             choice = now;
         }
         return now;

@@ -1,9 +1,9 @@
 package idem.cli.connection;
 
-import idem.cluster.client.ClusterClient;
 import idem.cli.archive.Archive;
 import idem.cli.archive.ArchivedRun;
 import idem.cli.command.CommandException;
+import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.ClusterStatus;

@@ -93,7 +93,9 @@ public final class SubmissionLog {
     }
 
     public List<Submission> forgottenBy(ClusterStatus cluster) {
-        Set<String> known = Stream.concat(cluster.runs().stream().map(RunStatus::identity), cluster.otherRuns().stream()).collect(Collectors.toSet());
+        Set<String> known = Stream.concat(
+                        cluster.runs().stream().map(RunStatus::identity), cluster.otherRuns().stream())
+                .collect(Collectors.toSet());
         return earlier.stream()
                 .filter(run -> !known.contains(run.identity()) && !struckOut.contains(run))
                 .filter(run -> !run.isDeletedFrom(cluster))

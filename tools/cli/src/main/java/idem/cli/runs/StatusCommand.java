@@ -61,9 +61,7 @@ public final class StatusCommand extends ClientCommand {
         if (object != null) {
             locate(client, cluster.checkedRun(client, run, stderr()), object);
         } else if (run.isGiven()) {
-            showOne(
-                    client,
-                    cluster.checkedRun(client, run, stderr()).id());
+            showOne(client, cluster.checkedRun(client, run, stderr()).id());
         } else {
             cluster.warnOfForgotten(client, stderr());
             showAll(client);

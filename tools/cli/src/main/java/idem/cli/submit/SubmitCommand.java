@@ -1,6 +1,5 @@
 package idem.cli.submit;
 
-import idem.cluster.protocol.ClusterStatus;
 import idem.cli.archive.ArchiveOption;
 import idem.cli.archive.Archiver;
 import idem.cli.command.Background;
@@ -26,6 +25,7 @@ import idem.cluster.ledger.Checks;
 import idem.cluster.ledger.InputNotes;
 import idem.cluster.ledger.RunOptions;
 import idem.cluster.ledger.StoredBlobs;
+import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Role;

@@ -115,7 +115,7 @@ class SubmissionLogTest {
                 true,
                 CopyStatus.SOUND,
                 List.of(run),
-List.of(),
+                List.of(),
                 number,
                 List.of(),
                 List.of(),

@@ -34,7 +34,8 @@ class CrowdingTest {
     @Test
     void anEarlierRunThatWasStoppedGoesOnAndHalfOfThoseBehindItMakeRoom() {
         assertThat(tickets(running(2), running(1), running(3), running(4), running(5)))
-                .isEqualTo(Map.of(2L, EVICTED.admitted(true), 4L, EVICTED.on(Terms.EVICTED), 5L, EVICTED.on(Terms.EVICTED)));
+                .isEqualTo(Map.of(
+                        2L, EVICTED.admitted(true), 4L, EVICTED.on(Terms.EVICTED), 5L, EVICTED.on(Terms.EVICTED)));
     }
 
     @Test

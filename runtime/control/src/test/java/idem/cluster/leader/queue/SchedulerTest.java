@@ -6,7 +6,6 @@ import static idem.cluster.leader.queue.Scheduler.CLEARING_MS;
 import static idem.cluster.leader.queue.Scheduler.SETTLE_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.cluster.leader.queue.Claim.Sign;
 import idem.cluster.leader.queue.Scheduler.Leave;
 import idem.cluster.leader.queue.Scheduler.Plan;

@@ -1,11 +1,11 @@
 package idem.cluster.node.memory;
 
-import idem.engine.ports.SharedHeap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.node.threads.FairPool;
 import idem.cluster.node.threads.RunWorkers;
 import idem.cluster.node.threads.Workers;
+import idem.engine.ports.SharedHeap;
 import java.lang.ref.Reference;
 import java.util.OptionalLong;
 import java.util.concurrent.CountDownLatch;
@@ -42,8 +42,10 @@ class ShelterRoomTest {
         watching.await();
         byte[][] shards = SmallHeap.fill(Integer.parseInt(arguments[0]));
         SharedHeap room = guard.roomOf(run);
-        long moreBytes = arguments.length == 1 ? 0 : Runtime.getRuntime().maxMemory() / 100 * Integer.parseInt(arguments[1]);
-        System.out.print(moreBytes == 0 ? room.isFull() : room.mayLackRoomFor(moreBytes) && room.lacksRoomFor(moreBytes));
+        long moreBytes =
+                arguments.length == 1 ? 0 : Runtime.getRuntime().maxMemory() / 100 * Integer.parseInt(arguments[1]);
+        System.out.print(
+                moreBytes == 0 ? room.isFull() : room.mayLackRoomFor(moreBytes) && room.lacksRoomFor(moreBytes));
         Reference.reachabilityFence(shards);
     }
 }
