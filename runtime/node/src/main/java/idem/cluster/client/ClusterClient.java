@@ -60,7 +60,7 @@ public final class ClusterClient implements AutoCloseable {
     public static final Duration USUAL_PATIENCE = Duration.ofSeconds(60);
 
     private static final Duration POLL = Duration.ofMillis(20);
-    private static final Duration PING_WAIT = Duration.ofMillis(100);
+    private static final Duration PING_WAIT = Duration.ofMillis(500);
     private static final Duration PROMISE_EVERY = Duration.ofSeconds(5);
     private static final Duration COUNTERS_WAIT = Duration.ofSeconds(1);
 
