@@ -73,6 +73,7 @@ public final class Coordinator {
 
     private TerminationDetector termination = TerminationDetector.UNKNOWN;
     private volatile Skipping skipping = Skipping.NONE;
+    private Set<Integer> alarmed = Set.of();
     private boolean checkpointWanted;
     private boolean mayFinish = true;
     private boolean isCommitAwaited;
@@ -221,7 +222,7 @@ public final class Coordinator {
                 termination = TerminationDetector.UNKNOWN;
             }
             results.seeEpoch(execution);
-            var views = new Views(state, pool.hosts(), pool.isShortHanded(), !results.awaitsReplays(), pool::slow);
+            var views = new Views(state, pool.hosts(), pool.isShortHanded(), results, pool::slow);
             known = new EpochContext(state, new OpenEpoch(execution), views, execution.nodes(), rebalancer);
             checkpointWanted = known.epoch().isPartial();
             scheduler.setHubs(!views.dedicated().isEmpty());
@@ -306,6 +307,14 @@ public final class Coordinator {
         }
     }
 
+    /** Hears which nodes say that they have just slowed down, and prepares as for the {@link #accused}. */
+    public synchronized void alarmed(Set<Integer> nodes) {
+        if (known != null && !alarmed.containsAll(nodes)) {
+            mover.accused(known, nodes);
+        }
+        alarmed = nodes;
+    }
+
     public synchronized Progress progress() {
         return pool.progress();
     }
@@ -383,7 +392,8 @@ public final class Coordinator {
                 scheduler.lost(nanoClock.getAsLong());
             }
             // Survivors that were at rest have nothing to keep, and a partial commit could not find the end.
-            mover.recover(now, !wasAtRest || movedSinceCommit(now.execution()));
+            boolean mayCarry = !wasAtRest || movedSinceCommit(now.execution());
+            mover.recover(now, mayCarry && haveCheckpointsBegun(now));
         } else if (mover.hasSealedShards(now)) {
             mover.finishHandovers(now);
         } else if (now.execution().ended()) {
@@ -398,6 +408,14 @@ public final class Coordinator {
                 moveOrCall(now);
             }
         }
+    }
+
+    /** The hosts of a large cluster take seconds to say that they have heard a call. */
+    private boolean haveCheckpointsBegun(EpochContext now) {
+        return now.epoch().hasBegunCheckpoints()
+                || (checkpointWanted
+                        && scheduler.sinceCallNs(nanoClock.getAsLong())
+                                < now.views().reportDelayNs());
     }
 
     private void finish(ExecutionState execution) {
@@ -416,7 +434,9 @@ public final class Coordinator {
         boolean yields = results.awaitsReplays() && scheduler.yieldsToReplay(pool.meanInflowBytes(), nowNs);
         // A shard is busy just after its restore, so a run that was at rest is given time to come to rest again.
         boolean awaitsRest = wasAtRest && movedSinceCommit(now.execution());
-        boolean hurries = !awaitsRest && (seemsOver || (!yields && churn.wantsCheckpoint()));
+        // With hubs, a checkpoint costs more than the next loss would, and a large cluster always has losses.
+        boolean fearsLoss = churn.wantsCheckpoint() && now.views().dedicated().isEmpty();
+        boolean hurries = !awaitsRest && (seemsOver || (!yields && fearsLoss));
         boolean due = hurries || isCommitAwaited || now.epoch().isUrgent() || (!yields && scheduler.isDue(nowNs));
         // A move would begin the search for the end again.
         boolean isEnding = seemsOver && termination.census().held() == 0;
