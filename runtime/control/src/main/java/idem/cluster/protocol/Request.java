@@ -365,7 +365,7 @@ public sealed interface Request {
     /** Only has the leader log that a certificate has been issued. */
     record NoteIssued(String serial, String name, Role role) implements ForLeader {}
 
-    /** @param only null for the whole status, or else the numbers, identities and keys of the runs in an {@linkplain ClusterStatus outline} */
+    /** Asks for the whole status, or for an {@linkplain ClusterStatus outline} with {@code only} the runs of some numbers, identities or keys. */
     record Status(@Nullable List<String> only) implements ForLeader {
         public Status() {
             this(null);
