@@ -358,7 +358,9 @@ public final class Coordinator {
                 scheduler.heardAhead(node);
             }
         }
-        if (now.epoch().isComplete()) {
+        // The next update is as far off as a run that starts on one node may take in all.
+        boolean mayBeOver = now.epoch().isIdle() && now.state().line().colocated().length > 0;
+        if (now.epoch().isComplete() || mayBeOver) {
             decide(now);
         }
     }

@@ -128,17 +128,18 @@ final class Reporter {
         }
     }
 
-    /** Says whether shards that have nothing to do with other hosts' have all come to rest. If so, the next report calls them idle. */
+    /** Says whether all the shards have come to rest, in a cluster so small that it may be said at once. */
     boolean haveComeToRest(Collection<ShardRunner> runners) {
-        if (runners.isEmpty()
-                || standing.reportGapNs() > LEAST_GAP_NS
-                || !runners.stream()
-                        .allMatch(runner -> runner.status().isIdle() && !runner.isRunning() && !runner.isQueued())) {
-            return false;
-        }
+        return !runners.isEmpty()
+                && standing.reportGapNs() <= LEAST_GAP_NS
+                && runners.stream()
+                        .allMatch(runner -> runner.status().isIdle() && !runner.isRunning() && !runner.isQueued());
+    }
+
+    /** Has the next report call the shards idle, since nothing of theirs is on its way. */
+    void skipLull(Collection<ShardRunner> runners) {
         activity = statusesOf(runners).mapToLong(ShardStatus::activity).sum();
         lulls.skip(nanoClock.getAsLong());
-        return true;
     }
 
     /** Says whether there is news for the coordinator, or it has heard nothing for too long. */

@@ -556,13 +556,16 @@ public final class RunHost implements AutoCloseable {
                 .ifPresent(trouble -> network.toCoordinator(trouble.toPacket()));
     }
 
-    /** A small run may be over within a tick. An object that only waits, as for its input, costs at most one early checkpoint. */
+    /** A small run on one node may be over within a tick. An object that only waits, as for its input, costs at most one early checkpoint. */
     private synchronized void reportFirstRest() {
         if (ticks >= TICKS_TO_REST_AT_ONCE || packetRouter.hasSent()) {
             mayRestAtOnce = false;
         } else if (mayRestAtOnce && lifecycle.state() == HostState.RUNNING && reporter.haveComeToRest(runners.all())) {
             mayRestAtOnce = false;
-            report();
+            if (program().isOnOneNode(shard -> ownership.owners().get(shard).node())) {
+                reporter.skipLull(runners.all());
+                report();
+            }
         }
     }
 

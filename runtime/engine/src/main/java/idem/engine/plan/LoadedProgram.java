@@ -23,6 +23,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,6 +108,12 @@ public final class LoadedProgram implements Naming {
             return (int) (id % childShards);
         }
         return id == ObjectIds.WIRING ? 0 : shardOf[(int) id];
+    }
+
+    /** Says whether all the wired objects are on one node. */
+    public boolean isOnOneNode(IntUnaryOperator nodeOfShard) {
+        return IntStream.of(shardOf)
+                .allMatch(shard -> nodeOfShard.applyAsInt(shard) == nodeOfShard.applyAsInt(shardOf[0]));
     }
 
     /** Picks, from all of a run's packs, those that hold a shard's initial state. */
