@@ -128,6 +128,20 @@ final class Reporter {
         }
     }
 
+    /** Says whether all the shards have come to rest, in a cluster so small that it may be said at once. */
+    boolean haveComeToRest(Collection<ShardRunner> runners) {
+        return !runners.isEmpty()
+                && standing.reportGapNs() <= LEAST_GAP_NS
+                && runners.stream()
+                        .allMatch(runner -> runner.status().isIdle() && !runner.isRunning() && !runner.isQueued());
+    }
+
+    /** Has the next report call the shards idle, since nothing of theirs is on its way. */
+    void skipLull(Collection<ShardRunner> runners) {
+        activity = statusesOf(runners).mapToLong(ShardStatus::activity).sum();
+        lulls.skip(nanoClock.getAsLong());
+    }
+
     /** Says whether there is news for the coordinator, or it has heard nothing for too long. */
     boolean isDue(Collection<ShardRunner> runners, boolean crowded, List<Integer> unreachable) {
         long nowNs = nanoClock.getAsLong();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.cluster.node.threads.FairPool;
 import idem.cluster.node.threads.RunWorkers;
 import idem.cluster.node.threads.Workers;
+import idem.engine.ports.SharedHeap;
 import java.lang.ref.Reference;
 import java.util.OptionalLong;
 import java.util.concurrent.CountDownLatch;
@@ -17,6 +18,12 @@ class ShelterRoomTest {
     @CsvSource({"52, false", "66, true"})
     void aHeapTakesNoMoreShardsWellBeforeARunWouldBeStopped(String livePercent, String isFull) throws Exception {
         assertThat(SmallHeap.outputOf(ShelterRoomTest.class, livePercent)).isEqualTo(isFull);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, false", "22, true"})
+    void norOneWhoseCheckpointWouldFillIt(String morePercent, String lacksRoom) throws Exception {
+        assertThat(SmallHeap.outputOf(ShelterRoomTest.class, "52", morePercent)).isEqualTo(lacksRoom);
     }
 
     public static void main(String[] arguments) throws InterruptedException {
@@ -34,7 +41,11 @@ class ShelterRoomTest {
                         _ -> {}));
         watching.await();
         byte[][] shards = SmallHeap.fill(Integer.parseInt(arguments[0]));
-        System.out.print(guard.roomOf(run).isFull());
+        SharedHeap room = guard.roomOf(run);
+        long moreBytes =
+                arguments.length == 1 ? 0 : Runtime.getRuntime().maxMemory() / 100 * Integer.parseInt(arguments[1]);
+        System.out.print(
+                moreBytes == 0 ? room.isFull() : room.mayLackRoomFor(moreBytes) && room.lacksRoomFor(moreBytes));
         Reference.reachabilityFence(shards);
     }
 }
