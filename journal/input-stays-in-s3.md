@@ -16,12 +16,12 @@ The ETag and the version only find the bytes. They are not trusted to identify t
 | Keep the hashes in the ledger | A terabyte is 131,072 chunks in every voter's heap. Each object's hashes are on one server, chosen by rendezvous hashing. If that is down, another reads the object again. |
 | Let the client read with its own keys | Its wiring and the nodes could then see different servers, and every submitter would need keys. |
 
-**The allowed places are each node's, in its environment, and hold for every submitter.** They are checked where a node talks to S3, so a plan that was made by hand gains nothing, and again before the cache or a remembered hash is consulted.
-Runs are not private, so any reader already sees whatever a program publishes from them. A list for each submitter is not built: see below.
+**The allowed places are each node's, in its environment.** They are checked where a node talks to S3, so a plan that was made by hand gains nothing, and again before the cache or a remembered hash is consulted.
+At first they held for every submitter. [Each client now has its own](#places-for-each-client).
 
-**Readers of the same bytes share one fetch,** though they may name different places. The first draft would have failed a run because another run's copy of the same bytes had been deleted. A failure now names its chunk, and the others try their own.
+**Readers of the same bytes shared one fetch,** though they named different places. That ended with places for each client.
 
-## Figures
+## The first figures
 
 The input was 16 objects of 128 MiB in MinIO, on loopback. Three nodes each had a heap of 1 GiB and a data folder on a `tmpfs` of 500 MB, and the client had 512 MiB and no keys. The program is the tests' `Scan`, which weighs every byte, and whose wiring reads none.
 All of that, with the server, shared four cores of a machine whose load was about 100, so the times are rough. Every run gave the same sum, and `verify --fast` found the one with the kill identical.
@@ -51,13 +51,64 @@ These held:
 - A node and the server were killed together, and the server was paused in another run. Both gave the reference's receipt.
 - A sibling prefix, a path with `..` and a reader's certificate were refused. Neither key was in any data folder, log, status, manifest or archive.
 
+## A node does the only wiring
+
+The client checks the code, lists every object in the `WiringFiles`, and sends an empty plan. The node that already repeated a submitter's wiring now makes the only one.
+
+That alone would miss the 2 s. The node's process takes 2 to 4 s to start, check and wire, and splitting a CSV file reads all of it. A warm spare process would have mended only the first.
+A wiring is a function of its program, input and terms, so the leader remembers the last 64 by the hashes of those. One whose blobs have been collected is refused like any submission, and forgotten.
+A twin never takes one. The client still reads `settings.csv` and lists of checksums, since `--set` and `SHA256SUMS` are its work.
+
+## Places for each client
+
+| option | verdict |
+| --- | --- |
+| In the certificate | Chosen. Every node knows them from the connection, with no new state, and the owner's key alone can grant them. To change them takes a new certificate. |
+| In the ledger | Not built. Every server would need a lease on them, as it has for revocations. |
+
+| way round | what closes it |
+| --- | --- |
+| Listing, hashing or reading through a node | `BucketService` holds each request to its sender's places, before its cache or its memory. |
+| A list of files that names another's object, or a jar that does | `RewireProcess` holds each fetch and each question for a hash to the submitter's places. The plan keeps only files that the wiring has opened, and so hashed. |
+| Another's hash under one's own place, or under none | The cache's key has the place. Reuse needs equal hashes, which the first wiring has made the submitter show. |
+| An unpacked gzip file, which was an ordinary blob that any reader could fetch | It is no longer stored. Each node unpacks what it reads, from the object's start, and keeps 16 streams to go on from. |
+
+Results, logs, objects' states and the names and hashes of an input are still open to every reader.
+
+## The scan
+
+The input was 16 objects of 128 MiB in MinIO, read by `bench/tables/ScanBytes.java` on three nodes of one core and 1 GiB. All shared four cores with AVX-512 and SHA instructions, on a busy machine. The builds ran one after the other, three rounds each.
+
+| build | from acceptance to the end, s | eight `curl`s, s | the nodes' core-seconds |
+| --- | --- | --- | --- |
+| a file for each chunk | 5.2, 5.5, 5.5 | 0.9, 1.0, 0.9 | 14.5, 15.7, 18.2 |
+| `PassingChunks` | 3.7, 3.9, 3.0 | 1.1, 0.9, 0.9 | 9.9, 10.5, 8.9 |
+
+A profile had put writing and deleting the files at four times the reads from the socket. Chunks now pass through arrays that are used again. The price is that a program which reads everything twice fetches it twice.
+
+The target of 70% is out of reach on shared cores. The server and `curl` take about 2 core-seconds for a pass, and SHA-256 alone took about 3.
+Two CRCs in its place would cost a tenth of that, by reasoning. They were not built: an ETag is an MD5, so whoever can write the object could then give a replay other bytes.
+
+## Parquet by column
+
+Hashes of small blocks, in a blob for each object, would have been a second way to check bytes. Chunks may have any size, so the hasher instead also cuts a Parquet object at its columns, and remembers both cuts.
+The client takes the finer while the plan stays under 65,536 chunks. In `BucketInputTest` a run then fetches under a tenth of the file.
+
+`SumSplits` summed one of seven columns, in 1.5 GiB and 72 million rows, on the same cores. DuckDB took 0.4 to 0.7 s from the page cache.
+
+| change | the whole command, s | until it is accepted, s |
+| --- | --- | --- |
+| before | 5.9, 5.6, 5.6 | 2.0, 1.9, 1.9 |
+| cuts at columns, with `PassingChunks` | 5.6, 5.0, 5.0 | 2.1, 2.1, 2.0 |
+| the client checks the code while it lists the objects | 4.5, 4.2, 4.1 | 1.4, 1.6, 1.5 |
+
+The guess that the other columns' bytes were the cost was wrong, at least on loopback. Snappy in Java leads the profile, then the program's loop, and the JIT compiles the program and the tables' classes anew for each run. Acceptance alone takes three times DuckDB's time.
+
 ## What is left
-1. **A node does the only wiring.** The client still wires, and reads what the wiring reads, one chunk at a time and through a node. For CSV that is every byte, at every submission. `FirstWirings` already has a node wire from `WiringFiles`.
-   The client must send that list for all objects, with no plan, and `Rewirer` must derive `handedOver` itself. `Candidate` and `Origin` take a `CheckedProgram` today, which is the larger part of the change. Gzip files need unpacking there too.
-2. **Places for each submitter.** Put them in the certificate or the ledger, and check a run's `WiringFiles` in `Rewirer`. `ChunkCache` and `ChunkPeers` find chunks by hash alone, so a plan could name a cached chunk as an ordinary one. The key must then include the place. Reuse from another submitter's run needs the same check.
-3. **Parquet by column.** A node fetches whole chunks of 8 MiB, since those are what it can check. Hashes of smaller blocks, kept in a blob for each object, would let it fetch one column. The sum against DuckDB was not measured again, and has no reason to have improved.
-4. **Many readers of one object** each fetch it from the server, since `ChunkPeers` picks its tracker among a chunk's holders.
-5. **Keys that expire.** Nodes read them once, from their environment. A refusal fails the run.
-6. `verify` still downloads the whole input to its temporary folder.
+1. **Both targets of speed,** as above. Neither was measured with a server on cores of its own.
+2. **The first wiring of a CSV file** fetches one chunk at a time, and runs without the optimizing compiler.
+3. **Many readers of one object** each fetch it from the server, since `ChunkPeers` picks its tracker among a chunk's holders.
+4. **Keys that expire.** Nodes read them once, from their environment. A refusal fails the run.
+5. `verify` still downloads the whole input to its temporary folder.
 
 [Packing results](store-for-terabytes.md) was not begun. `BlobFolder` and `DurableFiles` are the only classes that know where a copy lies, but a dozen tests and the checker of the promises damage `blobs/copies/HASH` by name, and must learn to damage a pack.

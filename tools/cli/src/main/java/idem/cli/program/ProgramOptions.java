@@ -96,6 +96,7 @@ public final class ProgramOptions {
 
     private @Nullable CompletableFuture<Map<String, String>> hashes;
     private @Nullable SettingsOverlay overlay;
+    private @Nullable CompletableFuture<PassedCode> codeAlone;
     private boolean areSumsJudged;
     private boolean areSettingsRecorded;
 
@@ -172,10 +173,19 @@ public final class ProgramOptions {
 
     /** Checks the program's code and the input's sums, and leaves the wiring to a node. */
     SubmittedProgram.Unwired checkCode() {
-        PassedCode code = passCode();
+        PassedCode code = startPassingCode().join();
         InputSums.of(files(), _ -> false).ifPresent(this::check);
         warnOnce(code.warnings(), !settings.isEmpty() && code.mayDeclareSettings());
         return new SubmittedProgram.Unwired(code, inputAsSeen());
+    }
+
+    /** Checks the code on another thread, once, for {@link #checkCode}. */
+    public CompletableFuture<PassedCode> startPassingCode() {
+        if (codeAlone == null) {
+            codeAlone = CompletableFuture.supplyAsync(
+                    this::passCode, Thread.ofPlatform().name("check").daemon()::start);
+        }
+        return codeAlone;
     }
 
     private PassedCode passCode() {

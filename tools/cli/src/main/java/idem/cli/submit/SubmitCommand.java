@@ -127,7 +127,9 @@ public final class SubmitCommand extends Subcommand {
     private int checkAndSubmit() throws IOException, InterruptedException {
         RunOptions booking = options.booking();
         HashCache hashes = new HashCache(cluster.folder().resolve("input-hashes"));
-        if (!program.hasInputInBucket()) {
+        if (program.hasInputInBucket()) {
+            var _ = program.startPassingCode();
+        } else {
             program.use(hashes);
         }
         timings.reached("the options are read");
