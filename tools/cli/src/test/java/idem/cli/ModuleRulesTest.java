@@ -121,6 +121,7 @@ class ModuleRulesTest {
                         "Node",
                         "NodeCache",
                         "NodeInput",
+                        "PassingChunks",
                         "ChunkCache",
                         "BucketService",
                         "EagerCompilation",
