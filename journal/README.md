@@ -11,6 +11,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [knowing-unchanged-input](knowing-unchanged-input.md): a keyed fingerprint of every byte spares a later submission its hashing.
 - [objects-read-input](objects-read-input.md): how a read waits, what is uploaded, and how a file is held to the same bytes.
 - [parquet](parquet.md): which libraries read and write tables, and how their bytes are kept the same.
+- [nested-parquet](nested-parquet.md): structs, lists and partitions in Parquet, and how ceded losses differ from Oasis's.
 - [serving-by-sender](serving-by-sender.md): why an object selects a sender, and not a method.
 - [oasis-in-batches](oasis-in-batches.md): why the first `oasis` sent 64 events in a request.
 - [oasis-as-tasks](oasis-as-tasks.md): why `oasis` now runs batches of events as tasks over flat arrays, and what it costs.

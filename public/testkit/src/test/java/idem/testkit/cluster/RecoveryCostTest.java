@@ -25,7 +25,8 @@ class RecoveryCostTest {
     @Test
     void aCutThatTakesTwoVotersAddsFewEntriesToTheLog() {
         var scene = new Scene(Periods.on(8, 3000), 100, SEED);
-        scene.await("many results", 60, () -> run(scene).results().size() >= 200);
+        scene.await(
+                "many results", 60, () -> run(scene).resultBlobs().distinct().count() >= 200);
         List<Server> victims = new ArrayList<>(scene.spares().subList(0, 18));
         victims.addAll(scene.followers().subList(0, 2));
 
