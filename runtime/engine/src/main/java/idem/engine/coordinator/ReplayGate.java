@@ -6,6 +6,7 @@ import idem.engine.protocol.ReplayAgreement;
 import idem.engine.protocol.Report;
 import idem.engine.run.ExecutionState;
 import idem.engine.run.Owner;
+import idem.engine.run.ResultList;
 import idem.engine.run.SavedResult;
 import idem.engine.run.ShardRecord;
 import java.util.ArrayList;
@@ -29,7 +30,6 @@ final class ReplayGate {
     /** For each host that has agreed with the present owners, how many of its shards' results it knows to be saved. */
     private final Map<Integer, Long> savedByNode = new HashMap<>();
 
-    private final Map<String, String> savedHashes = new HashMap<>();
     /** The shards that have been refused. */
     private final Map<Integer, Owner> waiting = new TreeMap<>();
 
@@ -84,7 +84,6 @@ final class ReplayGate {
     void open() {
         open = true;
         agreedEpoch = ownersEpoch;
-        savedHashes.clear();
         waiting.forEach(this::invite);
         waiting.clear();
     }
@@ -102,20 +101,20 @@ final class ReplayGate {
     }
 
     /** Returns the part of a report that was not admitted whose names are saved. Proposing it compares it, and adds no result. */
-    Report.Published repeats(Report.Published published) {
-        return published.only(savedHashes::containsKey);
+    Report.Published repeats(Report.Published published, List<SavedResult> saved) {
+        ResultList known = ResultList.of(saved);
+        return published.only(name -> !open && known.named(name) != null);
     }
 
     private void withhold(Owner owner, Report.Published published, List<SavedResult> saved) {
-        saved.subList(savedHashes.size(), saved.size())
-                .forEach(result -> savedHashes.put(result.name(), result.sha256()));
+        ResultList known = ResultList.of(saved);
         List<String> fresh = new ArrayList<>();
         List<String> same = new ArrayList<>();
         for (SavedResult result : published.results()) {
-            String hash = savedHashes.get(result.name());
-            if (hash == null) {
+            SavedResult earlier = known.named(result.name());
+            if (earlier == null) {
                 fresh.add(result.name());
-            } else if (hash.equals(result.sha256())) {
+            } else if (earlier.sha256().equals(result.sha256())) {
                 same.add(result.name());
             }
         }

@@ -153,7 +153,7 @@ final class ResultCommitter {
             save(node, published, _ -> receipts.applied(node, published));
             return;
         }
-        Report.Published repeats = gate.repeats(published);
+        Report.Published repeats = gate.repeats(published, saved());
         if (!repeats.results().isEmpty()) {
             save(node, repeats, _ -> {});
         }
