@@ -91,7 +91,8 @@ final class QueueCycle {
 
     /** Says whether a checkpoint that was called for at {@code calledNs} should go on waiting for a trough. */
     boolean isWorthWaiting(long calledNs, long nowNs) {
-        long mostWaitNs = Math.clamp(WAIT_NS_PER_BYTE * peakBytes, SHORT_WAIT_NS, MOST_WAIT_NS);
+        long usualPeakBytes = Math.max(peakBytes, OVERLAPPING_DIVISOR * lowBytes);
+        long mostWaitNs = Math.clamp(WAIT_NS_PER_BYTE * usualPeakBytes, SHORT_WAIT_NS, MOST_WAIT_NS);
         boolean mayBeReplaying = restored && calledNs - startNs < 2 * mostWaitNs;
         if (mayBeReplaying && queuedBytes > largeBytes) {
             return nowNs - changedNs < MOST_STILL_NS && nowNs - calledNs < mostWaitNs;
