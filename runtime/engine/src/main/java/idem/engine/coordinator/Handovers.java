@@ -167,6 +167,7 @@ final class Handovers {
     }
 
     void abandon() {
+        settling.removeAll(planned.keySet());
         planned.clear();
     }
 
