@@ -68,10 +68,11 @@ On 16 real nodes, runs that came seconds apart were each given a trial on all no
 That also removed a special case, in which a young run was started again without a checkpoint.
 
 **A node may stop the wrong run.** `MemoryGuardTest.aGreedyRunFailsAlone` once timed out, and one of 18 repeats showed why: the full heap stopped the harmless run, so the greedy one was sent back with no probation. Both were then taken to need 35%, and it waited for good behind a run that never ends.
-Such a run is now tried alone after 30 s. Giving every evicted run a probation at once would suspend the others for each innocent one. Only the leader that saw the eviction knows of it, so after an election that run still waits for its turn.
+Such a run is now tried alone after 10 s, so that it still fails within 30. Giving every evicted run a probation at once would suspend the others for each innocent one.
+At first only the leader that saw the eviction knew of it. Its ticket now says so. The count of its stops could not serve, since two runs that had each been evicted once would have suspended each other for ever.
 
-**Open: a run on trial loses its place.** An independent review saw later runs of the same submitter start in their turn during a trial, after which that run was suspended and waited 100 s behind them.
-`Scheduler.plan` leaves a trial out of the order until it is overdue. A trial that is not known to be short should keep its place there, and become regular when its turn comes.
+**A run on trial lost its place.** An independent review saw later runs of the same submitter start in their turn during a trial, after which that run was suspended and waited 100 s behind them.
+Those now wait for the end of a trial that is not known to be short. Making the trial regular as soon as its turn came was rejected: that frees its program's one place for trials, so a sweep would have started run after run before any was measured.
 
 **Not built.** Bystanders are still sent each run's views, of which they use only the layers to keep. `MemoryGuard` has runs take equal turns on a tight heap, whatever their weights.
 
@@ -86,8 +87,12 @@ Three nodes of 456 MiB held 660 MiB of state, and one was killed. The two others
 
 With 560 MiB there were no restarts either, and the run waited too. The machine's load was over 100. The price is that a run waits which would have limped on between the two limits.
 
-**The design was not to place a shard whose known size does not fit. That is not built, since no size is known.** A checkpoint's figure is a generous guess: it multiplies a stream's bytes by a constant, and counts a shared value in every shard that holds it.
-A run with a large broadcast table would have waited for a dead node though it fitted. Only the heap can say, so `FailoverAdmission` stays. For the same reason the scheduler caps a run's state at what the nodes' heaps have shown.
+That was not enough: with two processes the script still restarted four workers, and then one, in two trials. The collector's log showed a heap just under the limit taking one more shard, whose checkpoint and objects were each a thirteenth of it.
+
+**A shard's checkpoint must now fit twice before it is fetched.** The coordinator can't decide that. Its figure is a generous guess, which counts a shared value in every shard that holds it, so a run with a large broadcast table would have waited for a dead node though it fitted.
+The host knows the bytes that it must fetch, and can weigh its heap, which it does only if the old generation is tight. For the same reason the scheduler caps a run's state at what the nodes' heaps have shown.
+
+**The classes that guess who filled a heap are still there.** They could go only if every node had a second process, and workers and machines of one core have none.
 
 ## Small runs
 **A client's calls share one process.** A submission still has one to itself, since a wiring may fill the heap or never end, and four run at a time. Every other command gets an id and a thread. A hundred waits then took one process of 402 MiB, in one trial.

@@ -6,6 +6,7 @@ import idem.engine.ports.Member;
 import idem.engine.protocol.Report;
 import idem.engine.run.Progress;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -102,6 +103,12 @@ final class NodePool {
     /** Lists the nodes that can be given shards now. */
     List<Member> admitted() {
         return quarantine.admitted(wanted, nanoClock.getAsLong());
+    }
+
+    Set<Integer> unadmitted(Set<Integer> nodes) {
+        Set<Integer> rest = new HashSet<>(nodes);
+        admitted().forEach(member -> rest.remove(member.node()));
+        return rest;
     }
 
     List<Integer> slow() {
