@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -207,10 +208,7 @@ public final class Coordinator {
             int previous = known == null
                     ? execution.epoch()
                     : known.isPlaced() ? known.epoch().number() : 0;
-            Rebalancer rebalancer = known == null
-                    ? new Rebalancer(
-                            state.line(), execution.shards().size(), pool.live(), effort, nanoClock.getAsLong())
-                    : known.rebalancer();
+            Rebalancer rebalancer = known == null ? newRebalancer(state) : known.rebalancer();
             effort.count(Effort.Step.SHARD_IN_EPOCH, execution.shards().size());
             boolean recovered =
                     known != null && execution.recoveries() > known.execution().recoveries();
@@ -323,6 +321,17 @@ public final class Coordinator {
         long nowNs = nanoClock.getAsLong();
         Optional<BlockedReason> withheld = results.blockedReason(nowNs);
         return outage.blockedReason(() -> NodePool.disksOf(pool.away()), nowNs).or(() -> withheld);
+    }
+
+    private Rebalancer newRebalancer(RunState state) {
+        ExecutionState execution = state.execution();
+        var rebalancer =
+                new Rebalancer(state.line(), execution.shards().size(), pool.live(), effort, nanoClock.getAsLong());
+        // A new leader houses the old one's shards before any host has reported. Nodes are numbered as they join, so
+        // these were there
+        // when the run was at its widest, and have probably compiled it.
+        IntStream.range(0, execution.mostOwners()).forEach(rebalancer::hearWarm);
+        return rebalancer;
     }
 
     private void see(List<Member> members, List<Member> absent) {
