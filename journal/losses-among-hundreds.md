@@ -16,6 +16,7 @@ Everything below was found on eight real processes that shared four cores, or in
 | **A verdict took 0.55 to 1 s, and sometimes 2.** | On a throttled node, three late samples took 0.32 s, and the two tests 0.28 and 0.21. A node that had lately raised a false alarm took no samples for a second. | A node whose timers are late while it gets under a seventh of a core raises its first alarm without a test (`Starvation`), also while it rests. That came 0.22 to 0.37 s after the throttle began, in four spells. Successors fetch at that alarm. Silence counts after 0.6 s. |
 | **Machines that fell sick at the submission were given shards.** | They were found just after the first placement, and the first result waited for replays in cold code. | Idle nodes take about three samples a second, which is a thousandth of a core by arithmetic. |
 | **A machine that stalled was back within a second, was given shards, and stalled again.** | Five machines accounted for over half of the verdicts in the calm run. | A slow node stays out for 20 ms for each node of the cluster, unless its place is needed. |
+| **A new leader took every node without shards for cold,** since it houses the old leader's shards before any host has reported. | `RecoveryTest` failed once other changes had shifted its schedule. Two of three replays shared a node, beside an idle one. | Nodes that were there when the run was at its widest count as warm. |
 | A successor might fetch from a slow holder. | By reading. | Slow and dedicated holders are asked last. |
 
 **None of these has been timed alone, on any machine.** Local runs that should have been alike took 47 to 68 s.
@@ -38,6 +39,9 @@ A move that has to replay is also priced by its state and its logs, at the rate 
 | --- | --- | --- |
 | Four equal nodes, each up to 2.5 times as slow anew in each second: rounds in two minutes | 38 | 5 |
 | Twenty nodes, each up to four times as slow: moves in a minute | 203 | 67 |
+
+That cut now makes one or two rounds, and the whole of `million-short` on 32 cores made up to three moves.
+In one run of the cut, images were 350 MB where they are usually 130, and commits twice as frequent. We don't know why. In case the shorter wait for queues was to blame, its limit now goes by their last peak too, and the next run was as usual.
 
 We did not build the earlier plan, a rest that doubles whenever the pace has not risen. By reasoning, the pace rises by chance after every second round, and a rest also delays the relief of a node that has really slowed down.
 
