@@ -297,6 +297,11 @@ final class RatisReplica implements Replica {
     }
 
     @Override
+    public long bytesTakenBy(VoterId follower) {
+        return rpc.bytesTakenBy(follower);
+    }
+
+    @Override
     public byte[] deliver(Request.Raft call) throws IOException {
         requireSoundDisk();
         byte[] reply = rpc.deliver(call, server);
