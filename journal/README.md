@@ -88,6 +88,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [partial-commits](partial-commits.md): committing the survivors' checkpoints while machines keep going, and why that is safe.
 - [confirming-to-the-holders](confirming-to-the-holders.md): a result is reported only once its holders know that it is saved, so a recovery need not guess.
 - [store-for-terabytes](store-for-terabytes.md): a design, partly built, for blobs as lists of chunks and for one list of each run's results.
+- [packing-small-results](packing-small-results.md): why a shard puts many results in one blob, and how a voter lists a million in 80 bytes each.
 - [input-stays-in-s3](input-stays-in-s3.md): how nodes hash, pin and read objects, who may name them, and what is left.
 - [repair-waits-for-a-silence](repair-waits-for-a-silence.md): which copies can wait 15 s for a silent holder, and which can't.
 - [asking-slow-disks](asking-slow-disks.md): why a run was accepted late beside sick machines.
