@@ -58,6 +58,10 @@ final class Server {
     /** By how much its sickness multiplies that just now. */
     IntSupplier sickSlowdown = () -> 1;
 
+    /** For how long its hypervisor has run other machines in its place, or null if its system does not count that. */
+    @Nullable
+    Long stolenNs;
+
     /** A machine without power does not even refuse a connection. */
     boolean powered = true;
 

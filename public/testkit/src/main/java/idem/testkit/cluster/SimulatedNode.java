@@ -12,6 +12,7 @@ import idem.cluster.node.Machine.Hosted;
 import idem.cluster.protocol.Load;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.speed.CpuTimes;
 import idem.cluster.speed.FixedWork;
 import idem.cluster.store.BlobClient;
 import idem.cluster.store.Volume;
@@ -98,6 +99,13 @@ final class SimulatedNode implements Machine {
     @Override
     public FixedWork fixedWork() {
         return new ModelWork(core);
+    }
+
+    @Override
+    public Optional<CpuTimes> cpuTimes() {
+        long nowNs = world.timeline.nowNs();
+        return Optional.ofNullable(links.server.stolenNs)
+                .map(stolenNs -> new CpuTimes(nowNs, nowNs - core.busyNs() - stolenNs, stolenNs));
     }
 
     @Override

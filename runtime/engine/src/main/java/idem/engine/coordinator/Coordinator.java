@@ -215,7 +215,7 @@ public final class Coordinator {
                 termination = TerminationDetector.UNKNOWN;
             }
             results.seeEpoch(execution);
-            var views = new Views(state, pool.hosts(), pool.isShortHanded(), !results.awaitsReplays(), pool::slow);
+            var views = new Views(state, pool.hosts(), pool.isShortHanded(), !results.awaitsReplays(), pool::laggards);
             known = new EpochContext(state, new OpenEpoch(execution), views, execution.nodes(), rebalancer);
             checkpointWanted = known.epoch().isPartial();
             scheduler.setHubs(!views.dedicated().isEmpty());

@@ -23,7 +23,7 @@ final class NodePool {
     private List<Member> suspected = List.of();
     private List<Member> bystanders = List.of();
 
-    /** The live nodes without the slow ones, unless the run can't do without those. */
+    /** The live nodes without the slow ones, and with the preempted ones draining, unless the run can't do without those. */
     private List<Member> wanted = List.of();
 
     private boolean needsEveryHeap;
@@ -40,7 +40,7 @@ final class NodePool {
             return false;
         }
         live = List.copyOf(members);
-        List<Member> well = live.stream().filter(not(Member::slow)).toList();
+        List<Member> well = live.stream().filter(not(Member::slow)).map(Member::drainedIfPreempted).toList();
         wanted = needsEveryHeap || well.stream().allMatch(Member::draining) ? live : well;
         coresByNode.clear();
         live.forEach(member -> coresByNode.put(member.node(), member.cores()));
@@ -106,6 +106,14 @@ final class NodePool {
 
     List<Integer> slow() {
         return live.stream().filter(Member::slow).map(Member::node).toList();
+    }
+
+    /** Lists the nodes that should pass no frames on, and hold no checkpoints. */
+    List<Integer> laggards() {
+        return live.stream()
+                .filter(member -> member.slow() || member.preempted())
+                .map(Member::node)
+                .toList();
     }
 
     /** Says whether some nodes are away or left out, so that the rest may be given more than they have room for. */

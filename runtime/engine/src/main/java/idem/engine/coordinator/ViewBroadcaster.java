@@ -37,7 +37,7 @@ final class ViewBroadcaster {
 
     /** A slow node that has no shards causes no view, and would go on holding up the frames that it passes on. */
     void spareSlowNodes(Views views) {
-        if (!views.spared().containsAll(pool.slow())) {
+        if (!views.spared().containsAll(pool.laggards())) {
             views.reviewSpared();
             byte[] packet = new Direction.Spare(views.spared()).toPacket();
             effort.count(Effort.Step.VIEW, pool.live().size());

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Keeps a machine for each of a run's {@linkplain PlacementOrder#dedicated heaviest hubs}. It is given no other shards and borrows
@@ -62,23 +63,38 @@ public final class Dedication {
         return covered.get(shard);
     }
 
-    /** Lists the fastest quarter of the nodes that have a speed and do not vote. */
+    /**
+     * Lists the fastest quarter of the nodes that have a speed and do not vote. If their hypervisors take unequal shares, it lists the
+     * faster half of the third that lose least.
+     */
     static Set<Integer> fastestOf(List<Member> members) {
         List<Member> rated = slowestFirst(members);
-        return rated.reversed().stream()
-                .limit(rated.size() / 4)
+        int littleStolen = stolenAt(rated.size() / 3, rated);
+        List<Member> steady = rated.reversed().stream()
+                .filter(member -> member.stolenPermille() <= littleStolen)
+                .toList();
+        return steady.stream()
+                .limit(Math.min(rated.size() / 4, steady.size() / 2))
                 .map(Member::node)
                 .collect(Collectors.toSet());
     }
 
-    /** Lists the slowest quarter of them, but none that is as fast as the median. */
+    /** Lists the slowest quarter of them, but none that is as fast as the median, and the quarter that lose most to their hypervisors. */
     static Set<Integer> slowestOf(List<Member> members) {
         List<Member> rated = slowestFirst(members);
-        return rated.stream()
-                .limit(rated.size() / 4)
-                .filter(member -> member.speed() < rated.get(rated.size() / 2).speed())
+        int muchStolen = stolenAt(3 * rated.size() / 4, rated);
+        return Stream.concat(
+                        rated.stream()
+                                .limit(rated.size() / 4)
+                                .filter(member -> member.speed() < rated.get(rated.size() / 2).speed()),
+                        rated.stream().filter(member -> member.stolenPermille() > muchStolen))
                 .map(Member::node)
                 .collect(Collectors.toSet());
+    }
+
+    /** Returns the loss that has some {@code place} among the members', counted from the least. */
+    private static int stolenAt(int place, List<Member> members) {
+        return members.stream().mapToInt(Member::stolenPermille).sorted().skip(place).findFirst().orElse(0);
     }
 
     private static List<Member> slowestFirst(List<Member> members) {

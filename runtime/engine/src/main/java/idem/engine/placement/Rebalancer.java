@@ -236,7 +236,9 @@ public final class Rebalancer {
         }
         PlacementProblem problem = problem(owners, owners, willing);
         if (problem.shards().stream().anyMatch(shard -> shard.node() == NOWHERE)) {
-            return moves(owners, Placer.house(problem), willing);
+            // The emptiest node is no place for a hub, nor, if it is empty for being slow, for any shard that a hub waits for.
+            boolean hasHubs = new Dedication(line, willing.size()).isInForce();
+            return moves(owners, hasHubs ? choose(owners, owners, willing, Map.of()) : Placer.house(problem), willing);
         }
         Map<Integer, Integer> relief = relieve(owners, willing, problem);
         if (!relief.isEmpty()) {

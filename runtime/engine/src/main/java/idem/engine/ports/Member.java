@@ -11,10 +11,20 @@ package idem.engine.ports;
  * @param draining whether its shards should move elsewhere
  * @param speed how it did in a recent test that every node takes, or 0 if that is not known
  * @param slow whether that was far behind the other nodes, so that a run is better off without it
+ * @param stolenPermille how much of its time its hypervisor has lately taken
+ * @param preempted whether that makes it hold a run up by more than it adds, though it is well enough to hand its shards over
  */
 public record Member(
-        int node, int former, int disk, int cores, boolean voter, boolean draining, int speed, boolean slow) {
+        int node, int former, int disk, int cores, boolean voter, boolean draining, int speed, boolean slow, int stolenPermille, boolean preempted) {
+    public Member(int node, int former, int disk, int cores, boolean voter, boolean draining, int speed, boolean slow) {
+        this(node, former, disk, cores, voter, draining, speed, slow, 0, false);
+    }
+
     public Member(int node, int former, int disk, int cores, boolean voter, boolean draining) {
         this(node, former, disk, cores, voter, draining, 0, false);
+    }
+
+    public Member drainedIfPreempted() {
+        return preempted ? new Member(node, former, disk, cores, voter, true, speed, slow, stolenPermille, true) : this;
     }
 }

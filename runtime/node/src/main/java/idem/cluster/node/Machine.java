@@ -6,6 +6,7 @@ import idem.cluster.index.ResultIndex;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
+import idem.cluster.speed.CpuTimes;
 import idem.cluster.speed.FixedWork;
 import idem.cluster.store.BlobClient;
 import idem.cluster.store.Volume;
@@ -37,6 +38,9 @@ public interface Machine {
     long comingPauseMs();
 
     FixedWork fixedWork();
+
+    /** Returns nothing if the system does not count stolen time. */
+    Optional<CpuTimes> cpuTimes();
 
     VoterDisk replicas();
 

@@ -26,6 +26,7 @@ import idem.cluster.node.memory.SmallHeapMode;
 import idem.cluster.node.subprocess.CheckQueue;
 import idem.cluster.node.subprocess.ReplayProcess;
 import idem.cluster.node.subprocess.RewireProcess;
+import idem.cluster.node.threads.ProcStat;
 import idem.cluster.node.threads.RunWorkers;
 import idem.cluster.node.threads.TimedDeflation;
 import idem.cluster.node.threads.Workers;
@@ -37,6 +38,7 @@ import idem.cluster.protocol.ProcessMetrics;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
+import idem.cluster.speed.CpuTimes;
 import idem.cluster.speed.FixedWork;
 import idem.cluster.store.BlobClient;
 import idem.cluster.store.Volume;
@@ -413,6 +415,11 @@ public final class Node implements AutoCloseable {
         @Override
         public FixedWork fixedWork() {
             return fixedWork;
+        }
+
+        @Override
+        public Optional<CpuTimes> cpuTimes() {
+            return isCrowded() ? Optional.empty() : ProcStat.read();
         }
 
         @Override

@@ -24,7 +24,9 @@ public enum Service {
     /** A node tells the other end of a connection its {@link Revocations}. */
     REVOCATIONS(Lane.CONTROL),
     /** What a submitter asks a server about input in S3. */
-    BUCKETS(Lane.BULK);
+    BUCKETS(Lane.BULK),
+    /** Between a node and the leader, about the time that its hypervisor takes. */
+    STEAL(Lane.BULK);
 
     private final Lane lane;
 
@@ -34,7 +36,7 @@ public enum Service {
 
     /** Says whether any node may need any other for this, so that its frames follow the grid. */
     boolean isRouted() {
-        return this == LOOKUPS || this == COORDINATOR || this == HOST || this == BLOBS || this == INPUT;
+        return this == LOOKUPS || this == COORDINATOR || this == HOST || this == BLOBS || this == INPUT || this == STEAL;
     }
 
     Lane lane() {

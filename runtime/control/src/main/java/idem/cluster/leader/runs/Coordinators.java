@@ -14,6 +14,7 @@ import idem.cluster.ledger.RunRecord;
 import idem.cluster.ledger.Twins;
 import idem.cluster.protocol.RunShare;
 import idem.cluster.speed.Ratings;
+import idem.cluster.speed.Steals;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.RunTag;
@@ -321,6 +322,7 @@ public final class Coordinators {
 
     private List<Member> members(Facts facts, Predicate<NodeRecord> which) {
         Ratings ratings = ports.ratings();
+        Steals steals = ports.steals();
         return facts.ledger().roster().disks().stream()
                 .filter(which)
                 .map(node -> new Member(
@@ -331,7 +333,9 @@ public final class Coordinators {
                         facts.voters().contains(node.address()),
                         node.draining(),
                         ratings.speedOf(node.node()),
-                        ratings.slow().contains(node.node())))
+                        ratings.slow().contains(node.node()),
+                        steals.permilleOf(node.node()),
+                        steals.preempted().contains(node.node())))
                 .toList();
     }
 

@@ -1,6 +1,7 @@
 package idem.cluster.leader.runs;
 
 import idem.cluster.speed.Ratings;
+import idem.cluster.speed.Steals;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Network;
@@ -16,6 +17,9 @@ public interface RunPorts {
 
     /** Says how fast the nodes are. Any thread may call it. */
     Ratings ratings();
+
+    /** Says what the nodes lose to their hypervisors. Any thread may call it. */
+    Steals steals();
 
     /** Gives the time for the log of changes. */
     long wallClockMs();

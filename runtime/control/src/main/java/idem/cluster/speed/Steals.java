@@ -1,0 +1,63 @@
+package idem.cluster.speed;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+
+/**
+ * What the leader knows of the time that the nodes lose to their hypervisors.
+ *
+ * <p>A machine that loses a fifth of its time does so in stalls of up to half a second. That is no case for {@link SlowNodes}, but among
+ * hundreds of machines one of them is always in a stall, and a program that works in rounds waits for it while the rest are idle. So
+ * the worst are <em>preempted</em>: runs leave them out for as long as the others have time to spare. See journal/stolen-time.md.
+ */
+public record Steals(Map<Integer, Integer> permilleByNode, Set<Integer> preempted) {
+    public static final Steals NONE = new Steals(Map.of(), Set.of());
+
+    /** A smaller cluster seldom waits for a stall, and has more need of every core. */
+    static final int LEAST_NODES = 100;
+
+    private static final int NODES_PER_PREEMPTED = 6;
+
+    /** A preempted node loses at least so much, and so many times what the median node does. */
+    private static final int LEAST_PERMILLE = 50;
+
+    private static final int TIMES_THE_MEDIAN = 2;
+
+    /** A node that is preempted already counts as this much worse, since each change costs a round of moves. */
+    private static final double INCUMBENCY = 1.5;
+
+    /** Returns 0 for a node that has lost too little to say so. */
+    public int permilleOf(int node) {
+        return permilleByNode.getOrDefault(node, 0);
+    }
+
+    /** Judges the {@code live} nodes afresh, by their latest reports. */
+    Steals review(List<Integer> live, Map<Integer, Steal> reports) {
+        List<Integer> heard = live.stream().filter(reports::containsKey).toList();
+        var latest = new Steals(
+                heard.stream()
+                        .collect(Collectors.toMap(
+                                node -> node,
+                                node -> reports.getOrDefault(node, Steal.NONE).permille())),
+                Set.of());
+        long saturated = heard.stream()
+                .filter(node -> reports.getOrDefault(node, Steal.NONE).isSaturated())
+                .count();
+        if (live.size() < LEAST_NODES || 2 * saturated > live.size()) {
+            return latest;
+        }
+        int median = live.stream().mapToInt(latest::permilleOf).sorted().toArray()[live.size() / 2];
+        ToDoubleFunction<Integer> weight = node -> latest.permilleOf(node) * (preempted.contains(node) ? INCUMBENCY : 1);
+        return new Steals(
+                latest.permilleByNode,
+                heard.stream()
+                        .filter(node -> weight.applyAsDouble(node) >= Math.max(LEAST_PERMILLE, TIMES_THE_MEDIAN * median))
+                        .sorted(Comparator.comparingDouble(weight).reversed())
+                        .limit(live.size() / NODES_PER_PREEMPTED)
+                        .collect(Collectors.toSet()));
+    }
+}

@@ -1,0 +1,44 @@
+package idem.cluster.node.threads;
+
+import idem.cluster.speed.CpuTimes;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Reads the machine's {@link CpuTimes} from Linux. Later columns are parts of earlier ones.
+ *
+ * <pre>
+ * cpu  user nice system idle iowait irq softirq steal ...
+ * </pre>
+ */
+public final class ProcStat {
+    private static final int COLUMNS = 8;
+
+    private ProcStat() {}
+
+    /** Returns nothing on other systems. */
+    public static Optional<CpuTimes> read() {
+        try (BufferedReader lines = Files.newBufferedReader(Path.of("/proc/stat"))) {
+            return Optional.ofNullable(lines.readLine()).flatMap(ProcStat::parse);
+        } catch (IOException none) {
+            return Optional.empty();
+        }
+    }
+
+    static Optional<CpuTimes> parse(String line) {
+        if (!line.matches("cpu( +\\d{1,17}){" + COLUMNS + "}( .*)?")) {
+            return Optional.empty();
+        }
+        long[] ticks = Stream.of(line.split(" +"))
+                .skip(1)
+                .limit(COLUMNS)
+                .mapToLong(Long::parseLong)
+                .toArray();
+        return Optional.of(new CpuTimes(LongStream.of(ticks).sum(), ticks[3] + ticks[4], ticks[7]));
+    }
+}

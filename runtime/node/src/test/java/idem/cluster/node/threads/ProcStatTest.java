@@ -1,0 +1,19 @@
+package idem.cluster.node.threads;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.speed.CpuTimes;
+import org.junit.jupiter.api.Test;
+
+class ProcStatTest {
+    @Test
+    void itCountsWaitsForTheDiskAsIdleAndGuestsOnlyOnce() {
+        assertThat(ProcStat.parse("cpu  100 1 20 500 7 2 3 40 60 0")).contains(new CpuTimes(673, 507, 40));
+    }
+
+    @Test
+    void aSystemThatDoesNotCountStolenTimeGivesNothing() {
+        assertThat(ProcStat.parse("cpu  100 1 20 500")).isEmpty();
+        assertThat(ProcStat.parse("")).isEmpty();
+    }
+}
