@@ -59,6 +59,7 @@ import org.slf4j.LoggerFactory;
  * fenced-N/  the replicas of an earlier generation or identity, which never open again
  * blobs/
  * input-cache/   see {@link ChunkCache}
+ * worker/    see {@link idem.cluster.local.AttachedWorker}
  * bucket-hashes/   see {@link idem.cluster.bucket.BucketService}
  * importing-4/, before-format-4/   see {@link idem.cluster.upgrade.Importer}
  * </pre>
@@ -149,6 +150,10 @@ public final class DataFolder implements AutoCloseable {
 
     public static Path blobsIn(Path root) {
         return root.resolve("blobs");
+    }
+
+    public static Path workerIn(Path root) {
+        return root.resolve("worker");
     }
 
     public static Path indexIn(Path root) {
@@ -317,6 +322,8 @@ public final class DataFolder implements AutoCloseable {
     private Identity identify(int cluster) throws IOException {
         Identity found = read();
         if (found == null) {
+            // Or an attached worker would bring the history that this disk is leaving.
+            Folders.delete(workerIn(root));
             syncOwnName();
             return write(new Identity(Secrets.draw(), cluster, 0));
         }
