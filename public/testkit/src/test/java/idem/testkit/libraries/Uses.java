@@ -35,6 +35,9 @@ import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 import org.apache.commons.csv.CSVRecord;
@@ -52,6 +55,7 @@ import org.apache.commons.math3.random.JDKRandomGenerator;
 import org.apache.commons.math3.random.MersenneTwister;
 import org.apache.commons.math3.random.RandomDataGenerator;
 import org.apache.commons.math3.random.RandomGenerator;
+import org.apache.commons.math3.random.SobolSequenceGenerator;
 import org.apache.commons.math3.random.Well19937c;
 import org.apache.commons.math3.random.Well44497b;
 import org.apache.commons.math3.random.Well512a;
@@ -75,6 +79,30 @@ import org.ejml.simple.SimpleMatrix;
  */
 public final class Uses {
     private Uses() {}
+
+    public static final class ZigguratDraws extends Scenario {
+        @Override
+        public Object compute() {
+            var split = new SplittableRandom(pause(1));
+            var classic = new Random(2);
+            return IntStream.range(0, 200_000)
+                    .mapToDouble(_ -> split.nextGaussian()
+                            + split.nextGaussian(1, 2)
+                            + split.nextExponential()
+                            + classic.nextGaussian()
+                            + classic.nextGaussian(1, 2)
+                            + classic.nextExponential())
+                    .sum();
+        }
+    }
+
+    /** Its direction numbers are a resource of the library's. */
+    public static final class SobolSequence extends Scenario {
+        @Override
+        public Object compute() {
+            return Arrays.toString(new SobolSequenceGenerator(3).skipTo(pause(5)));
+        }
+    }
 
     /** Multiples of 64 collide, so that the JDK makes a tree of their bucket. */
     public static final class CommonsMathSamples extends Scenario {
