@@ -11,6 +11,7 @@ import idem.cluster.store.DiskDirectory;
 import idem.cluster.store.ReplicationPolicy;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
+import idem.engine.placement.Rebalancer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
@@ -40,6 +41,7 @@ public final class Directory implements DiskDirectory {
 
     private final Function<Request.ForLeader, CompletableFuture<Reply>> askLeader;
     private volatile Index index = Index.EMPTY;
+    private volatile @Nullable Address leader;
     private List<Address> voters = List.of();
     private List<Address> nextVoters = List.of();
 
@@ -58,6 +60,15 @@ public final class Directory implements DiskDirectory {
             policy = null;
         }
         update(records);
+    }
+
+    void setLeader(Address address) {
+        leader = address;
+    }
+
+    @Override
+    public boolean isBusyLeading(Disk disk) {
+        return disk.address().equals(leader) && index.live().size() >= Rebalancer.SPARE_VOTERS_FROM;
     }
 
     /** Takes in records, keeping whichever is newer for each disk. */

@@ -203,6 +203,7 @@ public final class Membership {
             directory.dropErased(news.changed());
         }
         directory.update(news.changed(), news.voters(), news.nextVoters());
+        directory.setLeader(news.leader().address());
         search.votersAre(news.voters());
         if (!news.voters().equals(transport.grid().voters())) {
             LOG.info("the voters are now {}", news.voters());

@@ -234,6 +234,7 @@ public final class Coordinator {
         decide(known);
         if (!proposer.isDeciding()) {
             broadcaster.spareSlowNodes(known.views());
+            broadcaster.bypassFailedDeputies(known.views(), checkpointWanted);
         }
         mover.chooseBorrowers(known);
         trace.review(known, pool.slow(), results.isWithholding());

@@ -82,7 +82,7 @@ final class Views {
     Direction.View forHost(int node, int since, boolean checkpointWanted) {
         ExecutionState execution = state.execution();
         Changes changes = changesBySince.computeIfAbsent(since, this::changesSince);
-        List<Direction.Start> starts = changes.startsByNode.getOrDefault(node, List.of());
+        Direction.Follower own = forFollower(node, since, checkpointWanted);
         List<BlobRef> packs = since == 0 ? state.packs() : List.of();
         var standing = new Direction.Standing(
                 execution.epoch(),
@@ -93,12 +93,20 @@ final class Views {
                 execution.ended(),
                 replaysAgreed,
                 reportGapNs);
+        return new Direction.View(since, standing, changes.owners, own.starts(), shortHanded, packs, own.retention(), spared);
+    }
 
+    Direction.Follower forFollower(int node, int since, boolean checkpointWanted) {
+        ExecutionState execution = state.execution();
         // An abandoned epoch's layers must go before the next are stored, or they could leave no room for any commit.
         boolean followsAbandoned = checkpointWanted && execution.checkpointEpoch() > execution.committed() + 1;
         Retention retention =
                 since <= execution.committed() || followsAbandoned ? retentionOf(node) : Retention.EVERYTHING;
-        return new Direction.View(since, standing, changes.owners, starts, shortHanded, packs, retention, spared);
+        return new Direction.Follower(node, startsOf(node, since), retention);
+    }
+
+    List<Direction.Start> startsOf(int node, int since) {
+        return changesBySince.computeIfAbsent(since, this::changesSince).startsByNode.getOrDefault(node, List.of());
     }
 
     /** A host that joined during this epoch tidies its disk later. */

@@ -35,6 +35,11 @@ final class Reporter {
     /** After a loss, nearly all hosts agree at the same moment, so they may as well share their writes. */
     private static final long AGREEMENT_LINGER_NS = 5_000_000;
 
+    /** They all store their checkpoints within a second or so. From this gap on they are so many that sharing writes is worth a short wait. */
+    private static final long CROWDS_GAP_NS = 200_000_000;
+
+    private static final int GAPS_PER_CROWDS_LINGER = 8;
+
     private final Network network;
     private final LongSupplier nanoClock;
     private final long backlogLimitBytes;
@@ -152,7 +157,9 @@ final class Reporter {
 
     void report(Collection<ShardRunner> runners, boolean crowded, List<Integer> unreachable) {
         doubted = false;
-        lingerNs = isRoutine ? Math.min(2 * standing.reportGapNs(), MOST_LINGER_NS) : 0;
+        long gapNs = standing.reportGapNs();
+        long crowdsLingerNs = gapNs >= CROWDS_GAP_NS ? gapNs / GAPS_PER_CROWDS_LINGER : 0;
+        lingerNs = isRoutine ? Math.min(2 * gapNs, MOST_LINGER_NS) : isOneOfMany(runners) ? crowdsLingerNs : 0;
         isRoutine = false;
         reportedUnreachable = unreachable;
         reportedNs = nanoClock.getAsLong();
@@ -196,6 +203,11 @@ final class Reporter {
     /** Sends something along with the last status. */
     void attach(Report report) {
         network.toCoordinatorLingering(report.toPacket(), lingerNs);
+    }
+
+    /** Says whether the news is of checkpoints or of being idle, which the coordinator must hear from every host before it acts. */
+    private boolean isOneOfMany(Collection<ShardRunner> runners) {
+        return standing.epoch() > 0 && (isIdle(runners) || (standing.checkpointWanted() && areAllStored(runners)));
     }
 
     private void collectFor(int epoch) {

@@ -74,6 +74,7 @@ public final class RunHost implements AutoCloseable {
     private final StateFetcher stateFetcher;
     private final ShardStarter starter;
     private final ViewAdopter adopter;
+    private final ViewForwarder forwarder;
     private final Reporter reporter;
     private final Inspector inspector;
     private final SpotChecker spotChecker;
@@ -145,6 +146,7 @@ public final class RunHost implements AutoCloseable {
         backlog = new UncommittedBytes(settings.backlogBytes(), pages, blobs::trailingBytes);
         relay = new Relay(node, network, new RelayEnvironment(this::program, ownership, runners, runClock));
         reporter = new Reporter(network, nanoClock, settings.backlogBytes());
+        forwarder = new ViewForwarder(network);
         inspector = new Inspector(nanoClock);
         spotChecker = new SpotChecker(node, network, nanoClock);
         sharing = new TaskSharing(workers, scheduler, borrower, spotChecker::sample, settings);
@@ -233,7 +235,7 @@ public final class RunHost implements AutoCloseable {
         switch (PacketKind.of(packet)) {
             case KNOCK -> unreachablePeers.answerKnock(fromNode);
             case ECHO -> {}
-            case DIRECTION -> obey(Direction.CODEC.decode(PacketKind.body(packet)));
+            case DIRECTION -> receive(Direction.CODEC.decode(PacketKind.body(packet)));
             case LOAN -> receive(fromNode, TaskLoan.CODEC.decode(PacketKind.body(packet)));
             case CACHE -> {
                 if (cache != null) {
@@ -291,6 +293,7 @@ public final class RunHost implements AutoCloseable {
     public void connectionReset(int peer) {
         runners.tellAll(shard -> shard.connectionReset(peer));
         relay.connectionReset(peer);
+        forwarder.connectionReset(peer);
         if (peer == node || network.mayCoordinate(peer)) {
             reporter.doubt();
         }
@@ -399,12 +402,20 @@ public final class RunHost implements AutoCloseable {
         }
     }
 
+    private void receive(Direction direction) {
+        if (direction instanceof Direction.Views views) {
+            forwarder.forward(views);
+        }
+        obey(direction);
+    }
+
     private synchronized void obey(Direction direction) {
         if (!lifecycle.takesDirections()) {
             return;
         }
         switch (direction) {
             case Direction.View view -> see(view);
+            case Direction.Views views -> see(views.own());
             case Direction.Spare(List<Integer> nodes) -> network.dedicate(nodes);
             case Direction.PinsArrived arrived ->
                 arrived.shards().forEach(index -> runners.tell(index, shard -> shard.pinsArrived(arrived.epoch())));

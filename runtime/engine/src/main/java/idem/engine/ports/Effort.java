@@ -14,6 +14,8 @@ public final class Effort {
         /** Looking at one node in an update. */
         MEMBER(700),
         VIEW(10_000),
+        /** One host's part in a view that another passes on. */
+        FOLLOWER(1_500),
         /** Setting one shard's record up for a new epoch, with its part in the entry that began it. */
         SHARD_IN_EPOCH(3_000),
         /** One shard's part in a forecast, or in a search for moves. */

@@ -37,6 +37,20 @@ public sealed interface Direction {
             List<Integer> spared)
             implements Direction {}
 
+    /**
+     * A host's own view, and what sets apart those that it is to pass on.
+     *
+     * @param announcement is the same in a repeat, which need not be passed on again
+     */
+    record Views(long announcement, View own, List<Follower> followers) implements Direction {}
+
+    /** The parts of a {@link View} that differ from host to host. */
+    record Follower(int node, List<Start> starts, Retention retention) {
+        public View tailor(View other) {
+            return new View(other.since, other.standing, other.owners, starts, other.shortHanded, other.packs, retention, other.spared);
+        }
+    }
+
     /** Renews {@link View#spared} between two views. */
     record Spare(List<Integer> nodes) implements Direction {}
 

@@ -17,6 +17,11 @@ public interface DiskDirectory {
     /** Says whether an operator means to stop a disk's node. Its copies can be read, but no longer count. */
     boolean isDraining(int disk);
 
+    /** Says whether a disk is the leader's, in a cluster so large that the leader has need of its core. */
+    default boolean isBusyLeading(Disk disk) {
+        return false;
+    }
+
     /** Returns where copies go, among these disks. */
     ReplicationPolicy policy();
 
