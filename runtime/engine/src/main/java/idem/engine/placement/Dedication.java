@@ -29,6 +29,9 @@ public final class Dedication {
     /** A cluster that has shrunk to fewer nodes than this for each hub can't spare any. */
     private static final int LEAST_NODES_PER_HUB = 12;
 
+    /** Every round waits for a hub, so it leaves a machine that loses so much to its hypervisor, and twice what the median one does. */
+    private static final int MOST_STOLEN_PERMILLE = 100;
+
     private final int[] shards;
     private final BitSet covered = new BitSet();
 
@@ -53,6 +56,16 @@ public final class Dedication {
 
     List<Integer> nodes(int[] owners) {
         return IntStream.of(shards).mapToObj(shard -> owners[shard]).toList();
+    }
+
+    /** Lists the hubs whose machines are stalled too often. */
+    IntStream stalled(int[] owners, List<Member> members) {
+        int mostStolen = Math.max(MOST_STOLEN_PERMILLE, 2 * stolenAt(members.size() / 2, members));
+        Set<Integer> nodes = members.stream()
+                .filter(member -> member.stolenPermille() > mostStolen)
+                .map(Member::node)
+                .collect(Collectors.toSet());
+        return IntStream.of(shards).filter(shard -> nodes.contains(owners[shard]));
     }
 
     boolean isInForce() {

@@ -295,13 +295,17 @@ public final class Rebalancer {
         moves.replaceAll((shard, node) -> nodesByFormer.getOrDefault(owners[shard], node));
     }
 
-    /** Takes shards from the nodes whose links are overloaded. */
+    /** Takes shards from the nodes whose links are overloaded, and hubs from those that their hypervisors stall. */
     private Map<Integer, Integer> relieve(int[] owners, List<Member> willing, PlacementProblem problem) {
-        if (!new Dedication(line, willing.size()).isInForce() || outgrewNode) {
+        var dedication = new Dedication(line, willing.size());
+        if (!dedication.isInForce() || outgrewNode) {
             return Map.of();
         }
         int[] staying = owners.clone();
         Placer.crowdingLinks(problem).forEach(shard -> staying[shard] = NOWHERE);
+        if (!areMovesDear(willing)) {
+            dedication.stalled(owners, willing).forEach(shard -> staying[shard] = NOWHERE);
+        }
         return Arrays.equals(owners, staying)
                 ? Map.of()
                 : moves(owners, choose(owners, staying, willing, Map.of()), willing);

@@ -75,6 +75,34 @@ class DedicationTest {
     }
 
     @Test
+    void hubsStartWhereLeastIsStolen() {
+        List<Member> unequal = members.stream()
+                .map(member -> losing(member.node() % 5 < 2 ? 0 : 60, member))
+                .toList();
+
+        assertThat(Stream.of(0.0, 0.1, 0.2, 0.3, 0.4, 0.5)
+                        .map(turn -> rebalancer.start(unequal, 0, turn))
+                        .flatMap(nodes -> IntStream.of(hubs).mapToObj(nodes::get)))
+                .allMatch(node -> node % 5 < 2);
+    }
+
+    @Test
+    void aHubLeavesAMachineFromWhichMuchIsStolen() {
+        int stalled = owners[hubs[0]];
+        List<Member> later = members.stream()
+                .map(member -> losing(member.node() == stalled ? 300 : 0, member))
+                .toList();
+        var _ = rebalancer.improve(owners.clone(), later, 0);
+
+        assertThat(rebalancer.improve(owners.clone(), later, 60_000_000_000L)).containsOnlyKeys(hubs[0]);
+    }
+
+    private static Member losing(int permille, Member member) {
+        int node = member.node();
+        return new Member(node, node, node, 1, member.voter(), false, member.speed(), false, permille, false);
+    }
+
+    @Test
     void aLostHubGoesToAFastNode() {
         List<Member> left = members.stream()
                 .filter(member -> member.node() != owners[hubs[0]])
