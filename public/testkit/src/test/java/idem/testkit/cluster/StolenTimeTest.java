@@ -38,7 +38,8 @@ class StolenTimeTest {
                 () -> victims.stream().noneMatch(victim -> ownsShards(victim, world)));
         int relieved = resultsIn(3, simulation);
 
-        System.out.printf(Locale.ROOT, "results in 3 s: %d calm, %d with stalls, %d relieved%n", calm, stalled, relieved);
+        System.out.printf(
+                Locale.ROOT, "results in 3 s: %d calm, %d with stalls, %d relieved%n", calm, stalled, relieved);
         assertThat(relieved).isGreaterThan((calm + stalled) / 2);
         assertThat(execution(world).recoveries()).isZero();
         assertThat(victims)
@@ -66,7 +67,8 @@ class StolenTimeTest {
     }
 
     private static boolean ownsShards(Server server, World world) {
-        int node = world.history.ledger().roster().at(server.address).orElseThrow().node();
+        int node =
+                world.history.ledger().roster().at(server.address).orElseThrow().node();
         return IntStream.of(execution(world).nodes()).anyMatch(owner -> owner == node);
     }
 

@@ -105,7 +105,8 @@ public final class StealRating {
         List<NodeRecord> members = directory.records().stream()
                 .filter(record -> !record.standing().isRetired())
                 .toList();
-        reports.keySet().retainAll(Set.copyOf(members.stream().map(NodeRecord::node).toList()));
+        reports.keySet()
+                .retainAll(Set.copyOf(members.stream().map(NodeRecord::node).toList()));
         // A node that is suspected keeps its verdict, which it would need again at its return.
         Steals before = steals;
         steals = before.review(members.stream().map(NodeRecord::node).sorted().toList(), reports);

@@ -51,11 +51,13 @@ public record Steals(Map<Integer, Integer> permilleByNode, Set<Integer> preempte
             return latest;
         }
         int median = live.stream().mapToInt(latest::permilleOf).sorted().toArray()[live.size() / 2];
-        ToDoubleFunction<Integer> weight = node -> latest.permilleOf(node) * (preempted.contains(node) ? INCUMBENCY : 1);
+        ToDoubleFunction<Integer> weight =
+                node -> latest.permilleOf(node) * (preempted.contains(node) ? INCUMBENCY : 1);
         return new Steals(
                 latest.permilleByNode,
                 heard.stream()
-                        .filter(node -> weight.applyAsDouble(node) >= Math.max(LEAST_PERMILLE, TIMES_THE_MEDIAN * median))
+                        .filter(node ->
+                                weight.applyAsDouble(node) >= Math.max(LEAST_PERMILLE, TIMES_THE_MEDIAN * median))
                         .sorted(Comparator.comparingDouble(weight).reversed())
                         .limit(live.size() / NODES_PER_PREEMPTED)
                         .collect(Collectors.toSet()));

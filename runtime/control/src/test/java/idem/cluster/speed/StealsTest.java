@@ -17,13 +17,16 @@ class StealsTest {
     void atMostASixthArePreemptedAndTheyAreTheWorst() {
         assertThat(review(Steals.NONE, NODES, node -> node < 40 ? 400 - node : 10, false)
                         .preempted())
-                .containsExactlyInAnyOrderElementsOf(IntStream.range(0, 20).boxed().toList());
+                .containsExactlyInAnyOrderElementsOf(
+                        IntStream.range(0, 20).boxed().toList());
     }
 
     @Test
     void noneIsIfAllLoseAlikeOrLittle() {
-        assertThat(review(Steals.NONE, NODES, node -> 200 + node, false).preempted()).isEmpty();
-        assertThat(review(Steals.NONE, NODES, node -> node < 5 ? 40 : 0, false).preempted()).isEmpty();
+        assertThat(review(Steals.NONE, NODES, node -> 200 + node, false).preempted())
+                .isEmpty();
+        assertThat(review(Steals.NONE, NODES, node -> node < 5 ? 40 : 0, false).preempted())
+                .isEmpty();
     }
 
     @Test
@@ -42,7 +45,8 @@ class StealsTest {
     void onlyANodeThatIsClearlyWorseTakesAnothersPlace() {
         Steals first = review(Steals.NONE, NODES, node -> node < 20 ? 200 : 0, false);
 
-        Steals next = review(first, NODES, node -> node < 20 ? 200 - node : node == 20 ? 250 : node == 21 ? 350 : 0, false);
+        Steals next =
+                review(first, NODES, node -> node < 20 ? 200 - node : node == 20 ? 250 : node == 21 ? 350 : 0, false);
 
         assertThat(next.preempted()).hasSize(20).contains(21).doesNotContain(19, 20);
     }
@@ -52,7 +56,8 @@ class StealsTest {
         var meter = new StealMeter(new CpuTimes(0, 0, 0));
         assertThat(meter.read(new CpuTimes(200, 100, 1))).isEmpty();
 
-        assertThat(meter.read(new CpuTimes(400, 150, 81)).orElseThrow().permille()).isBetween(150, 170);
+        assertThat(meter.read(new CpuTimes(400, 150, 81)).orElseThrow().permille())
+                .isBetween(150, 170);
 
         List<Integer> later = new ArrayList<>();
         for (int reading = 1; reading <= 10; reading++) {

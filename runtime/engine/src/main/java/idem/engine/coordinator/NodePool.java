@@ -40,7 +40,10 @@ final class NodePool {
             return false;
         }
         live = List.copyOf(members);
-        List<Member> well = live.stream().filter(not(Member::slow)).map(Member::drainedIfPreempted).toList();
+        List<Member> well = live.stream()
+                .filter(not(Member::slow))
+                .map(Member::drainedIfPreempted)
+                .toList();
         wanted = needsEveryHeap || well.stream().allMatch(Member::draining) ? live : well;
         coresByNode.clear();
         live.forEach(member -> coresByNode.put(member.node(), member.cores()));

@@ -53,7 +53,8 @@ final class ViewBroadcaster {
         announcement = 31 * announcement + nanoClock.getAsLong();
         announcedSince = lastAnnounced;
         followersByDeputy = chooseDeputies(views, lastAnnounced);
-        Set<Integer> followers = followersByDeputy.values().stream().flatMap(List::stream).collect(Collectors.toSet());
+        Set<Integer> followers =
+                followersByDeputy.values().stream().flatMap(List::stream).collect(Collectors.toSet());
         pool.hosts().stream()
                 .map(Member::node)
                 .filter(node -> !followers.contains(node))

@@ -93,7 +93,8 @@ final class Views {
                 execution.ended(),
                 replaysAgreed,
                 reportGapNs);
-        return new Direction.View(since, standing, changes.owners, own.starts(), shortHanded, packs, own.retention(), spared);
+        return new Direction.View(
+                since, standing, changes.owners, own.starts(), shortHanded, packs, own.retention(), spared);
     }
 
     Direction.Follower forFollower(int node, int since, boolean checkpointWanted) {
@@ -106,7 +107,10 @@ final class Views {
     }
 
     List<Direction.Start> startsOf(int node, int since) {
-        return changesBySince.computeIfAbsent(since, this::changesSince).startsByNode.getOrDefault(node, List.of());
+        return changesBySince
+                .computeIfAbsent(since, this::changesSince)
+                .startsByNode
+                .getOrDefault(node, List.of());
     }
 
     /** A host that joined during this epoch tidies its disk later. */

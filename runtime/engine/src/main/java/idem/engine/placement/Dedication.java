@@ -99,7 +99,8 @@ public final class Dedication {
         return Stream.concat(
                         rated.stream()
                                 .limit(rated.size() / 4)
-                                .filter(member -> member.speed() < rated.get(rated.size() / 2).speed()),
+                                .filter(member -> member.speed()
+                                        < rated.get(rated.size() / 2).speed()),
                         rated.stream().filter(member -> member.stolenPermille() > muchStolen))
                 .map(Member::node)
                 .collect(Collectors.toSet());
@@ -107,7 +108,12 @@ public final class Dedication {
 
     /** Returns the loss that has some {@code place} among the members', counted from the least. */
     private static int stolenAt(int place, List<Member> members) {
-        return members.stream().mapToInt(Member::stolenPermille).sorted().skip(place).findFirst().orElse(0);
+        return members.stream()
+                .mapToInt(Member::stolenPermille)
+                .sorted()
+                .skip(place)
+                .findFirst()
+                .orElse(0);
     }
 
     private static List<Member> slowestFirst(List<Member> members) {

@@ -80,6 +80,7 @@ public final class Rebalancer {
     private int[] lastOwners = {};
     private long measuredNs;
     private long searchDueNs;
+    private long searchedNs;
     private long settledNs;
     private long balancedNs;
     private double waitSeconds;
@@ -101,6 +102,7 @@ public final class Rebalancer {
         waitingBytes = new long[shards];
         stallSeconds = new double[shards];
         measuredNs = nowNs;
+        searchedNs = nowNs;
         settledNs = nowNs;
         balancedNs = nowNs;
         waitSeconds = line.colocated().length == shards ? FIRST_WAIT_SECONDS : 0;
@@ -223,9 +225,11 @@ public final class Rebalancer {
             // A node that has just been given every shard is busy restoring them, and shows none of their ties.
             searchDueNs = nowNs + (isGathered(owners) ? (long) (Assignment.HORIZON_SECONDS * 1e9) : 2 * ROUND_NS);
         }
-        if (nowNs - searchDueNs < 0) {
+        // Where losses follow each other closely, no search would ever be due.
+        if (nowNs - searchDueNs < 0 && !(nowNs - searchedNs >= ROUND_NS && haveShardsToShed(members, owners))) {
             return Map.of();
         }
+        searchedNs = nowNs;
         searchDueNs = nowNs + Math.max(ROUND_NS, SEARCH_GAP_NS_PER_NODE * members.size());
         if (nowNs - measuredNs >= ROUND_NS / 2) {
             measure(nowNs);
@@ -237,7 +241,8 @@ public final class Rebalancer {
         }
         PlacementProblem problem = problem(owners, owners, willing);
         if (problem.shards().stream().anyMatch(shard -> shard.node() == NOWHERE)) {
-            // The emptiest node is no place for a hub, nor, if it is empty for being slow, for any shard that a hub waits for.
+            // The emptiest node is no place for a hub, nor, if it is empty for being slow, for any shard that a hub
+            // waits for.
             boolean hasHubs = new Dedication(line, willing.size()).isInForce();
             return moves(owners, hasHubs ? choose(owners, owners, willing, Map.of()) : Placer.house(problem), willing);
         }
@@ -265,6 +270,15 @@ public final class Rebalancer {
         Map<Integer, Integer> moves = goesAhead ? moves(owners, found, willing) : Map.of();
         balancedNs = moves.isEmpty() ? balancedNs : nowNs;
         return moves;
+    }
+
+    /** Says whether any node that is left out for being preempted still has shards. */
+    private static boolean haveShardsToShed(List<Member> members, int[] owners) {
+        var leaving = new BitSet();
+        members.stream()
+                .filter(member -> member.preempted() && member.draining())
+                .forEach(member -> leaving.set(member.node()));
+        return !leaving.isEmpty() && IntStream.of(owners).anyMatch(leaving::get);
     }
 
     /** A run with hubs stops for each round of moves, and on nodes of many cores a round has a second's worth to send again. */

@@ -15,7 +15,16 @@ package idem.engine.ports;
  * @param preempted whether that makes it hold a run up by more than it adds, though it is well enough to hand its shards over
  */
 public record Member(
-        int node, int former, int disk, int cores, boolean voter, boolean draining, int speed, boolean slow, int stolenPermille, boolean preempted) {
+        int node,
+        int former,
+        int disk,
+        int cores,
+        boolean voter,
+        boolean draining,
+        int speed,
+        boolean slow,
+        int stolenPermille,
+        boolean preempted) {
     public Member(int node, int former, int disk, int cores, boolean voter, boolean draining, int speed, boolean slow) {
         this(node, former, disk, cores, voter, draining, speed, slow, 0, false);
     }

@@ -47,7 +47,15 @@ public sealed interface Direction {
     /** The parts of a {@link View} that differ from host to host. */
     record Follower(int node, List<Start> starts, Retention retention) {
         public View tailor(View other) {
-            return new View(other.since, other.standing, other.owners, starts, other.shortHanded, other.packs, retention, other.spared);
+            return new View(
+                    other.since,
+                    other.standing,
+                    other.owners,
+                    starts,
+                    other.shortHanded,
+                    other.packs,
+                    retention,
+                    other.spared);
         }
     }
 

@@ -48,8 +48,8 @@ class ViewBroadcasterTest {
             var bundle = (Direction.Views) direction;
             told.put(deputy, bundle.own().toPacket());
             bundle.followers()
-                    .forEach(follower ->
-                            told.put(follower.node(), follower.tailor(bundle.own()).toPacket()));
+                    .forEach(follower -> told.put(
+                            follower.node(), follower.tailor(bundle.own()).toPacket()));
         });
         assertThat(told).hasSize(NODES);
         told.forEach((node, packet) ->

@@ -37,7 +37,14 @@ class ViewForwarderTest implements Network {
 
     private static Direction.Views views(long announcement, Integer... followers) {
         var own = new Direction.View(
-                1, Direction.Standing.UNKNOWN, NewOwners.since(1, List.of()), List.of(), false, List.of(), Retention.EVERYTHING, List.of());
+                1,
+                Direction.Standing.UNKNOWN,
+                NewOwners.since(1, List.of()),
+                List.of(),
+                false,
+                List.of(),
+                Retention.EVERYTHING,
+                List.of());
         return new Direction.Views(
                 announcement,
                 own,

@@ -98,6 +98,19 @@ class DedicationTest {
         assertThat(rebalancer.improve(owners.clone(), later, 60_000_000_000L)).containsOnlyKeys(hubs[0]);
     }
 
+    @Test
+    void aPreemptedNodeShedsItsShardsThoughOthersHaveJustMoved() {
+        int node = owners[partition.shards() / 2];
+        List<Member> later = members.stream()
+                .map(member -> member.node() == node
+                        ? new Member(node, node, node, 1, false, true, 100, false, 300, true)
+                        : member)
+                .toList();
+
+        assertThat(rebalancer.improve(owners.clone(), later, 60_000_000_000L).keySet())
+                .containsExactlyElementsOf(IntStream.of(shardsOn(node)).boxed().toList());
+    }
+
     private static Member losing(int permille, Member member) {
         int node = member.node();
         return new Member(node, node, node, 1, member.voter(), false, member.speed(), false, permille, false);

@@ -36,7 +36,12 @@ public enum Service {
 
     /** Says whether any node may need any other for this, so that its frames follow the grid. */
     boolean isRouted() {
-        return this == LOOKUPS || this == COORDINATOR || this == HOST || this == BLOBS || this == INPUT || this == STEAL;
+        return this == LOOKUPS
+                || this == COORDINATOR
+                || this == HOST
+                || this == BLOBS
+                || this == INPUT
+                || this == STEAL;
     }
 
     Lane lane() {

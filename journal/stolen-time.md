@@ -1,0 +1,1 @@
+# Stolen time
