@@ -41,6 +41,12 @@ final class CutDetector {
     /** A rack returns a few nodes at a time, and each revival sends a view to every node. Stragglers after a second revival wait twice as long. */
     private static final long REVIVAL_GAP_MS = 400;
 
+    /**
+     * A judge that was cut off accuses the nodes that it could not hear, in frames that arrive after its return, and goes on until its connections
+     * are back. From so many nodes on, challenging all those would swamp the leader, and the accused have other judges.
+     */
+    private static final int CROWDED_NODES = 100;
+
     private static final Logger LOG = LoggerFactory.getLogger(CutDetector.class);
 
     private final class Case {
@@ -74,6 +80,9 @@ final class CutDetector {
     /** For each node that has been late with an answer, so that one slow machine does not delay every verdict. */
     private final Map<Integer, AdaptiveTimeout> windows = new HashMap<>();
 
+    /** When each node that has been revived may judge again. */
+    private final Map<Integer, Long> believedFromMs = new HashMap<>();
+
     private final BaselineProbes baselineProbes = new BaselineProbes();
     private final Warnings warnings = new Warnings();
     private final Set<Integer> answered = new LinkedHashSet<>();
@@ -98,14 +107,15 @@ final class CutDetector {
     }
 
     void hear(HealthMessage.Warning warning) {
-        if (isLive(warning.judge())) {
+        if (isBelieved(warning.judge())) {
             warnings.hear(warning, nowMs);
         }
     }
 
     void hear(HealthMessage.Accusation accusation) {
         refresh();
-        if (!isLive(accusation.judge())) {
+        boolean isOfItself = accusation.silent().contains(accusation.judge());
+        if (!(isOfItself ? isLive(accusation.judge()) : isBelieved(accusation.judge()))) {
             return;
         }
         for (int node : accusation.silent()) {
@@ -220,6 +230,9 @@ final class CutDetector {
         if (!returned.isEmpty()) {
             boolean followsAnother = revivalDueMs > 0 && nowMs - revivalDueMs < REVIVAL_GAP_MS;
             revivalDueMs = nowMs + (followsAnother ? 2 : 1) * REVIVAL_GAP_MS;
+            if (live.size() >= CROWDED_NODES) {
+                returned.forEach(node -> believedFromMs.put(node, nowMs + FailureDetector.RECONNECTING_MS));
+            }
             commit(new Entry.Revive(returned));
         }
     }
@@ -291,7 +304,12 @@ final class CutDetector {
             cases.keySet().removeIf(node -> !isLive(node));
 
             windows.keySet().retainAll(members.keySet());
+            believedFromMs.values().removeIf(fromMs -> fromMs <= nowMs);
         }
+    }
+
+    private boolean isBelieved(int judge) {
+        return isLive(judge) && nowMs >= believedFromMs.getOrDefault(judge, 0L);
     }
 
     private boolean isLive(int node) {

@@ -48,7 +48,7 @@ final class FailureDetector {
     /** The leader is warned up to this long before an accusation. */
     static final long WARNING_MS = 400;
     /** A node whose connection was reset may have lost all of them, and a small machine needs this long to open them again. */
-    private static final long RECONNECTING_MS = 2_500;
+    static final long RECONNECTING_MS = 2_500;
 
     /** A complaint that the leader ignores for this long has probably gone to one that has fallen. */
     private static final long UNHEEDED_MS = 10_000;

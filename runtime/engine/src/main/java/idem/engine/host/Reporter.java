@@ -57,6 +57,9 @@ final class Reporter {
     /** Whether {@link #isDue} has just asked for a report that has no news. */
     private boolean isRoutine;
 
+    /** Whether {@link #checkpointed} has just asked for one. */
+    private boolean hasJustStored;
+
     private long lingerNs;
     private boolean reportedIdle;
     private boolean reportedCrowded;
@@ -111,7 +114,8 @@ final class Reporter {
             return false;
         }
         checkpoints.put(checkpoint.shard(), checkpoint);
-        return areAllStored(runners);
+        hasJustStored = areAllStored(runners);
+        return hasJustStored;
     }
 
     /** Hears that the coordinator may lack this host's last report, or the host its last word. Any thread may call it. */
@@ -159,8 +163,9 @@ final class Reporter {
         doubted = false;
         long gapNs = standing.reportGapNs();
         long crowdsLingerNs = gapNs >= CROWDS_GAP_NS ? gapNs / GAPS_PER_CROWDS_LINGER : 0;
-        lingerNs = isRoutine ? Math.min(2 * gapNs, MOST_LINGER_NS) : isOneOfMany(runners) ? crowdsLingerNs : 0;
+        lingerNs = isRoutine ? Math.min(2 * gapNs, MOST_LINGER_NS) : hasJustStored ? crowdsLingerNs : 0;
         isRoutine = false;
+        hasJustStored = false;
         reportedUnreachable = unreachable;
         reportedNs = nanoClock.getAsLong();
         reportedIdle = isIdle(runners);
@@ -203,11 +208,6 @@ final class Reporter {
     /** Sends something along with the last status. */
     void attach(Report report) {
         network.toCoordinatorLingering(report.toPacket(), lingerNs);
-    }
-
-    /** Says whether the news is of checkpoints or of being idle, which the coordinator must hear from every host before it acts. */
-    private boolean isOneOfMany(Collection<ShardRunner> runners) {
-        return standing.epoch() > 0 && (isIdle(runners) || (standing.checkpointWanted() && areAllStored(runners)));
     }
 
     private void collectFor(int epoch) {
