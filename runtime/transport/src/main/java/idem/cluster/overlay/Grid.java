@@ -36,8 +36,6 @@ public final class Grid {
 
     private static final int DRAWS_PER_DETOUR = 16;
 
-    private static final int CROWD = 200;
-
     private final List<Address> places;
     private final Map<Long, Integer> placeByKey = new HashMap<>();
     private final boolean[] live;
@@ -97,11 +95,6 @@ public final class Grid {
     /** Says whether a run keeps a node for one of its heaviest hubs. */
     public boolean isDedicated(Address node) {
         return dedicated.contains(node);
-    }
-
-    /** Says whether a node may be the leader of a very large cluster. */
-    boolean isSoughtByAll(Address node) {
-        return places.size() >= CROWD && voters.contains(node);
     }
 
     boolean dedicatesAsDoes(Grid other) {

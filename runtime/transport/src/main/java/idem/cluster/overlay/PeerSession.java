@@ -32,9 +32,6 @@ final class PeerSession {
 
     private static final long LOSS_REPORT_GAP_NS = 100_000_000;
 
-    /** After a cut, hundreds of nodes try several paths each to the leader. Even four such waits are short beside the search. */
-    private static final Linger CROWDS_LINGER = Linger.upTo(40_000_000);
-
     private final Address self;
     private final Address peer;
     private final long life;
@@ -116,9 +113,7 @@ final class PeerSession {
             noteIfDetour(Path.back(envelope.stops(), hop));
         }
         if (gap || kind == Frame.Kind.SCOUT || kind == Frame.Kind.RESUME) {
-            // The answer to a mere scout may linger as the scout did.
-            Linger linger = kind == Frame.Kind.SCOUT && !gap ? frame.linger() : Linger.NONE;
-            signal(Frame.ofSignal(Frame.Kind.SCOUT_BACK).lingering(linger), Path.back(envelope.stops(), hop));
+            signal(Frame.ofSignal(Frame.Kind.SCOUT_BACK), Path.back(envelope.stops(), hop));
         }
         if (kind != Frame.Kind.SCOUT_BACK || scoutCameBack(Path.back(envelope.stops(), hop))) {
             confirm(envelope);
@@ -254,10 +249,9 @@ final class PeerSession {
     }
 
     private void scout(Set<Path> paths) {
-        Frame scout = Frame.ofSignal(Frame.Kind.SCOUT).lingering(grid.isSoughtByAll(peer) ? CROWDS_LINGER : Linger.NONE);
         paths.stream()
                 .filter(other -> !other.equals(path))
-                .forEach(other -> signal(scout, other));
+                .forEach(other -> signal(Frame.ofSignal(Frame.Kind.SCOUT), other));
         limits.spendScouts(paths.size());
         links.counters().scouts.add(paths.size());
     }
