@@ -138,9 +138,9 @@ final class Disks {
         return disk.address().equals(transport.self().address());
     }
 
-    /** Says whether a disk's node is slow, is kept for a hub, or leads a large cluster. */
+    /** Says whether a disk's node is slow, or is kept for a hub. */
     boolean isSpared(Disk disk) {
-        return transport.grid().isDedicated(disk.address()) || directory.isBusyLeading(disk);
+        return transport.grid().isDedicated(disk.address());
     }
 
     /** Returns the live disks in a ring that starts after {@code own}, with its neighbours in the grid first. */

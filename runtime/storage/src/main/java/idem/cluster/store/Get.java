@@ -137,7 +137,7 @@ final class Get {
         if (disks.isShunned(disk)) {
             return SHUNNED;
         }
-        return disks.isOwn(disk) ? 0 : disks.isSpared(disk) ? 2 : 1;
+        return disks.isOwn(disk) ? 0 : disks.isSpared(disk) || disks.directory().isBusyLeading(disk) ? 2 : 1;
     }
 
     /**
