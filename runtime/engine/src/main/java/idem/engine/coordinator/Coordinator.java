@@ -216,7 +216,7 @@ public final class Coordinator {
                 termination = TerminationDetector.UNKNOWN;
             }
             results.seeEpoch(execution);
-            var views = new Views(state, pool.hosts(), pool.isShortHanded(), !results.awaitsReplays(), pool::laggards);
+            var views = new Views(state, pool.hosts(), pool.isShortHanded(), results, pool::laggards);
             known = new EpochContext(state, new OpenEpoch(execution), views, execution.nodes(), rebalancer);
             checkpointWanted = known.epoch().isPartial();
             scheduler.setHubs(!views.dedicated().isEmpty());
@@ -406,7 +406,7 @@ public final class Coordinator {
         return now.epoch().hasBegunCheckpoints()
                 || (checkpointWanted
                         && scheduler.sinceCallNs(nanoClock.getAsLong())
-                                < now.views().routineReportNs());
+                                < now.views().reportDelayNs());
     }
 
     private void finish(ExecutionState execution) {

@@ -29,6 +29,7 @@ final class Views {
     private final List<Member> hosts;
     private final boolean shortHanded;
     private final boolean replaysAgreed;
+    private final int agreedEpoch;
     /** Filled when it is first needed, which it is not for a change of owners. */
     private final Map<Integer, Retention> retentionsByNode = new HashMap<>();
 
@@ -45,11 +46,12 @@ final class Views {
             RunState state,
             List<Member> hosts,
             boolean shortHanded,
-            boolean replaysAgreed,
+            ResultCommitter results,
             Supplier<List<Integer>> slow) {
         this.state = state;
         this.shortHanded = shortHanded;
-        this.replaysAgreed = replaysAgreed;
+        replaysAgreed = !results.awaitsReplays();
+        agreedEpoch = results.agreedEpoch();
         this.hosts = hosts;
         dedicated = Dedication.nodesOf(state.line(), state.execution().nodes(), hosts);
         this.slow = slow;
@@ -57,9 +59,9 @@ final class Views {
         reportGapNs = Math.max(LEAST_REPORT_GAP_NS, hosts.size() * 1_000_000_000L / REPORTS_PER_SECOND);
     }
 
-    /** Returns about how long a host's routine report takes to fall due, and to get through to a busy leader. */
-    long routineReportNs() {
-        return GAPS_PER_ROUTINE_REPORT * reportGapNs;
+    /** Returns how much later than in a small cluster a host's routine report falls due, and gets through to a busy leader. */
+    long reportDelayNs() {
+        return GAPS_PER_ROUTINE_REPORT * (reportGapNs - LEAST_REPORT_GAP_NS);
     }
 
     List<Integer> dedicated() {
@@ -92,6 +94,7 @@ final class Views {
                 execution.slackWords(),
                 execution.ended(),
                 replaysAgreed,
+                agreedEpoch,
                 reportGapNs);
         return new Direction.View(
                 since, standing, changes.owners, own.starts(), shortHanded, packs, own.retention(), spared);

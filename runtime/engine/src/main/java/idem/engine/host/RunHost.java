@@ -167,6 +167,10 @@ public final class RunHost implements AutoCloseable {
                         settings.tuning(),
                         cache),
                 workers);
+        if (cache != null) {
+            cache.tapeBudget().runsOn(cores);
+            var _ = world.thenAccept(surroundings -> cache.loaded(surroundings.program()));
+        }
         stateFetcher = new StateFetcher(world, blobs, nanoClock, settings.standbyBytes());
         starter = new ShardStarter(world, stateFetcher, network, backlog, settings, this::outOfMemory);
         var oversight = new Oversight();

@@ -13,6 +13,7 @@ import idem.engine.wire.PacketKind;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -98,7 +99,8 @@ class ViewBroadcasterTest {
     }
 
     private Views views() {
-        return new Views(state, pool.hosts(), false, true, List::of);
+        var results = new ResultCommitter(new Grid(), new Proposer(this, _ -> new CompletableFuture<>()), 0);
+        return new Views(state, pool.hosts(), false, results, List::of);
     }
 
     private final class Grid implements Network {
