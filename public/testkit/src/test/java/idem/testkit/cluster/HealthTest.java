@@ -195,7 +195,7 @@ class HealthTest {
     }
 
     @Test
-    void judgesThatReturnFromACutHaveNobodyChallengedButARealFailureIsFound() {
+    void theEndOfACutCostsTheLeaderFewChallengesAndARealFailureIsStillFound() {
         var scene = new Scene(LIGHT, 2 * LARGE, SEED);
         List<Server> spares = scene.spares();
         scene.world.partition(spares.subList(0, LARGE / 5), seconds(4));
@@ -204,7 +204,7 @@ class HealthTest {
         leaders.clear();
         scene.await("their return", 4, () -> live(scene) == 2 * LARGE);
         scene.pass(1);
-        System.out.println("PACKETS " + leaders.healthPackets);
+        assertThat(leaders.healthPackets).isLessThan(2L * 2 * LARGE);
 
         scene.world.pause(spares.getLast(), seconds(10));
 
