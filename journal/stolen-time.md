@@ -35,9 +35,10 @@ When it did, it called the node slow, and mostly took it back within seconds. Th
 | most stolen before the submission | 20 to 24% | 54 to 60% |
 | most stolen in the last 4 s, as a share of runnable time | 62% | 65% |
 | **the same, as a share of all time** | 68% | 79% |
-| a sixth, reviewed every 4 s, with a second's delay and a memory of 15 to 30 s | 60 to 65% | 78 to 84% |
+| a sixth, reviewed every 4 s, with a second's delay and a memory of 20 s | 64 to 66% | 80 to 82% |
+| the same, every 8 s | 61 to 63% | 77 to 80% |
 
-So it must be followed during the run. The last row is what was built, with a memory of 20 s, and changes about five machines in each review. The machines that had lost under 1% before the submission lost a median of 1 to 2% in the run, so hubs start on those.
+So it must be followed during the run. The last row is what was built, since a round of moves stops the run for about half a second. It changes about ten machines in each review. The machines that had lost under 1% before the submission lost a median of 1 to 2% in the run, so hubs start on those.
 **These shares are not the gain,** since the next worst machine takes over. Without the worst eighth, the 99th percentile of the others' stolen share falls from 0.61 to 0.44.
 
 ## Decision

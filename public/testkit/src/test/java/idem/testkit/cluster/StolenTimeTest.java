@@ -34,7 +34,7 @@ class StolenTimeTest {
         int stalled = resultsIn(3, simulation);
         simulation.await(
                 "they kept their shards",
-                Scene.seconds(12),
+                Scene.seconds(16),
                 () -> victims.stream().noneMatch(victim -> ownsShards(victim, world)));
         int relieved = resultsIn(3, simulation);
 

@@ -22,8 +22,11 @@ import org.slf4j.LoggerFactory;
 
 /** One node's part in finding the {@link Steals}: its own readings, and the verdicts while it leads. Any thread may call it. */
 public final class StealRating {
-    /** Verdicts change together, so that one round of moves serves them all. By its first review a new leader has heard from every node. */
-    private static final int READINGS_PER_REVIEW = 2;
+    /** Verdicts change together, so that one round of moves serves them all. */
+    private static final int READINGS_PER_REVIEW = 4;
+
+    /** By then a new leader has heard from every node. */
+    private static final int READINGS_TO_FIRST_REVIEW = 3;
 
     private static final Linger LINGER = Linger.upTo(300_000_000);
 
@@ -80,7 +83,7 @@ public final class StealRating {
         }
         if (!view.leader().equals(leader)) {
             reports.clear();
-            readingsToReview = READINGS_PER_REVIEW + 1;
+            readingsToReview = READINGS_TO_FIRST_REVIEW;
         }
         self = node;
         leader = view.leader();

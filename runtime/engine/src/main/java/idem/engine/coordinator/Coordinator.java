@@ -216,8 +216,9 @@ public final class Coordinator {
                 termination = TerminationDetector.UNKNOWN;
             }
             results.seeEpoch(execution);
-            var views = new Views(state, pool.hosts(), pool.isShortHanded(), results, pool::laggards);
-            known = new EpochContext(state, new OpenEpoch(execution), views, execution.nodes(), rebalancer);
+            var epoch = new OpenEpoch(execution);
+            var views = new Views(state, pool.hosts(), pool.isShortHanded(), results, () -> pool.laggards(epoch.owners()));
+            known = new EpochContext(state, epoch, views, execution.nodes(), rebalancer);
             checkpointWanted = known.epoch().isPartial();
             scheduler.setHubs(!views.dedicated().isEmpty());
             if (logsTurns) {

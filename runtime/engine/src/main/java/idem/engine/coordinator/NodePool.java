@@ -111,10 +111,13 @@ final class NodePool {
         return live.stream().filter(Member::slow).map(Member::node).toList();
     }
 
-    /** Lists the nodes that should pass no frames on, and hold no checkpoints. */
-    List<Integer> laggards() {
+    /**
+     * Lists the nodes that should pass no frames on, and hold no checkpoints. Those reach the hubs directly, so a preempted node that is
+     * still among the {@code owners} is left out, or each hub would open a connection for its last second of work.
+     */
+    List<Integer> laggards(Set<Integer> owners) {
         return live.stream()
-                .filter(member -> member.slow() || member.preempted())
+                .filter(member -> member.slow() || (member.preempted() && !owners.contains(member.node())))
                 .map(Member::node)
                 .toList();
     }

@@ -75,7 +75,7 @@ final class ViewBroadcaster {
 
     /** A slow node that has no shards causes no view, and would go on holding up the frames that it passes on. */
     void spareSlowNodes(Views views) {
-        if (!views.spared().containsAll(pool.laggards())) {
+        if (!views.spared().containsAll(pool.slow())) {
             views.reviewSpared();
             byte[] packet = new Direction.Spare(views.spared()).toPacket();
             effort.count(Effort.Step.VIEW, pool.live().size());
@@ -95,7 +95,10 @@ final class ViewBroadcaster {
 
     /** The run waits for a shard that has moved, so its new owner depends on no deputy. */
     private Map<Integer, List<Integer>> chooseDeputies(Views views, int since) {
-        Set<Integer> laggards = Set.copyOf(pool.laggards());
+        Set<Integer> laggards = pool.live().stream()
+                .filter(member -> member.slow() || member.preempted())
+                .map(Member::node)
+                .collect(Collectors.toSet());
         Map<Integer, List<Integer>> behind = new HashMap<>();
         for (Member host : pool.hosts()) {
             int hop = network.firstHop(host.node());

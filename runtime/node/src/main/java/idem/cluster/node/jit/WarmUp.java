@@ -48,6 +48,9 @@ public final class WarmUp implements AutoCloseable {
     /** A voter has joins to serve, so it waits until there has been none for this long. */
     private static final Duration VOTERS_CALM = Duration.ofSeconds(2);
 
+    /** In so large a cluster every voter has a process ready for the check, since a leader that turns out to be slow hands over at once. */
+    private static final int NODES_FOR_SPARE_CHECKS = 16;
+
     private final NodeSettings settings;
     private final ProgramCache programs = new ProgramCache();
     private final ClusterMember member;
@@ -78,7 +81,7 @@ public final class WarmUp implements AutoCloseable {
     private void run(Duration length) {
         try {
             awaitCalm();
-            prepareChecksIfLeading();
+            prepareChecksIfLikelyToLead();
             var submission = Submission.inShards(
                     Verifier.check(ProgramSource.ofClass(Exercise.class), MemoryInput.EMPTY), SHARDS);
             int results;
@@ -126,7 +129,7 @@ public final class WarmUp implements AutoCloseable {
         while (member.hosts().isEmpty() && (isVoter() || System.nanoTime() - startNs < USUAL_JOIN.toNanos())) {
             // A run may come as soon as the nodes have joined. A leader with one core needs that for the joins.
             if (settings.cores() > 1) {
-                prepareChecksIfLeading();
+                prepareChecksIfLikelyToLead();
             }
             Thread.sleep(POLL);
         }
@@ -138,8 +141,8 @@ public final class WarmUp implements AutoCloseable {
         }
     }
 
-    private void prepareChecksIfLeading() {
-        if (member.replicas().leading().isPresent()) {
+    private void prepareChecksIfLikelyToLead() {
+        if (member.replicas().leading().isPresent() || (isVoter() && liveNodes() >= NODES_FOR_SPARE_CHECKS)) {
             checks.prepare();
         }
     }
