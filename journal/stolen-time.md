@@ -43,7 +43,7 @@ So it must be followed during the run. The last row is what was built, since a r
 
 ## Decision
 Nodes report their stolen time, and runs [leave the worst out](../docs/internals/placement.md#stolen-time). Such a machine is well enough to hand its shards over, so it is drained and not ejected, and no result is withheld.
-In the simulator, a tenth of 100 machines were stalled for a quarter of the time, up to 0.35 s at once. `Pipeline` saved 32 results in 3 s without that, 21 with it, and 30 once they had been drained.
+In the simulator, a tenth of 100 machines were stalled for a quarter of the time, up to 0.35 s at once. `Pipeline` saved 10 results a second without that, and 7 with it. Once they had been drained it saved 8, and 11 after the next round of moves, 5 s later. That program keeps its cores busy.
 
 ## Rejected
 - **A longer or more frequent test.** Each round would wait for it, and the kernel counts the stalls for nothing.

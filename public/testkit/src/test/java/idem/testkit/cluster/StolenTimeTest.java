@@ -36,18 +36,20 @@ class StolenTimeTest {
                 "they kept their shards",
                 Scene.seconds(16),
                 () -> victims.stream().noneMatch(victim -> ownsShards(victim, world)));
+        // The nodes that took their shards are too busy, until the next round of moves.
+        simulation.holdsWithin(Scene.seconds(6), () -> false);
         int relieved = resultsIn(3, simulation);
 
         System.out.printf(
                 Locale.ROOT, "results in 3 s: %d calm, %d with stalls, %d relieved%n", calm, stalled, relieved);
-        assertThat(relieved).isGreaterThan((calm + stalled) / 2);
+        assertThat(relieved).isGreaterThan(calm * 9 / 10);
         assertThat(execution(world).recoveries()).isZero();
         assertThat(victims)
                 .allMatch(victim ->
                         requireNonNull(world.leader().node).transport.grid().isDedicated(victim.address));
 
         world.kill(world.leader(), true);
-        assertThat(resultsIn(8, simulation)).isPositive();
+        assertThat(resultsIn(5, simulation)).isPositive();
         assertThat(victims).noneMatch(victim -> ownsShards(victim, world));
         assertThat(world.violations).isEmpty();
     }
