@@ -9,6 +9,7 @@ import idem.cli.command.Errors;
 import idem.cli.command.ExitCode;
 import idem.cli.command.FileTrouble;
 import idem.cli.command.Subcommand;
+import idem.cli.connection.ClusterOption;
 import idem.cli.report.Json;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -78,6 +79,7 @@ final class ServeCommand extends Subcommand {
 
     @Override
     public Integer call() throws InterruptedException {
+        ClusterOption.keepConnections();
         PrintStream loose = errorsOf(null);
         sendLooseOutputTo(loose);
         Thread.ofPlatform().name("requests").daemon().start(this::readUntilTheEnd);

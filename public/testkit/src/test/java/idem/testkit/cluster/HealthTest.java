@@ -195,6 +195,23 @@ class HealthTest {
     }
 
     @Test
+    void theEndOfACutCostsTheLeaderFewChallengesAndARealFailureIsStillFound() {
+        var scene = new Scene(LIGHT, 2 * LARGE, SEED);
+        List<Server> spares = scene.spares();
+        scene.world.partition(spares.subList(0, LARGE / 5), seconds(4));
+        scene.pass(4);
+        Traffic leaders = scene.world.leader().traffic;
+        leaders.clear();
+        scene.await("their return", 4, () -> live(scene) == 2 * LARGE);
+        scene.pass(1);
+        assertThat(leaders.healthPackets).isLessThan(2L * 2 * LARGE);
+
+        scene.world.pause(spares.getLast(), seconds(10));
+
+        scene.await("the verdict", 1.5, () -> scene.verdicts.cover(List.of(spares.getLast())));
+    }
+
+    @Test
     void nodesThatFailWithAllTheirJudgesAreFoundToo() {
         var scene = new Scene(LIGHT, LARGE, SEED);
         List<Server> victims = scene.spares();

@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,7 @@ public final class Coordinator {
     private final OutcomeCollector outcomes = new OutcomeCollector(Direction.SendFindings::new);
     private final Effort effort = new Effort();
     private final ChurnDetector churn = new ChurnDetector();
+    private final WorkerGrace grace = new WorkerGrace();
     private final OutageTimer outage = new OutageTimer();
 
     /** Since the last commit, or the last wait for nodes that were away. */
@@ -126,6 +128,11 @@ public final class Coordinator {
     /** Names the live nodes that must compute nothing of this run, though their disks may keep its checkpoints. */
     public synchronized void setBystanders(List<Member> nodes) {
         pool.setBystanders(nodes);
+    }
+
+    /** Names the attached workers whose servers are live and not slow, whatever they are themselves. */
+    public synchronized void setWorkersWithWellServers(Set<Integer> nodes) {
+        grace.see(nodes);
     }
 
     /** Has it call for checkpoints as soon as it can, since the run is to leave its nodes. */
@@ -201,10 +208,7 @@ public final class Coordinator {
             int previous = known == null
                     ? execution.epoch()
                     : known.isPlaced() ? known.epoch().number() : 0;
-            Rebalancer rebalancer = known == null
-                    ? new Rebalancer(
-                            state.line(), execution.shards().size(), pool.live(), effort, nanoClock.getAsLong())
-                    : known.rebalancer();
+            Rebalancer rebalancer = known == null ? newRebalancer(state) : known.rebalancer();
             effort.count(Effort.Step.SHARD_IN_EPOCH, execution.shards().size());
             boolean recovered =
                     known != null && execution.recoveries() > known.execution().recoveries();
@@ -216,8 +220,10 @@ public final class Coordinator {
                 termination = TerminationDetector.UNKNOWN;
             }
             results.seeEpoch(execution);
-            var views = new Views(state, pool.hosts(), pool.isShortHanded(), results, pool::slow);
-            known = new EpochContext(state, new OpenEpoch(execution), views, execution.nodes(), rebalancer);
+            var epoch = new OpenEpoch(execution);
+            var views =
+                    new Views(state, pool.hosts(), pool.isShortHanded(), results, () -> pool.laggards(epoch.owners()));
+            known = new EpochContext(state, epoch, views, execution.nodes(), rebalancer);
             checkpointWanted = known.epoch().isPartial();
             scheduler.setHubs(!views.dedicated().isEmpty());
             if (logsTurns) {
@@ -234,6 +240,7 @@ public final class Coordinator {
         decide(known);
         if (!proposer.isDeciding()) {
             broadcaster.spareSlowNodes(known.views());
+            broadcaster.bypassFailedDeputies(known.views(), checkpointWanted);
         }
         mover.chooseBorrowers(known);
         trace.review(known, pool.slow(), results.isWithholding());
@@ -319,6 +326,17 @@ public final class Coordinator {
         return outage.blockedReason(() -> NodePool.disksOf(pool.away()), nowNs).or(() -> withheld);
     }
 
+    private Rebalancer newRebalancer(RunState state) {
+        ExecutionState execution = state.execution();
+        var rebalancer =
+                new Rebalancer(state.line(), execution.shards().size(), pool.live(), effort, nanoClock.getAsLong());
+        // A new leader houses the old one's shards before any host has reported. Nodes are numbered as they join, so
+        // these were there
+        // when the run was at its widest, and have probably compiled it.
+        IntStream.range(0, execution.mostOwners()).forEach(rebalancer::hearWarm);
+        return rebalancer;
+    }
+
     private void see(List<Member> members, List<Member> absent) {
         churn.see(members, nanoClock.getAsLong());
         List<Member> away = Stream.concat(absent.stream(), members.stream().filter(churn::presumesLost))
@@ -352,7 +370,9 @@ public final class Coordinator {
                 scheduler.heardAhead(node);
             }
         }
-        if (now.epoch().isComplete()) {
+        // The next update is as far off as a run that starts on one node may take in all.
+        boolean mayBeOver = now.epoch().isIdle() && now.state().line().colocated().length > 0;
+        if (now.epoch().isComplete() || mayBeOver) {
             decide(now);
         }
     }
@@ -372,12 +392,16 @@ public final class Coordinator {
         if (!lost) {
             pool.judge(now.epoch().owners());
         }
+        boolean lacksOwners = now.isPlaced() && now.hasOwnersOutside(pool.admitted());
+        if (grace.awaits(lacksOwners ? pool.unadmitted(now.epoch().owners()) : Set.of(), nanoClock.getAsLong())) {
+            return;
+        }
         Optional<String> alarm = spotChecks == null ? Optional.empty() : spotChecks.alarm();
         if (alarm.isPresent()) {
             proposer.decide(new RunCommand.Fail(alarm.get()));
         } else if (!now.isPlaced()) {
             mover.start(now);
-        } else if (now.hasOwnersOutside(pool.admitted())) {
+        } else if (lacksOwners) {
             if (lost || pool.slow().stream().anyMatch(now.epoch().owners()::contains)) {
                 scheduler.lost(nanoClock.getAsLong());
             }

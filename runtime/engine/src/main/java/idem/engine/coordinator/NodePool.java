@@ -6,6 +6,7 @@ import idem.engine.ports.Member;
 import idem.engine.protocol.Report;
 import idem.engine.run.Progress;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,7 +24,7 @@ final class NodePool {
     private List<Member> suspected = List.of();
     private List<Member> bystanders = List.of();
 
-    /** The live nodes without the slow ones, unless the run can't do without those. */
+    /** The live nodes without the slow ones, and with the preempted ones draining, unless the run can't do without those. */
     private List<Member> wanted = List.of();
 
     private boolean needsEveryHeap;
@@ -40,7 +41,10 @@ final class NodePool {
             return false;
         }
         live = List.copyOf(members);
-        List<Member> well = live.stream().filter(not(Member::slow)).toList();
+        List<Member> well = live.stream()
+                .filter(not(Member::slow))
+                .map(Member::drainedIfPreempted)
+                .toList();
         wanted = needsEveryHeap || well.stream().allMatch(Member::draining) ? live : well;
         coresByNode.clear();
         live.forEach(member -> coresByNode.put(member.node(), member.cores()));
@@ -104,8 +108,25 @@ final class NodePool {
         return quarantine.admitted(wanted, nanoClock.getAsLong());
     }
 
+    Set<Integer> unadmitted(Set<Integer> nodes) {
+        Set<Integer> rest = new HashSet<>(nodes);
+        admitted().forEach(member -> rest.remove(member.node()));
+        return rest;
+    }
+
     List<Integer> slow() {
         return live.stream().filter(Member::slow).map(Member::node).toList();
+    }
+
+    /**
+     * Lists the nodes that should pass no frames on, and hold no checkpoints. Those reach the hubs directly, so a preempted node that is
+     * still among the {@code owners} is left out, or each hub would open a connection for its last second of work.
+     */
+    List<Integer> laggards(Set<Integer> owners) {
+        return live.stream()
+                .filter(member -> member.slow() || (member.preempted() && !owners.contains(member.node())))
+                .map(Member::node)
+                .toList();
     }
 
     /** Says whether some nodes are away or left out, so that the rest may be given more than they have room for. */

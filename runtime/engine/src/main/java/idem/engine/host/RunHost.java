@@ -54,6 +54,8 @@ public final class RunHost implements AutoCloseable {
     /** All the shards answer at once, so they may as well share their writes. */
     private static final long FINDINGS_LINGER_NS = 5_000_000;
 
+    private static final int TICKS_TO_REST_AT_ONCE = 10;
+
     private final int node;
     private final BlobRef plan;
     private final Network network;
@@ -74,6 +76,7 @@ public final class RunHost implements AutoCloseable {
     private final StateFetcher stateFetcher;
     private final ShardStarter starter;
     private final ViewAdopter adopter;
+    private final ViewForwarder forwarder;
     private final Reporter reporter;
     private final Inspector inspector;
     private final SpotChecker spotChecker;
@@ -89,6 +92,8 @@ public final class RunHost implements AutoCloseable {
 
     private volatile @Nullable Consumer<String> restart;
     private volatile boolean hasRunOutOfStack;
+    private volatile boolean mayRestAtOnce = true;
+    private long ticks;
     private boolean logsTurns;
     private boolean areWorkersHeld;
 
@@ -145,6 +150,7 @@ public final class RunHost implements AutoCloseable {
         backlog = new UncommittedBytes(settings.backlogBytes(), pages, blobs::trailingBytes);
         relay = new Relay(node, network, new RelayEnvironment(this::program, ownership, runners, runClock));
         reporter = new Reporter(network, nanoClock, settings.backlogBytes());
+        forwarder = new ViewForwarder(network);
         inspector = new Inspector(nanoClock);
         spotChecker = new SpotChecker(node, network, nanoClock);
         sharing = new TaskSharing(workers, scheduler, borrower, spotChecker::sample, settings);
@@ -170,7 +176,7 @@ public final class RunHost implements AutoCloseable {
             var _ = world.thenAccept(surroundings -> cache.loaded(surroundings.program()));
         }
         stateFetcher = new StateFetcher(world, blobs, nanoClock, settings.standbyBytes());
-        starter = new ShardStarter(world, stateFetcher, network, backlog, settings, this::outOfMemory);
+        starter = new ShardStarter(world, workers, stateFetcher, network, backlog, settings, this::outOfMemory);
         var oversight = new Oversight();
         adopter = new ViewAdopter(
                 node,
@@ -237,7 +243,7 @@ public final class RunHost implements AutoCloseable {
         switch (PacketKind.of(packet)) {
             case KNOCK -> unreachablePeers.answerKnock(fromNode);
             case ECHO -> {}
-            case DIRECTION -> obey(Direction.CODEC.decode(PacketKind.body(packet)));
+            case DIRECTION -> receive(Direction.CODEC.decode(PacketKind.body(packet)));
             case LOAN -> receive(fromNode, TaskLoan.CODEC.decode(PacketKind.body(packet)));
             case CACHE -> {
                 if (cache != null) {
@@ -255,6 +261,7 @@ public final class RunHost implements AutoCloseable {
         if (lifecycle.isClosed()) {
             return;
         }
+        ticks++;
         if (lifecycle.state() != HostState.FAILED && !runners.isEmpty() && world.isCompletedExceptionally()) {
             failUnlessDisabled(StateFetcher.lost("the program", world.exceptionNow()), world.exceptionNow());
         }
@@ -295,6 +302,7 @@ public final class RunHost implements AutoCloseable {
     public void connectionReset(int peer) {
         runners.tellAll(shard -> shard.connectionReset(peer));
         relay.connectionReset(peer);
+        forwarder.connectionReset(peer);
         if (peer == node || network.mayCoordinate(peer)) {
             reporter.doubt();
         }
@@ -403,12 +411,20 @@ public final class RunHost implements AutoCloseable {
         }
     }
 
+    private void receive(Direction direction) {
+        if (direction instanceof Direction.Views views) {
+            forwarder.forward(views);
+        }
+        obey(direction);
+    }
+
     private synchronized void obey(Direction direction) {
         if (!lifecycle.takesDirections()) {
             return;
         }
         switch (direction) {
             case Direction.View view -> see(view);
+            case Direction.Views views -> see(views.own());
             case Direction.Spare(List<Integer> nodes) -> network.dedicate(nodes);
             case Direction.PinsArrived arrived ->
                 arrived.shards().forEach(index -> runners.tell(index, shard -> shard.pinsArrived(arrived.epoch())));
@@ -552,6 +568,19 @@ public final class RunHost implements AutoCloseable {
                 .ifPresent(trouble -> network.toCoordinator(trouble.toPacket()));
     }
 
+    /** A small run on one node may be over within a tick. An object that only waits, as for its input, costs at most one early checkpoint. */
+    private synchronized void reportFirstRest() {
+        if (ticks >= TICKS_TO_REST_AT_ONCE || packetRouter.hasSent()) {
+            mayRestAtOnce = false;
+        } else if (mayRestAtOnce && lifecycle.state() == HostState.RUNNING && reporter.haveComeToRest(runners.all())) {
+            mayRestAtOnce = false;
+            if (program().isOnOneNode(shard -> ownership.owners().get(shard).node())) {
+                reporter.skipLull(runners.all());
+                report();
+            }
+        }
+    }
+
     /** A node that must restart has no memory left to work this out. */
     private void noteTenants() {
         if (adopter.hasRecentShards()) {
@@ -599,6 +628,9 @@ public final class RunHost implements AutoCloseable {
         @Override
         public void quiet() {
             contention.woke();
+            if (mayRestAtOnce) {
+                reportFirstRest();
+            }
         }
 
         @Override
