@@ -55,4 +55,5 @@ In the simulator, a tenth of 100 machines were stalled for a quarter of the time
 - A container's quota and a busy neighbour on the same machine are not stolen time, and only the test finds them.
 - Some machines pay four times as much as others for the same packets, which neither measure shows.
 - The group's machine was 80% busy at 14 results a second, about half of that in the kernel, for 2.4 MB each. So these machines need about 24 s for that alone.
-- On the machine that a round waits for, the policies' shards wait for each other. About a third of their turns is the next period's assessments, which could follow all the claims; `cb07b82e` did that, and gained nothing where the cores were the limit.
+- On the machine that a round waits for, the policies' shards wait for each other. About a third of their turns is the next period's assessments, which could follow all the claims.
+  We tried `cb07b82e` again, which does that, on three local nodes with a full-size node's policies and a quarter of the samples. Three warm runs took 11.8, 9.4 and 8.7 s with it, and 10.2, 9.6 and 8.0 without, so it stays out.
