@@ -22,8 +22,8 @@ import java.util.stream.Stream;
  * Keeps a machine for each of a run's {@linkplain PlacementOrder#dedicated heaviest hubs}. It is given no other shards and borrows
  * no tasks, and the other nodes spare it their frames and checkpoints.
  *
- * <p>A hub that is lost goes to a warm node, like any shard, and that node is dedicated from then on. It keeps the shards that it
- * has, unless their loads make it worth moving them.
+ * <p>A hub that is lost goes to a warm node, like any shard, and that node is dedicated from then on. If it has one core, it sheds its
+ * other shards in the next round of moves. A larger one keeps them, unless their loads make it worth moving them.
  */
 public final class Dedication {
     /** A cluster that has shrunk to fewer nodes than this for each hub can't spare any. */
@@ -58,8 +58,19 @@ public final class Dedication {
         return IntStream.of(shards).mapToObj(shard -> owners[shard]).toList();
     }
 
-    /** Lists the hubs whose machines are stalled too often. */
-    IntStream stalled(int[] owners, List<Member> members) {
+    /** Lists the hubs whose machines are stalled too often, and the other shards that share a hub's only core. */
+    IntStream misplaced(int[] owners, List<Member> members) {
+        Set<Integer> dedicated = Set.copyOf(nodes(owners));
+        var crowded = new BitSet();
+        members.stream()
+                .filter(member -> member.cores() == 1 && dedicated.contains(member.node()))
+                .forEach(member -> crowded.set(member.node()));
+        return IntStream.concat(
+                stalled(owners, members),
+                IntStream.range(0, owners.length).filter(shard -> !covers(shard) && crowded.get(owners[shard])));
+    }
+
+    private IntStream stalled(int[] owners, List<Member> members) {
         int mostStolen = Math.max(MOST_STOLEN_PERMILLE, 2 * stolenAt(members.size() / 2, members));
         Set<Integer> nodes = members.stream()
                 .filter(member -> member.stolenPermille() > mostStolen)

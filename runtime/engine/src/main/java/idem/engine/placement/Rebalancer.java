@@ -243,8 +243,9 @@ public final class Rebalancer {
         if (problem.shards().stream().anyMatch(shard -> shard.node() == NOWHERE)) {
             // The emptiest node is no place for a hub, nor, if it is empty for being slow, for any shard that a hub
             // waits for.
-            boolean hasHubs = new Dedication(line, willing.size()).isInForce();
-            return moves(owners, hasHubs ? choose(owners, owners, willing, Map.of()) : Placer.house(problem), willing);
+            return new Dedication(line, willing.size()).isInForce()
+                    ? rehouse(owners, wellPlaced(owners, willing), willing)
+                    : moves(owners, Placer.house(problem), willing);
         }
         Map<Integer, Integer> relief = relieve(owners, willing, problem);
         if (!relief.isEmpty()) {
@@ -272,13 +273,14 @@ public final class Rebalancer {
         return moves;
     }
 
-    /** Says whether any node that is left out for being preempted still has shards. */
-    private static boolean haveShardsToShed(List<Member> members, int[] owners) {
+    /** Says whether any node that is left out for being preempted still has shards, or any shard is misplaced. */
+    private boolean haveShardsToShed(List<Member> members, int[] owners) {
         var leaving = new BitSet();
         members.stream()
                 .filter(member -> member.preempted() && member.draining())
                 .forEach(member -> leaving.set(member.node()));
-        return !leaving.isEmpty() && IntStream.of(owners).anyMatch(leaving::get);
+        return (!leaving.isEmpty() && IntStream.of(owners).anyMatch(leaving::get))
+                || (line.dedicated().length > 0 && !Arrays.equals(owners, wellPlaced(owners, willing(members))));
     }
 
     /** A run with hubs stops for each round of moves, and on nodes of many cores a round has a second's worth to send again. */
@@ -309,20 +311,33 @@ public final class Rebalancer {
         moves.replaceAll((shard, node) -> nodesByFormer.getOrDefault(owners[shard], node));
     }
 
-    /** Takes shards from the nodes whose links are overloaded, and hubs from those that their hypervisors stall. */
+    /** Takes shards from the nodes whose links are overloaded, and those that are {@linkplain Dedication#misplaced misplaced}. */
     private Map<Integer, Integer> relieve(int[] owners, List<Member> willing, PlacementProblem problem) {
-        var dedication = new Dedication(line, willing.size());
-        if (!dedication.isInForce() || outgrewNode) {
+        if (!new Dedication(line, willing.size()).isInForce() || outgrewNode) {
             return Map.of();
         }
-        int[] staying = owners.clone();
+        int[] staying = wellPlaced(owners, willing);
         Placer.crowdingLinks(problem).forEach(shard -> staying[shard] = NOWHERE);
-        if (!areMovesDear(willing)) {
-            dedication.stalled(owners, willing).forEach(shard -> staying[shard] = NOWHERE);
+        return Arrays.equals(owners, staying) ? Map.of() : rehouse(owners, staying, willing);
+    }
+
+    /** A shard that may stay does so if no node but a hub's has room for it, or it would go from one of those to the next for ever. */
+    private Map<Integer, Integer> rehouse(int[] owners, int[] staying, List<Member> willing) {
+        Map<Integer, Integer> moves = moves(owners, choose(owners, staying, willing, Map.of()), willing);
+        List<Integer> dedicated = new Dedication(line, willing.size()).nodes(owners);
+        Set<Integer> usable = willing.stream().map(Member::node).collect(Collectors.toSet());
+        moves.entrySet()
+                .removeIf(move -> usable.contains(owners[move.getKey()]) && dedicated.contains(move.getValue()));
+        return moves;
+    }
+
+    /** Returns the owners, without those of the misplaced shards. */
+    private int[] wellPlaced(int[] owners, List<Member> willing) {
+        int[] staying = owners.clone();
+        if (!outgrewNode && !areMovesDear(willing)) {
+            new Dedication(line, willing.size()).misplaced(owners, willing).forEach(shard -> staying[shard] = NOWHERE);
         }
-        return Arrays.equals(owners, staying)
-                ? Map.of()
-                : moves(owners, choose(owners, staying, willing, Map.of()), willing);
+        return staying;
     }
 
     /** Says whether a move would put most of a shard's bytes on its node's link. A node of one core has more need of the core. */

@@ -111,6 +111,33 @@ class DedicationTest {
                 .containsExactlyElementsOf(IntStream.of(shardsOn(node)).boxed().toList());
     }
 
+    @Test
+    void aLostHubsNewNodeShedsItsOtherShards() {
+        List<Member> left = members.stream()
+                .filter(member -> member.node() != owners[hubs[0]])
+                .toList();
+        apply(rebalancer.house(owners, left, Map.of()));
+        assertThat(shardsOn(owners[hubs[0]])).hasSizeGreaterThan(1);
+
+        apply(rebalancer.improve(owners.clone(), left, 60_000_000_000L));
+
+        assertThat(shardsOn(owners[hubs[0]])).containsExactly(hubs[0]);
+    }
+
+    @Test
+    void itKeepsThemIfNoOtherNodeHasRoom() {
+        int guest = partition.shards() / 2;
+        owners[guest] = owners[hubs[0]];
+        long[] sizes = new long[owners.length];
+        sizes[guest] = 1 << 20;
+        rebalancer.hearSizes(sizes);
+        members.forEach(
+                member -> rebalancer.hear(member.node(), member.node() == owners[guest] ? 1 << 30 : 1, List.of(), 0));
+
+        assertThat(rebalancer.improve(owners.clone(), members, 60_000_000_000L).values())
+                .doesNotContain(owners[hubs[1]]);
+    }
+
     private static Member losing(int permille, Member member) {
         int node = member.node();
         return new Member(node, node, node, 1, member.voter(), false, member.speed(), false, permille, false);
