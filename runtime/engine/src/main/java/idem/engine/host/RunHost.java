@@ -375,7 +375,7 @@ public final class RunHost implements AutoCloseable {
             history.extraRoomUsed();
         }
         if (isRoomy && !history.runsTasksInTurn()) {
-            backlog.grantExtra(runners.stateBytes());
+            backlog.grantExtra(runners.unqueuedBytes());
         } else {
             backlog.withdrawExtra();
         }

@@ -38,11 +38,11 @@ final class Runners {
         return byShard.size();
     }
 
-    /** Adds up the shards' state, as their last checkpoints found it. */
-    long stateBytes() {
+    /** Adds up the shards' state, as their last checkpoints found it. Queues have their own account. */
+    long unqueuedBytes() {
         long bytes = 0;
         for (ShardRunner runner : all()) {
-            bytes += runner.stateBytes();
+            bytes += runner.unqueuedBytes();
         }
         return bytes;
     }

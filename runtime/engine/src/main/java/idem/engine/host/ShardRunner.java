@@ -206,6 +206,12 @@ final class ShardRunner implements Driver, Contention.Contender {
         return running == null ? 0 : running.stateBytes();
     }
 
+    /** As {@link Shard#unqueuedBytes}. */
+    long unqueuedBytes() {
+        Shard running = shard;
+        return running == null ? 0 : running.unqueuedBytes();
+    }
+
     /** As {@link Shard#inflow}, or null if the shard is not running. */
     @Nullable
     Inflow inflow() {

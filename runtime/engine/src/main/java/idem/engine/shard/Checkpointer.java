@@ -29,6 +29,7 @@ final class Checkpointer {
     private final ShardImage shardImage;
     private volatile long moveStallNs;
     private volatile long stateBytes;
+    private volatile long unqueuedBytes;
     private long packetsReceived;
 
     /** The part of the last image of either kind that queues may account for. */
@@ -47,11 +48,13 @@ final class Checkpointer {
     void start(byte[] initialImage) {
         if (parts.world.program().skips() != null) {
             stateBytes = InitialState.readGathered(parts.population, parts.services, parts.index, initialImage);
+            unqueuedBytes = stateBytes;
             return;
         }
         var in = ImageReader.fromClient(parts.world.program().statics(), initialImage);
         InitialState.read(parts.population, parts.services, parts.index, in);
         stateBytes = in.sizeBytes();
+        unqueuedBytes = stateBytes;
         checkpoints.startFromInitial(initialImage.length, in.chain());
     }
 
@@ -60,6 +63,7 @@ final class Checkpointer {
                 .mapToObj(i -> layers.get(i).within(blobs.get(i)))
                 .toList());
         stateBytes = in.sizeBytes();
+        unqueuedBytes = stateBytes;
         checkpoints.startFrom(checkpoint, layers, in.chain());
         observeImage(0, layers.get(in.chain().length() - 1).lengthBytes());
         parts.meter.inherit(replayNs);
@@ -132,6 +136,10 @@ final class Checkpointer {
         return stateBytes;
     }
 
+    long unqueuedBytes() {
+        return unqueuedBytes;
+    }
+
     long exposureNs() {
         return replayNs() - interims.sparedReplayNs();
     }
@@ -195,6 +203,8 @@ final class Checkpointer {
         Report.Usage usage = parts.meter.checkpoint(
                 endNs, endNs - startNs, image.heapBytes(), image.waitingBytes(), remotePackets());
         stateBytes = image.heapBytes();
+        // What waits may be tasks too, and an image puts a queue at about twice its size.
+        unqueuedBytes = image.heapBytes() - Math.min(image.waitingBytes(), 2 * parts.channelTable.queuedBytes());
         observeImage(endNs - startNs, image.newBytes());
         checkpoints.taken(
                 new Checkpoints.Taken(epoch, image, deferred, census, unfilled, usage),

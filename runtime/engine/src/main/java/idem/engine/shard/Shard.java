@@ -444,6 +444,11 @@ public final class Shard {
         return checkpointer.stateBytes();
     }
 
+    /** As {@link #stateBytes}, but without what was queued. */
+    public long unqueuedBytes() {
+        return checkpointer.unqueuedBytes();
+    }
+
     /** Estimates the memory of the requests that wait to be served. */
     public long queuedBytes() {
         return parts.channelTable.queuedBytes() + parts.sends.spooledBytes();

@@ -17,7 +17,7 @@ final class ChunkWriter {
     private static final int TRIM_BYTES = 256;
 
     /** About the most that a byte of the stream becomes in the heap, as it does in a map of small boxed numbers. */
-    private static final int HEAP_BYTES_PER_STREAM_BYTE = 12;
+    static final int HEAP_BYTES_PER_STREAM_BYTE = 12;
 
     /** It is kept as it is, and unpacked besides. */
     private static final int HEAP_BYTES_PER_SEALED_BYTE = 3;

@@ -30,12 +30,13 @@ final class SmallArrays {
     }
 
     void write(Object array, int sizeBytes, StreamWriter out) {
-        out.expectHeap(sizeBytes);
+        long start = out.position();
         if (array instanceof int[] ints && startsWithSmallSteps(ints)) {
             writeDifferences(ints, out);
         } else {
             writeBytes(array, sizeBytes, out);
         }
+        out.expectHeapSince(start, sizeBytes);
     }
 
     /** Fills a new array. */

@@ -15,6 +15,7 @@ final class StreamWriter extends ValueWriter {
     private static final int CUT_BITS = 13;
 
     private final ChunkWriter chunks;
+    private long cutBytes;
 
     StreamWriter(ImageChain previous) {
         super(512);
@@ -48,6 +49,16 @@ final class StreamWriter extends ValueWriter {
         chunks.expectHeap(bytes);
     }
 
+    /** Counts the bytes of the stream so far. */
+    long position() {
+        return cutBytes + used;
+    }
+
+    /** Notes how much memory the stream since a {@link #position} stands for, in place of the usual guess. */
+    void expectHeapSince(long start, long bytes) {
+        chunks.expectHeap(bytes - ChunkWriter.HEAP_BYTES_PER_STREAM_BYTE * (position() - start));
+    }
+
     /** Ends the stream's chunk here, and returns the collector, which then has all that was written. */
     ChunkWriter flush() {
         while (used > 0) {
@@ -74,6 +85,7 @@ final class StreamWriter extends ValueWriter {
             rolling = (rolling << 1) + (buffer[end++] + 0x1F3L) * 0x9E3779B97F4A7C15L;
         }
         chunks.addStream(buffer, end);
+        cutBytes += end;
         used -= end;
         System.arraycopy(buffer, end, buffer, 0, used);
     }

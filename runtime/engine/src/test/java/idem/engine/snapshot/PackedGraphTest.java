@@ -63,6 +63,16 @@ class PackedGraphTest {
     }
 
     @Test
+    void theEstimateOfMemoryCountsAFullArrayOnce() {
+        double[][] rows = new double[100][500];
+        Arrays.stream(rows).forEach(row -> Arrays.fill(row, Math.PI));
+        var out = new ImageWriter(STATICS);
+        out.writeGraph(rows, NONE);
+
+        assertThat(out.finish().heapBytes()).isBetween(100L * 500 * Double.BYTES, 110L * 500 * Double.BYTES);
+    }
+
+    @Test
     void aStringOfManyGraphsIsWrittenOnce() {
         assertThat(bytesAfterRoundTrip(Collections.nCopies(1000, LONG_TEXT))).isLessThan(3 * 1000);
     }
