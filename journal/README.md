@@ -19,6 +19,8 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [where-an-exception-came-from](where-an-exception-came-from.md): whole stacks from suspended frames, and following a failure across futures.
 - [program-logs](program-logs.md): why nodes keep logs beside the protocol, and how printing is kept from changing a result.
 - [parallel-collections](parallel-collections.md): how functions travel, why no cut of the input shows, and passes for what does not fit.
+- [resources-as-code](resources-as-code.md): a jar's resources become constants in generated classes, and Kotlin's data classes become records.
+- [progress-and-settings](progress-and-settings.md): how a run's bar is summed, and how a misspelt setting is found.
 - [groups-are-program-code](groups-are-program-code.md): how a class of the API can wait.
 
 ## The check
@@ -152,6 +154,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [six-hundred-machines](six-hundred-machines.md): each attempt at `night` on 600 VMs.
 - [night-on-a-small-fleet](night-on-a-small-fleet.md): a ninth of `night` on 64 rented machines, with faults and sick machines.
 - [night-at-full-size](night-at-full-size.md): `night` on 499 rented machines, and `million` on 64 of eight cores.
+- [losses-among-hundreds](losses-among-hundreds.md): what losses and sick machines cost on 499 machines, what was changed, and when a move repays.
 - [what-a-hop-waits-for](what-a-hop-waits-for.md): the stages of a slow hop, and each remedy for the main job's loop, timed alone on 64 VMs.
 - [the-slowest-machine](the-slowest-machine.md): lending between neighbours, sparing slow machines, and lost segments.
 - [compiling-before-the-run](compiling-before-the-run.md): why the warm-up's code did not last, and what makes it.

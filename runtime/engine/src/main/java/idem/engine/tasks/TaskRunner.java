@@ -33,6 +33,9 @@ public final class TaskRunner implements Dispatcher {
 
     private static final int SLICES_PER_STINT = 8;
 
+    /** A half-done task holds its argument twice, so one with a large argument keeps its turn longer: about a second for 16 MB. */
+    private static final int ARGUMENT_WORDS_PER_FURTHER_SLICE = 1 << 14;
+
     /** Tasks that run in turn must still get past one that never ends. Each that outlasts its first stint doubles this. */
     private static final long SLICES_PER_FIRST_STINT_IN_TURN = 4096;
 
@@ -75,7 +78,7 @@ public final class TaskRunner implements Dispatcher {
      * Makes a runner.
      *
      * @param sliceOver says when to give the thread back; it may throw an error to abandon the shard
-     * @param pollQuantum the most loop iterations that pass between looks at the clock
+     * @param pollQuantum how many loop iterations pass between looks at the clock, unless they are brief
      * @param roundTrips whether to replace a task with a snapshot of itself at every suspension, as a test
      */
     public TaskRunner(
@@ -92,7 +95,7 @@ public final class TaskRunner implements Dispatcher {
         this.nanoClock = nanoClock;
         this.sliceNs = sliceNs;
         this.roundTrips = roundTrips;
-        mostQuantum = pollQuantum;
+        mostQuantum = ContinuationContext.mostSpaced(pollQuantum);
         spare = new Execution(program);
     }
 
@@ -212,7 +215,9 @@ public final class TaskRunner implements Dispatcher {
         Execution execution = requireNonNull(suspended.execution);
         execution.stintNs += Math.min(ranNs, MOST_SLICES_COUNTED_AT_ONCE * sliceNs);
         boolean isLong = queue.runsInTurn && !execution.hasGivenWay;
-        if (suspended.awaited && execution.stintNs >= (isLong ? firstStintInTurnSlices : SLICES_PER_STINT) * sliceNs) {
+        long slices = (isLong ? firstStintInTurnSlices : SLICES_PER_STINT)
+                + suspended.argumentWords / ARGUMENT_WORDS_PER_FURTHER_SLICE;
+        if (suspended.awaited && execution.stintNs >= slices * sliceNs) {
             firstStintInTurnSlices *= isLong ? 2 : 1;
             execution.stintNs = 0;
             execution.hasGivenWay = true;
