@@ -13,6 +13,12 @@ final class CheckpointBudget {
     /** A small snapshot that seems dearer has met cold code or a pause, which the next will not. */
     private static final long MOST_COST_NS_PER_BYTE = 50;
 
+    /** A small object takes about a hundred bytes as the wiring leaves it, and 7 microseconds in a snapshot. */
+    private static final long SNAPSHOT_NS_PER_WIRED_BYTE = 70;
+
+    /** Large arrays take far less, so a guess may not put the first checkpoints off for long. */
+    private static final long MOST_GUESSED_COST_NS = 800_000_000;
+
     private static final long LEAST_INTERVAL_PER_COST = 10;
 
     /** They take that tenth only where a replay would otherwise last longer than so many of them. */
@@ -41,6 +47,11 @@ final class CheckpointBudget {
         return Math.min(
                 COST_PER_SNAPSHOT * checkpoint.usage().snapshotNs(),
                 MOST_COST_NS_PER_BYTE * checkpoint.layer().bytes());
+    }
+
+    /** Guesses what the first checkpoints will cost. */
+    void expect(long wiredBytesPerCore) {
+        costNs = Math.min(COST_PER_SNAPSHOT * SNAPSHOT_NS_PER_WIRED_BYTE * wiredBytesPerCore, MOST_GUESSED_COST_NS);
     }
 
     /** Hears for how long an epoch's checkpoints took all the cores of the node that had most. */

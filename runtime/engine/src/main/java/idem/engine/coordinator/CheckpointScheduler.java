@@ -85,6 +85,11 @@ final class CheckpointScheduler {
         restWithHubsNs = dedicated ? LEAST_REST_WITH_HUBS_NS : 0;
     }
 
+    /** Hears how large a new run's initial state is, for each of the cluster's cores. */
+    void starts(long wiredBytesPerCore) {
+        budget.expect(wiredBytesPerCore);
+    }
+
     void called(long nowNs) {
         calledNs = nowNs;
     }

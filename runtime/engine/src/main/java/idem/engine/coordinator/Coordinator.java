@@ -3,6 +3,7 @@ package idem.engine.coordinator;
 import static java.util.function.Predicate.not;
 
 import idem.engine.placement.Rebalancer;
+import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Effort;
 import idem.engine.ports.Member;
@@ -376,6 +377,8 @@ public final class Coordinator {
         if (alarm.isPresent()) {
             proposer.decide(new RunCommand.Fail(alarm.get()));
         } else if (!now.isPlaced()) {
+            scheduler.starts(now.state().packs().stream().mapToLong(BlobRef::size).sum()
+                    / pool.live().stream().mapToInt(Member::cores).sum());
             mover.start(now);
         } else if (now.hasOwnersOutside(pool.admitted())) {
             if (lost || pool.slow().stream().anyMatch(now.epoch().owners()::contains)) {

@@ -22,6 +22,18 @@ class CheckpointSchedulerTest {
     }
 
     @Test
+    void theFirstCallWaitsForAFewSecondsIfTheWiringsStateIsLarge() {
+        scheduler.starts(100_000);
+        assertThat(scheduler.isDue(1_500 * MS)).isTrue();
+
+        scheduler.starts(2_500_000);
+        assertThat(scheduler.isDue(6_000 * MS)).isFalse();
+
+        scheduler.starts(1_000_000_000);
+        assertThat(scheduler.isDue(8_000 * MS)).isTrue();
+    }
+
+    @Test
     void restsAsLongWhenNothingIsAtStake() {
         checkpoint(300, 10, 0.8);
         assertThat(restMs(_ -> 0)).isEqualTo(6_000);
