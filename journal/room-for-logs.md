@@ -25,7 +25,7 @@ Queues now count only in their own account, and small arrays count once. Placeme
 **What it costs.** A loss replays up to three times as much, where memory had been calling for the checkpoints. The scheduler still calls for one when a replay would be too long. A move replays as much more.
 
 ## At full size
-These are the first 24 periods of `million-short`, by `idem run` on four nodes of 8 cores and 16 GiB, on 32 quiet virtual cores of an AMD EPYC without AVX-512. Both builds had the extra room and [the damper](what-faults-cost-at-scale.md) of moves. They took turns, and gave the same bytes.
+These are the first 24 periods of `million-short`, by `idem run` on four nodes of 8 cores and 16 GiB, on 32 quiet virtual cores of an AMD EPYC without AVX-512. Both builds had the extra room and [the damper](losses-among-hundreds.md) of moves. They took turns, and gave the same bytes.
 
 | the nodes' core-seconds | all | workers | network | store | collector | compilers | shards moved |
 | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -389,8 +389,9 @@ public final class Coordinator {
         if (alarm.isPresent()) {
             proposer.decide(new RunCommand.Fail(alarm.get()));
         } else if (!now.isPlaced()) {
-            scheduler.starts(now.state().packs().stream().mapToLong(BlobRef::size).sum()
-                    / pool.live().stream().mapToInt(Member::cores).sum());
+            scheduler.starts(
+                    now.state().packs().stream().mapToLong(BlobRef::size).sum()
+                            / pool.live().stream().mapToInt(Member::cores).sum());
             mover.start(now);
         } else if (lacksOwners) {
             if (lost || pool.slow().stream().anyMatch(now.epoch().owners()::contains)) {

@@ -196,7 +196,8 @@ final class UncommittedBytes {
     boolean isHalfFull() {
         // Where there is little room, commits would otherwise come twice as often as they must.
         long roomBytes = usualRoomBytes();
-        // A shard that must stop before its queues are short stores them all, so some of the extra is left for that wait.
+        // A shard that must stop before its queues are short stores them all, so some of the extra is left for that
+        // wait.
         return heldBytes() - extraBytes / 4 * 3 > Math.min(limitBytes / 2, roomBytes - roomBytes / 4);
     }
 
