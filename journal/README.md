@@ -11,6 +11,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [knowing-unchanged-input](knowing-unchanged-input.md): a keyed fingerprint of every byte spares a later submission its hashing.
 - [objects-read-input](objects-read-input.md): how a read waits, what is uploaded, and how a file is held to the same bytes.
 - [parquet](parquet.md): which libraries read and write tables, and how their bytes are kept the same.
+- [nested-parquet](nested-parquet.md): structs, lists and partitions in Parquet, and how ceded losses differ from Oasis's.
 - [serving-by-sender](serving-by-sender.md): why an object selects a sender, and not a method.
 - [oasis-in-batches](oasis-in-batches.md): why the first `oasis` sent 64 events in a request.
 - [oasis-as-tasks](oasis-as-tasks.md): why `oasis` now runs batches of events as tasks over flat arrays, and what it costs.
@@ -87,6 +88,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [partial-commits](partial-commits.md): committing the survivors' checkpoints while machines keep going, and why that is safe.
 - [confirming-to-the-holders](confirming-to-the-holders.md): a result is reported only once its holders know that it is saved, so a recovery need not guess.
 - [store-for-terabytes](store-for-terabytes.md): a design, partly built, for blobs as lists of chunks and for one list of each run's results.
+- [packing-small-results](packing-small-results.md): why a shard puts many results in one blob, and how a voter lists a million in 80 bytes each.
 - [input-stays-in-s3](input-stays-in-s3.md): how nodes hash, pin and read objects, who may name them, and what is left.
 - [repair-waits-for-a-silence](repair-waits-for-a-silence.md): which copies can wait 15 s for a silent holder, and which can't.
 - [asking-slow-disks](asking-slow-disks.md): why a run was accepted late beside sick machines.
@@ -154,6 +156,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [six-hundred-machines](six-hundred-machines.md): each attempt at `night` on 600 VMs.
 - [night-on-a-small-fleet](night-on-a-small-fleet.md): a ninth of `night` on 64 rented machines, with faults and sick machines.
 - [night-at-full-size](night-at-full-size.md): `night` on 499 rented machines, and `million` on 64 of eight cores.
+- [stolen-time](stolen-time.md): why `night` had got slower, what it waits for on 499 rented machines, and which of them a run leaves out.
 - [losses-among-hundreds](losses-among-hundreds.md): what losses and sick machines cost on 499 machines, what was changed, and when a move repays.
 - [what-a-hop-waits-for](what-a-hop-waits-for.md): the stages of a slow hop, and each remedy for the main job's loop, timed alone on 64 VMs.
 - [the-slowest-machine](the-slowest-machine.md): lending between neighbours, sparing slow machines, and lost segments.

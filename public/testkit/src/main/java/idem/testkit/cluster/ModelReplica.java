@@ -218,6 +218,12 @@ final class ModelReplica implements Replica {
         return new HardState(fence, term(), state().log().index());
     }
 
+    /** The model sends a whole log in one call, so a replica that is catching up has taken none of it. */
+    @Override
+    public long bytesTakenBy(VoterId follower) {
+        return 0;
+    }
+
     @Override
     public byte[] deliver(Request.Raft request) throws IOException {
         RaftCall call = RaftCall.CALLS.decode(request.body());

@@ -220,8 +220,10 @@ public final class Coordinator {
                 termination = TerminationDetector.UNKNOWN;
             }
             results.seeEpoch(execution);
-            var views = new Views(state, pool.hosts(), pool.isShortHanded(), results, pool::slow);
-            known = new EpochContext(state, new OpenEpoch(execution), views, execution.nodes(), rebalancer);
+            var epoch = new OpenEpoch(execution);
+            var views =
+                    new Views(state, pool.hosts(), pool.isShortHanded(), results, () -> pool.laggards(epoch.owners()));
+            known = new EpochContext(state, epoch, views, execution.nodes(), rebalancer);
             checkpointWanted = known.epoch().isPartial();
             scheduler.setHubs(!views.dedicated().isEmpty());
             if (logsTurns) {
@@ -238,6 +240,7 @@ public final class Coordinator {
         decide(known);
         if (!proposer.isDeciding()) {
             broadcaster.spareSlowNodes(known.views());
+            broadcaster.bypassFailedDeputies(known.views(), checkpointWanted);
         }
         mover.chooseBorrowers(known);
         trace.review(known, pool.slow(), results.isWithholding());
