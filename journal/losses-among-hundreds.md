@@ -16,6 +16,7 @@ Everything below was found on eight real processes that shared four cores, or in
 | **A verdict took 0.55 to 1 s, and sometimes 2.** | On a throttled node, three late samples took 0.32 s, and the two tests 0.28 and 0.21. A node that had lately raised a false alarm took no samples for a second. | A node whose timers are late while it gets under a seventh of a core raises its first alarm without a test (`Starvation`), also while it rests. That came 0.22 to 0.37 s after the throttle began, in four spells. Successors fetch at that alarm. Silence counts after 0.6 s. |
 | **Machines that fell sick at the submission were given shards.** | They were found just after the first placement, and the first result waited for replays in cold code. | Idle nodes take about three samples a second, which is a thousandth of a core by arithmetic. |
 | **A machine that stalled was back within a second, was given shards, and stalled again.** | Five machines accounted for over half of the verdicts in the calm run. | A slow node stays out for 20 ms for each node of the cluster, unless its place is needed. |
+| **Lost shards went to nodes that had just come back from the cut,** since those were empty. | One that had been back for 1.6 s replayed in 0.6 s, and its first batch then took 1.8 s. That is one case. | A run with hubs on small nodes leaves such a node empty for 6 s. |
 | **A new leader took every node without shards for cold,** since it houses the old leader's shards before any host has reported. | `RecoveryTest` failed once other changes had shifted its schedule. Two of three replays shared a node, beside an idle one. | Nodes that were there when the run was at its widest count as warm. |
 | A successor might fetch from a slow holder. | By reading. | Slow and dedicated holders are asked last. |
 
@@ -49,6 +50,7 @@ We did not build the earlier plan, a rest that doubles whenever the pace has not
 - **Asking only witnesses.** Every owner of the main job is on its loop, so a host that is slow to answer has stopped the results already.
 - **Handing over a sick node's shards.** Their images and logs would take it 2 to 3 s, by arithmetic, which is more than a replay.
 - **A second copy beside the sick one.** Each link has one receiver, so every sender would need two routes and two windows. It could overlap a replay only with the last 0.2 s of a verdict.
+- **Telling a recovered home once for each node,** where each of its shards now sends the same hashes. That would make the group's loss cheaper, but a shard's agreement would then rest on its neighbour's.
 - **More frequent checkpoints.** On 499 machines one costs the run about a second, and a replay grows by about a sixth of a second in each. With a loss every 5 s, Young's formula gives 8 s, and they came every 9 to 11.
 - **Lending a replay's tasks.** Only 24 periods of them exist at a time, which is under 0.2 s of work, and a loan takes a third of that to come back.
 

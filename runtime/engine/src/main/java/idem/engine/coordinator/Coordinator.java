@@ -237,6 +237,7 @@ public final class Coordinator {
         if (spotChecks != null && !execution.ended()) {
             spotChecks.advance(known::duties, nanoClock.getAsLong());
         }
+        known.rebalancer().hearLive(pool.live(), nanoClock.getAsLong());
         decide(known);
         if (!proposer.isDeciding()) {
             broadcaster.spareSlowNodes(known.views());

@@ -67,6 +67,7 @@ public final class Rebalancer {
     private final LoadEstimator loads;
     private final Bottlenecks bottlenecks = new Bottlenecks();
     private final MoveDamper damper = new MoveDamper();
+    private final Returns returns;
     private final Traffic[] traffic;
     private final long[] stateBytes;
     private final long[] waitingBytes;
@@ -96,6 +97,7 @@ public final class Rebalancer {
         this.line = line;
         loads = new LoadEstimator(shards);
         members.forEach(member -> loads.assumeWarm(member.node()));
+        returns = new Returns(members, nowNs);
         traffic = new Traffic[shards];
         Arrays.fill(traffic, Traffic.NONE);
         stateBytes = new long[shards];
@@ -116,6 +118,11 @@ public final class Rebalancer {
         if (nowNs - measuredNs >= ROUND_NS) {
             measure(nowNs);
         }
+    }
+
+    /** Hears which nodes are live. Call it before each question. */
+    public void hearLive(List<Member> members, long nowNs) {
+        returns.see(members, nowNs);
     }
 
     /** Hears what a result waited for. */
@@ -428,9 +435,14 @@ public final class Rebalancer {
         for (Member member : members) {
             fullest = Math.max(fullest, (double) heldBytes.getOrDefault(member.node(), 0L) / roomOf(member));
         }
+        // Every round of a run with hubs would wait for a shard on such a node. Where moves are dear, it must be filled
+        // while it can be.
+        boolean awaitsPaths = dedication.isInForce() && !outgrewNode && !areMovesDear(members);
         List<PlacementProblem.Node> nodes = new ArrayList<>();
         for (Member member : members) {
-            boolean closed = dedicated.contains(member.node()) || (outgrewNode && heldBytes.containsKey(member.node()));
+            boolean closed = (awaitsPaths && returns.isReconnecting(member.node()))
+                    || dedicated.contains(member.node())
+                    || (outgrewNode && heldBytes.containsKey(member.node()));
             long roomBytes = closed ? -1 : (long) (fullest * roomOf(member));
             double slowness = loads.slownessOf(member.node()) * bottlenecks.penaltyOf(member.node());
             nodes.add(new PlacementProblem.Node(member.cores(), slowness, roomBytes));

@@ -73,6 +73,21 @@ class LossesInALargeClusterTest {
         assertThat(askedToFetch).contains(state.ownerOf(7)).doesNotHaveDuplicates();
     }
 
+    @Test
+    void aNodeThatIsBackFromACutGetsNoLostShardUntilItHasReconnected() {
+        int back = state.ownerOf(7);
+        loseOwnerOf(7);
+        members.add(new Member(back, back, back, 1, false, false));
+        pass(1_000);
+
+        loseOwnerOf(100);
+        assertThat(state.execution().nodes()).doesNotContain(back);
+
+        pass(5_000);
+        loseOwnerOf(200);
+        assertThat(state.execution().nodes()).contains(back);
+    }
+
     private void loseOwnerOf(int shard) {
         members.removeIf(member -> member.node() == state.ownerOf(shard));
         pass(500);
