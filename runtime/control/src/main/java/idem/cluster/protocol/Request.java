@@ -46,6 +46,8 @@ public sealed interface Request {
             /** Is from a candidate that is {@link VoterConfiguration#established} by its own log. */
             VOTE_FOR_ESTABLISHED,
             APPEND,
+            /** Is a heartbeat with a part of an entry that is too large for one call. */
+            APPEND_PART,
             SNAPSHOT,
             ELECTION,
             /** Is an append from a replica that does not lead, and can't be elected for its log. */
@@ -365,7 +367,12 @@ public sealed interface Request {
     /** Only has the leader log that a certificate has been issued. */
     record NoteIssued(String serial, String name, Role role) implements ForLeader {}
 
-    record Status() implements ForLeader {}
+    /** Asks for the whole status, or for an {@linkplain ClusterStatus outline} with {@code only} the runs of some numbers, identities or keys. */
+    record Status(@Nullable List<String> only) implements ForLeader {
+        public Status() {
+            this(null);
+        }
+    }
 
     record Locate(String sha256) implements ForLeader {}
 

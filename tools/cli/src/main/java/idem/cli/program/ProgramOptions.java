@@ -97,6 +97,7 @@ public final class ProgramOptions {
 
     private @Nullable CompletableFuture<Map<String, String>> hashes;
     private @Nullable SettingsOverlay overlay;
+    private @Nullable CompletableFuture<PassedCode> codeAlone;
     private boolean areSumsJudged;
     private boolean areSettingsRecorded;
 
@@ -173,10 +174,19 @@ public final class ProgramOptions {
 
     /** Checks the program's code and the input's sums, and leaves the wiring to a node. */
     SubmittedProgram.Unwired checkCode() {
-        PassedCode code = passCode();
+        PassedCode code = startPassingCode().join();
         InputSums.of(files(), _ -> false).ifPresent(this::check);
         warnOnce(code.warnings(), code.classes());
         return new SubmittedProgram.Unwired(code, inputAsSeen());
+    }
+
+    /** Checks the code on another thread, once, for {@link #checkCode}. */
+    public CompletableFuture<PassedCode> startPassingCode() {
+        if (codeAlone == null) {
+            codeAlone = CompletableFuture.supplyAsync(
+                    this::passCode, Thread.ofPlatform().name("check").daemon()::start);
+        }
+        return codeAlone;
     }
 
     private PassedCode passCode() {
