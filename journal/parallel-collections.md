@@ -69,6 +69,26 @@ In a profile, reading took 1.3% of the samples, sending 1.5%, copies for tasks 1
 
 All gave the answers that NumPy did. These seconds include hashing the input.
 
+## A second profile
+These are single runs of the same roll-up, on four cores of a machine whose load was 30 to 65. Runs of one build differed by about 15%. Parallel streams took 28 s and 102 core-seconds.
+
+| change | whole command, and the node's core-seconds | kept |
+| --- | --- | --- |
+| The JDK's ziggurat in place of Box and Muller's formula, with the kernels' `log` and `exp` in scalar code | 65 s and 231, from the 91 and 327 above | yes |
+| A task may poll 4,096 times between looks at the clock, as an object may, in place of 256 | 57 s and 188; those looks had been 5% of the samples, so some of this is noise | yes |
+| A task with a large argument keeps its turn for up to a second (`2cc5205e6`) | 62 s and 194, though 3.1 GB were live at most in place of 4.6 | no |
+
+The ziggurat is the JDK's own bytecode, loaded again with `StrictMath.exp`, so the roll-up now has plain Java's bytes. Loops that draw normal numbers from a `SplittableRandom` no longer run in vectors, and what that costs was not measured.
+In a loop by itself, `log` went from 7.8 to 6.4 ns and `exp` from 13.9 to 8.2, beside `Math`'s 6.0 and 4.1.
+
+**A wrong guess** was that strict arithmetic and the JVM's options explain the rest. On 320 groups, plain Java took 18.8 core-seconds, and 19.1 with both. The handwritten Idem program took 31. That is the price of being suspendable: polls in
+the model's loops, and the resumed copy of its long method, whose loops are entered in the middle. Moving the loop into a method of 2,048 turns gave 26. The collections add 10 s of the collector's pauses, most of them while the old generation first grows.
+
+**Group-by and join.** Maps of boxed keys were a third of the group-by's samples. `d55b79144` found keys by open addressing on the places that rows carry, sorted by radix, joined without a map for each key, and gave large tables fewer tasks. On four cores and 30 million rows
+the group-by went from 20 to 17 core-seconds, and the join from 18 to 20. But fewer tasks changed the brackets. Without that part, on 32 quiet cores and 100 million rows, second rounds took 7.1, 7.2 and 8.1 s against 5.4, 7.3 and 7.5, and the join
+10.0 to 11.9 against 8.8 and 10.5. Other changes lay between those two commits, but no gain showed, so it was removed. What is left is spread out: a fifth is reading, much of it unpacking a page again for each block in it, and each row is copied about ten times.
+Each submission also pays for a client's start, the check, and compiling the collections again with the program.
+
 ## What the next speed needs
 None of this changes the API or the bytes.
 

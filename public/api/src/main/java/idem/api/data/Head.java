@@ -62,9 +62,7 @@ enum Head {
     private void feedWindow(Rows left, Rows right, Sink sink) {
         Object[] values = this == TABLE ? Columns.construct(left.values()) : Columns.values(left.values());
         Object[] keys = Columns.values(left.keys());
-        if (isJoin()) {
-            feedJoined(new Side(left.places(), keys, values), Side.of(right), sink);
-        } else if (this == GROUP) {
+        if (this == GROUP || isJoin()) {
             feedGroups(new Side(left.places(), keys, values), Side.of(right), sink);
         } else if (isSort()) {
             feedSorted(keys, values, sink);
@@ -91,43 +89,25 @@ enum Head {
     }
 
     /** Goes from hash to hash. Keys that share one come in the order of their first rows. */
-    private static void feedGroups(Side left, Side right, Sink sink) {
+    private void feedGroups(Side left, Side right, Sink sink) {
         while (left.hasMore() || right.hasMore()) {
             int place = !right.hasMore()
                     ? left.place()
                     : !left.hasMore() ? right.place() : Math.min(left.place(), right.place());
             Map<Object, CoGroup<Object, Object, Object>> groups = new LinkedHashMap<>(2);
+            int firstLeft = left.next;
             left.moveInto(groups, place, true);
             right.moveInto(groups, place, false);
-            for (Object group : groups.values()) {
-                sink.accept(group);
-            }
-        }
-    }
-
-    /** Takes the left rows in their order. Most hashes have one right row, which then needs no map. */
-    private void feedJoined(Side left, Side right, Sink sink) {
-        while (left.hasMore()) {
-            int place = left.place();
-            while (right.hasMore() && right.place() < place) {
-                right.next++;
-            }
-            if (right.hasOnlyOneAt(place)) {
-                Object key = right.keys[right.next];
-                Object match = right.values[right.next];
-                for (; left.isAt(place); left.next++) {
-                    if (Objects.equals(key, left.keys[left.next])) {
-                        feedPair(left.values[left.next], match, sink);
-                    } else {
-                        feedPairs(left.values[left.next], List.of(), sink);
-                    }
+            if (isJoin()) {
+                for (int row = firstLeft; row < left.next; row++) {
+                    feedPairs(
+                            left.values[row],
+                            Objects.requireNonNull(groups.get(left.keys[row])).right(),
+                            sink);
                 }
             } else {
-                Map<Object, CoGroup<Object, Object, Object>> groups = new LinkedHashMap<>(2);
-                right.moveInto(groups, place, false);
-                for (; left.isAt(place); left.next++) {
-                    CoGroup<Object, Object, Object> group = groups.get(left.keys[left.next]);
-                    feedPairs(left.values[left.next], group == null ? List.of() : group.right(), sink);
+                for (Object group : groups.values()) {
+                    sink.accept(group);
                 }
             }
         }
@@ -138,12 +118,8 @@ enum Head {
             sink.accept(new Keyed<>(left, Optional.empty()));
         }
         for (Object match : matches) {
-            feedPair(left, match, sink);
+            sink.accept(new Keyed<>(left, this == JOIN ? match : Optional.ofNullable(match)));
         }
-    }
-
-    private void feedPair(Object left, Object match, Sink sink) {
-        sink.accept(new Keyed<>(left, this == JOIN ? match : Optional.ofNullable(match)));
     }
 
     private static final class Side {
@@ -170,17 +146,9 @@ enum Head {
             return places[next];
         }
 
-        boolean isAt(int place) {
-            return hasMore() && place() == place;
-        }
-
-        boolean hasOnlyOneAt(int place) {
-            return isAt(place) && (next + 1 == places.length || places[next + 1] != place);
-        }
-
         void moveInto(Map<Object, CoGroup<Object, Object, Object>> groups, int place, boolean isLeft) {
             CoGroup<Object, Object, Object> group = null;
-            for (; isAt(place); next++) {
+            for (; hasMore() && place() == place; next++) {
                 Object key = keys[next];
                 if (group == null || !Objects.equals(group.key(), key)) {
                     group = groups.get(key);

@@ -12,27 +12,13 @@ final class Keys {
 
     private Keys() {}
 
-    /** Places each row by its key. */
+    /** Places each row by its key's hash, which Idem makes the same on every machine. */
     static Rows hashed(Object[] keys, Object[] values) {
-        requireEqualToCopies(keys);
         int[] places = new int[keys.length];
-        for (int row = 0; row < keys.length; row++) {
-            places[row] = placeOf(keys[row]);
-        }
-        return Rows.keyed(places, keys, values);
-    }
-
-    /** Goes by the key's hash, which Idem makes the same on every machine. */
-    static int placeOf(@Nullable Object key) {
-        return mix(Objects.hashCode(key)) >>> (Integer.SIZE - HASH_BITS);
-    }
-
-    /** Tries the first key of each class. */
-    static void requireEqualToCopies(Object[] keys) {
         List<Class<?>> tried = new ArrayList<>();
-        for (Object key : keys) {
-            boolean isPlain = key == null || key instanceof Long || key instanceof Integer || key instanceof String;
-            if (!isPlain && !tried.contains(key.getClass())) {
+        for (int row = 0; row < keys.length; row++) {
+            Object key = keys[row];
+            if (key != null && !tried.contains(key.getClass())) {
                 tried.add(key.getClass());
                 if (!key.equals(Columns.copy(key))) {
                     throw new IllegalArgumentException(
@@ -40,7 +26,9 @@ final class Keys {
                                     + " does not equal its own copy, as an array or a record with one does not; use a List");
                 }
             }
+            places[row] = mix(Objects.hashCode(key)) >>> (Integer.SIZE - HASH_BITS);
         }
+        return Rows.keyed(places, keys, values);
     }
 
     /** Puts null first, and compares the lists that stand for several keys element by element. */

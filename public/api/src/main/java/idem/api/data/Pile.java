@@ -62,9 +62,8 @@ final class Pile {
             packed.add(Rows.concat(loose));
             packedBytes += looseBytes;
         } else {
+            var totals = new KeyedTotals(reducer.newReducer(), false);
             packed.addAll(loose);
-            var totals = new KeyedTotals(
-                    reducer.newReducer(), false, packed.getFirst().count());
             for (Rows rows : packed) {
                 totals.addAll(rows);
             }

@@ -67,7 +67,16 @@ record Rows(int count, int[] places, Object keys, Object values) {
 
     /** Rows of one place keep their order. */
     Rows sortedByPlace() {
-        return gather(Columns.orderOf(places));
+        long[] packed = new long[count];
+        for (int row = 0; row < count; row++) {
+            packed[row] = (long) places[row] << Integer.SIZE | row;
+        }
+        Arrays.sort(packed);
+        int[] order = new int[count];
+        for (int at = 0; at < count; at++) {
+            order[at] = (int) packed[at];
+        }
+        return gather(order);
     }
 
     /** Returns the first row from {@code from} on whose place is above {@code place}, or {@code to}. */

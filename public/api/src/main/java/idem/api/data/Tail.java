@@ -73,12 +73,11 @@ sealed interface Tail {
             implements Tail {
         @Override
         public Output open() {
-            var totals = new KeyedTotals(reducer, true, 0);
+            var totals = new KeyedTotals(reducer, true);
             return new Output() {
                 @Override
                 public void accept(Object element) {
-                    Object itsKey = key.apply(element);
-                    totals.add(Keys.placeOf(itsKey), itsKey, value.apply(element));
+                    totals.add(key.apply(element), value.apply(element));
                 }
 
                 @Override

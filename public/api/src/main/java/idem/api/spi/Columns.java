@@ -27,7 +27,6 @@ public final class Columns {
     private static final int MOST_LEVELS = 4;
 
     private static final int OBJECT_BYTES = 24;
-    private static final int RADIX_BITS = 11;
 
     private Columns() {}
 
@@ -90,38 +89,6 @@ public final class Columns {
             return gathered;
         }
         return gatherPrimitives(column, rows);
-    }
-
-    /** {@return the rows in the order of their numbers, none of which is negative} It is a radix sort, so ties keep their order. */
-    public static int[] orderOf(int[] numbers) {
-        long[] packed = new long[numbers.length];
-        int differing = 0;
-        for (int row = 0; row < numbers.length; row++) {
-            packed[row] = (long) numbers[row] << Integer.SIZE | row;
-            differing |= numbers[row] ^ numbers[0];
-        }
-        long[] spare = new long[packed.length];
-        int mask = (1 << RADIX_BITS) - 1;
-        for (int shift = Integer.SIZE; differing != 0; shift += RADIX_BITS, differing >>>= RADIX_BITS) {
-            int[] starts = new int[mask + 2];
-            for (long each : packed) {
-                starts[((int) (each >>> shift) & mask) + 1]++;
-            }
-            for (int digit = 0; digit < mask; digit++) {
-                starts[digit + 1] += starts[digit];
-            }
-            for (long each : packed) {
-                spare[starts[(int) (each >>> shift) & mask]++] = each;
-            }
-            long[] sorted = spare;
-            spare = packed;
-            packed = sorted;
-        }
-        int[] order = new int[packed.length];
-        for (int at = 0; at < order.length; at++) {
-            order[at] = (int) packed[at];
-        }
-        return order;
     }
 
     /** {@return a column of the values of several, of which there is at least one} */

@@ -33,9 +33,6 @@ public final class TaskRunner implements Dispatcher {
 
     private static final int SLICES_PER_STINT = 8;
 
-    /** A half-done task holds its argument twice, so one with a large argument keeps its turn longer: about a second for 16 MB. */
-    private static final int ARGUMENT_WORDS_PER_FURTHER_SLICE = 1 << 14;
-
     /** Tasks that run in turn must still get past one that never ends. Each that outlasts its first stint doubles this. */
     private static final long SLICES_PER_FIRST_STINT_IN_TURN = 4096;
 
@@ -215,9 +212,7 @@ public final class TaskRunner implements Dispatcher {
         Execution execution = requireNonNull(suspended.execution);
         execution.stintNs += Math.min(ranNs, MOST_SLICES_COUNTED_AT_ONCE * sliceNs);
         boolean isLong = queue.runsInTurn && !execution.hasGivenWay;
-        long slices = (isLong ? firstStintInTurnSlices : SLICES_PER_STINT)
-                + suspended.argumentWords / ARGUMENT_WORDS_PER_FURTHER_SLICE;
-        if (suspended.awaited && execution.stintNs >= slices * sliceNs) {
+        if (suspended.awaited && execution.stintNs >= (isLong ? firstStintInTurnSlices : SLICES_PER_STINT) * sliceNs) {
             firstStintInTurnSlices *= isLong ? 2 : 1;
             execution.stintNs = 0;
             execution.hasGivenWay = true;
