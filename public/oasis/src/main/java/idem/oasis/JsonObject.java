@@ -1,12 +1,10 @@
 package idem.oasis;
 
-import com.google.gson.Strictness;
-import com.google.gson.stream.JsonReader;
-import com.google.gson.stream.JsonToken;
+import idem.api.InputFile;
 import idem.api.InvalidInputException;
+import idem.api.data.Json;
 import idem.oasis.tables.Folder;
-import java.io.IOException;
-import java.io.StringReader;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -14,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** An object in a JSON file. It remembers which members were asked for, so that none that matters is passed over. */
 final class JsonObject {
@@ -37,16 +36,12 @@ final class JsonObject {
     }
 
     private static JsonObject parse(String file, byte[] bytes) {
-        try (JsonReader reader = new JsonReader(new StringReader(new String(bytes, StandardCharsets.UTF_8)))) {
-            reader.setStrictness(Strictness.STRICT);
-            if (read(file, reader) instanceof JsonObject object && reader.peek() == JsonToken.END_DOCUMENT) {
-                return object;
-            }
-            throw new InvalidInputException(file, "must hold one JSON object");
-        } catch (IOException e) {
-            String where = String.valueOf(e.getMessage()).replaceAll("(?s).*?( at line \\d+ column \\d+|$).*", "$1");
-            throw new InvalidInputException(file, "is not valid JSON" + where);
+        // Only ASCII matters here, so a description in another encoding does no harm.
+        byte[] text = new String(bytes, StandardCharsets.UTF_8).getBytes(StandardCharsets.UTF_8);
+        if (convert(file, "", Json.read(InputFile.of(file, text), Object.class)) instanceof JsonObject object) {
+            return object;
         }
+        throw new InvalidInputException(file, "must hold one JSON object");
     }
 
     boolean flag(String name) {
@@ -165,42 +160,29 @@ final class JsonObject {
         return type.cast(value);
     }
 
-    private static Object read(String file, JsonReader reader) throws IOException {
-        return switch (reader.peek()) {
-            case BEGIN_OBJECT -> readObject(file, reader);
-            case BEGIN_ARRAY -> readList(file, reader);
-            case BOOLEAN -> reader.nextBoolean();
-            case NUMBER -> reader.nextDouble();
-            case NULL -> {
-                reader.nextNull();
-                yield false;
+    /** Leaves out the members that are null. */
+    private static Object convert(String file, String path, @Nullable Object value) {
+        return switch (value) {
+            case null -> false;
+            case BigDecimal number when Double.isFinite(number.doubleValue()) -> number.doubleValue();
+            case List<?> elements -> {
+                List<Object> list = new ArrayList<>();
+                for (Object element : elements) {
+                    list.add(convert(file, path + "[" + list.size() + "]", element));
+                }
+                yield list;
             }
-            default -> reader.nextString();
+            case Map<?, ?> members -> {
+                JsonObject object = new JsonObject(file, path.isEmpty() ? "" : path + ".");
+                for (Map.Entry<?, ?> member : members.entrySet()) {
+                    if (member.getValue() != null) {
+                        String name = String.valueOf(member.getKey());
+                        object.members.put(name, convert(file, object.path + name, member.getValue()));
+                    }
+                }
+                yield object;
+            }
+            default -> value;
         };
-    }
-
-    private static JsonObject readObject(String file, JsonReader reader) throws IOException {
-        JsonObject object = new JsonObject(file, (reader.getPath() + ".").substring("$.".length()));
-        reader.beginObject();
-        while (reader.hasNext()) {
-            String name = reader.nextName();
-            if (reader.peek() == JsonToken.NULL) {
-                reader.nextNull();
-            } else if (object.members.put(name, read(file, reader)) != null) {
-                throw object.mustBe(name, "given once");
-            }
-        }
-        reader.endObject();
-        return object;
-    }
-
-    private static List<Object> readList(String file, JsonReader reader) throws IOException {
-        List<Object> list = new ArrayList<>();
-        reader.beginArray();
-        while (reader.hasNext()) {
-            list.add(read(file, reader));
-        }
-        reader.endArray();
-        return list;
     }
 }

@@ -267,11 +267,16 @@ class ReportsTest {
             "alct_convergence": false | "alct_convergence": true            | gul_summaries[0].ord_output.alct_convergence is a setting
             "event_set": "p"          | "event_set": "p", "surge": 2        | model_settings.surge is a setting
             "number_of_samples": 2    | "number_of_samples": 2.5            | number_of_samples must be a whole number
-            "number_of_samples": 2    | "number_of_samples": 2,,            | is not valid JSON at line 1
             """)
     void aSettingThatCannotBeAppliedIsRefusedByName(String old, String setting, String message) {
         folder.text(SETTINGS, folder.text(SETTINGS).replace(old, setting));
         folder.assertRefused(SETTINGS + ": " + message);
+    }
+
+    @Test
+    void settingsThatAreNotJsonAreRefusedWithTheLine() {
+        folder.text(SETTINGS, folder.text(SETTINGS).replace("\"number_of_samples\": 2", "\"number_of_samples\": 2,,"));
+        folder.assertRefused(SETTINGS + ":1: is not valid JSON");
     }
 
     @Test
