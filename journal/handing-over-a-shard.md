@@ -1,6 +1,6 @@
 # Handing a shard over whole
 
-**This is built, but for links that keep their numbers, and the rule for when a move repays.** [The last section](#as-built) says where the code departs from this design, and why. The argument for one history is reasoning, and its plants are tested.
+**This is built, but for links that keep their numbers.** [Another rule](losses-among-hundreds.md#moves-that-dont-repay) says when a move repays. [The last section](#as-built) says where the code departs from this design, and why. The argument for one history is reasoning, and its plants are tested.
 
 **Problem.** A planned move is a recovery with a head start. The old owner runs on after its last interim checkpoint, so the successor replays that stretch, its receivers compare, and [the gate](a-local-gate.md) withholds every result of the run.
 On 499 machines, four of the longest waits for a result followed a planned move. Moves also end the epoch, and a call for checkpoints waits for them: one run committed nothing for 27 s, and then replayed 155 periods.

@@ -48,6 +48,9 @@ We did not build the earlier plan, a rest that doubles whenever the pace has not
 
 ## Not built
 - **Asking only witnesses.** Every owner of the main job is on its loop, so a host that is slow to answer has stopped the results already.
+- **Handing over an image of more than 16 MiB in parts.** Such a shard's logs are most of it, and sending those takes about as long as being sent its input again. It still replays, and is priced so.
+- **One interval for all checkpoints.** The 6 s for runs with hubs, and the 20 s between their moves on large nodes, were each measured on rented machines, and we had no such run in which to try a formula against them.
+- **Dropping standbys.** They took under 0.2% of the CPU of a cut of `million-short`. On 499 machines, 106 shards began from one's image, handovers included.
 - **Handing over a sick node's shards.** Their images and logs would take it 2 to 3 s, by arithmetic, which is more than a replay.
 - **A second copy beside the sick one.** Each link has one receiver, so every sender would need two routes and two windows. It could overlap a replay only with the last 0.2 s of a verdict.
 - **Telling a recovered home once for each node,** where each of its shards now sends the same hashes. That would make the group's loss cheaper, but a shard's agreement would then rest on its neighbour's.
