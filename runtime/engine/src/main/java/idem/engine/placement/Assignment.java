@@ -36,7 +36,7 @@ final class Assignment {
     private static final double MOVE_SECONDS_PER_BYTE = 30e-9;
 
     /** The stalls of a round overlap, and a round must be worth this much anyway. A longer one holds the whole run up. */
-    private static final double USUAL_STALL_SECONDS = 0.5;
+    static final double USUAL_STALL_SECONDS = 0.5;
 
     /** A new owner has yet to compile what it replays, and sends its output again. */
     static final double STALL_PER_REPLAY = 2;

@@ -5,11 +5,13 @@ import idem.engine.trace.Span;
 import idem.engine.trace.WaitKind;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Finds the nodes on whose cores a run's results keep waiting, and has them count as slower. Loads don't show those: when most
- * nodes are nearly full, the one that ends every round last looks much like the rest. It gives no verdict, and moves nothing itself.
+ * nodes are nearly full, the one that ends every round last looks much like the rest. Such a node gives up half of its load at once.
  */
 final class Bottlenecks {
     private static final double WAITS_MEMORY_US = 3e6;
@@ -20,7 +22,10 @@ final class Bottlenecks {
     /** Of dozens of nodes, one that has this much of the waiting is there by no chance. */
     private static final double TELLING_SHARE = 0.15;
 
-    /** The placer then takes about half of that node's load. */
+    /** Less will do if shards are about to move anyway, since a round stalls the run as long for few as for many. */
+    private static final double TELLING_SHARE_IN_A_ROUND = 0.06;
+
+    /** It keeps the node from being filled again. */
     private static final double PENALTY = 2;
 
     /** A node that was given its load back at once would be the bottleneck again. */
@@ -53,15 +58,19 @@ final class Bottlenecks {
         }
     }
 
-    /** Penalizes the nodes that results have lately waited for. Call it just before a search, which may relieve them, so their waits start afresh. */
-    void review() {
+    /** Penalizes and returns the nodes that results have lately waited for. The caller relieves them, so their waits start afresh. */
+    Set<Integer> review(boolean isRoundDue) {
+        double share = isRoundDue ? TELLING_SHARE_IN_A_ROUND : TELLING_SHARE;
+        Set<Integer> found = new TreeSet<>();
         waitedUsByNode.entrySet().removeIf(waited -> {
-            boolean telling = waited.getValue() > TELLING_SHARE * Math.max(totalUs, LEAST_TOTAL_US);
+            boolean telling = waited.getValue() > share * Math.max(totalUs, LEAST_TOTAL_US);
             if (telling) {
+                found.add(waited.getKey());
                 penaltiesByNode.put(waited.getKey(), Math.min(PENALTY * PENALTY, PENALTY * penaltyOf(waited.getKey())));
             }
             return telling;
         });
+        return found;
     }
 
     double penaltyOf(int node) {

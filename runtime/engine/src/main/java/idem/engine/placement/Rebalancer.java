@@ -243,18 +243,13 @@ public final class Rebalancer {
         }
         List<Member> willing = willing(members);
         loads.hearSpeeds(willing);
-        if (new Dedication(line, willing.size()).isInForce() && !areMovesDear(willing)) {
-            bottlenecks.review();
-        }
         PlacementProblem problem = problem(owners, owners, willing);
-        if (problem.shards().stream().anyMatch(shard -> shard.node() == NOWHERE)) {
-            // The emptiest node is no place for a hub, nor, if it is empty for being slow, for any shard that a hub
-            // waits for.
-            return new Dedication(line, willing.size()).isInForce()
-                    ? rehouse(owners, wellPlaced(owners, willing), willing)
-                    : moves(owners, Placer.house(problem), willing);
+        boolean evacuates = problem.shards().stream().anyMatch(shard -> shard.node() == NOWHERE);
+        boolean hasHubs = new Dedication(line, willing.size()).isInForce();
+        if (evacuates && !hasHubs) {
+            return moves(owners, Placer.house(problem), willing);
         }
-        Map<Integer, Integer> relief = relieve(owners, willing, problem);
+        Map<Integer, Integer> relief = hasHubs ? relieve(owners, willing, problem, evacuates) : Map.of();
         if (!relief.isEmpty()) {
             return relief;
         }
@@ -318,14 +313,40 @@ public final class Rebalancer {
         moves.replaceAll((shard, node) -> nodesByFormer.getOrDefault(owners[shard], node));
     }
 
-    /** Takes shards from the nodes whose links are overloaded, and those that are {@linkplain Dedication#misplaced misplaced}. */
-    private Map<Integer, Integer> relieve(int[] owners, List<Member> willing, PlacementProblem problem) {
-        if (!new Dedication(line, willing.size()).isInForce() || outgrewNode) {
-            return Map.of();
-        }
+    /**
+     * Makes one round of all that a run with hubs can't wait for. It takes the shards that are {@linkplain Dedication#misplaced misplaced}, and some
+     * from the nodes whose links are overloaded or that results wait for. They are housed as lost ones are, since the emptiest node is often a slow one.
+     */
+    private Map<Integer, Integer> relieve(
+            int[] owners, List<Member> willing, PlacementProblem problem, boolean evacuates) {
         int[] staying = wellPlaced(owners, willing);
-        Placer.crowdingLinks(problem).forEach(shard -> staying[shard] = NOWHERE);
-        return Arrays.equals(owners, staying) ? Map.of() : rehouse(owners, staying, willing);
+        if (!evacuates && !outgrewNode) {
+            Placer.crowdingLinks(problem).forEach(shard -> staying[shard] = NOWHERE);
+        }
+        if (!outgrewNode && !areMovesDear(willing)) {
+            bottlenecks.review(evacuates || !Arrays.equals(owners, staying)).forEach(node -> halve(node, staying));
+        }
+        return evacuates || !Arrays.equals(owners, staying) ? rehouse(owners, staying, willing) : Map.of();
+    }
+
+    /** Leaves a node its heaviest shard, those that are dear to move, and others up to half of its load. */
+    private void halve(int node, int[] staying) {
+        List<Integer> shards = IntStream.range(0, staying.length)
+                .filter(shard -> staying[shard] == node)
+                .boxed()
+                .sorted(Comparator.comparingDouble(loads::coresOf).reversed())
+                .toList();
+        double left = shards.stream().mapToDouble(loads::coresOf).sum() / 2;
+        for (int shard : shards) {
+            boolean mustStay = shard == shards.getFirst()
+                    || stallSeconds[shard] > Assignment.USUAL_STALL_SECONDS
+                    || IntStream.of(line.dedicated()).anyMatch(hub -> hub == shard);
+            if (mustStay || loads.coresOf(shard) <= left) {
+                left -= loads.coresOf(shard);
+            } else {
+                staying[shard] = NOWHERE;
+            }
+        }
     }
 
     /** A shard that may stay does so if no node but a hub's has room for it, or it would go from one of those to the next for ever. */

@@ -3,9 +3,11 @@ package idem.engine.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.partition.PlacementOrder;
+import idem.engine.ports.Member;
 import idem.engine.trace.ResultTrace;
 import idem.engine.trace.Span;
 import idem.engine.trace.WaitKind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
@@ -31,6 +33,23 @@ class BottlenecksTest {
 
         pass(2, WaitKind.CORE, result -> result % 2 == 0 ? LAST : result % NODES);
         pass(15, WaitKind.CORE, result -> result % NODES);
+
+        assertThat(run.shardsOn(LAST)).isBetween(1L, 2 * had / 3);
+    }
+
+    @Test
+    void soDoesOneInARunWhoseEveryRoundEmptiesSomeOtherNode() {
+        pass(4, WaitKind.RUNNING, _ -> LAST);
+        long had = run.shardsOn(LAST);
+
+        for (int node = 20; node < 24; node++) {
+            List<Member> members = new ArrayList<>(run.members);
+            members.set(node, new Member(node, node, node, 1, false, true));
+            run.members = members;
+            while (run.shardsOn(node) > 0) {
+                pass(1, WaitKind.CORE, result -> result % 5 == 0 ? LAST : result % NODES);
+            }
+        }
 
         assertThat(run.shardsOn(LAST)).isBetween(1L, 2 * had / 3);
     }
