@@ -40,8 +40,13 @@ final class Genes {
 
     /** Returns the text, or nothing. */
     String maybe(String text) {
+        return isLeftOut(2) ? "" : text;
+    }
+
+    /** Decides on something that comes and goes. */
+    boolean isLeftOut(int odds) {
         optional.add(count);
-        return oneIn(2) ? text : "";
+        return oneIn(odds);
     }
 
     private int edits() {

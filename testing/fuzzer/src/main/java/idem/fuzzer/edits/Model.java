@@ -32,6 +32,8 @@ final class Model {
     private static final List<Part> PARTS_TO_EDIT = List.of(
             Part.CODE, Part.CODE, Part.CODE, Part.SETTINGS, Part.FILES, Part.GRAPH, Part.GRAPH, Part.TERMS, Part.TERMS);
 
+    private static final List<Part> PARTS_OF_PLAIN_GRAPHS = List.of(Part.GRAPH, Part.GRAPH, Part.GRAPH, Part.TERMS, Part.SETTINGS);
+
     final List<Edit> edits;
     final String source;
     final Map<String, String> input = new TreeMap<>();
@@ -45,14 +47,19 @@ final class Model {
         var seeds = new Dice(seed);
         source = sharedSource() + new ModelCode(seeds.anyLong(), genes(Part.CODE, seeds)).write();
         input.putAll(ModelInput.files(genes(Part.FILES, seeds)));
-        input.put("settings.csv", ModelInput.settings(genes(Part.SETTINGS, seeds)));
-        input.put("nodes.csv", ModelInput.nodes(seeds.anyLong(), genes(Part.GRAPH, seeds), genes(Part.TERMS, seeds)));
+        input.put("settings.csv", ModelInput.settings(genes(Part.SETTINGS, seeds), isPlain()));
+        input.put("nodes.csv", ModelInput.nodes(seeds.anyLong(), genes(Part.GRAPH, seeds), genes(Part.TERMS, seeds), isPlain()));
     }
 
     Model edited(Dice dice) {
-        Part part = dice.pick(PARTS_TO_EDIT);
+        Part part = dice.pick(isPlain() ? PARTS_OF_PLAIN_GRAPHS : PARTS_TO_EDIT);
         var edit = new Edit(part, Objects.requireNonNull(genes.get(part)).pick(dice));
         return new Model(seed, Stream.concat(edits.stream(), Stream.of(edit)).toList());
+    }
+
+    /** Few objects can be skipped or probed in the other models, where most edits come round a cycle or reach a future. */
+    private boolean isPlain() {
+        return seed % 3 == 0;
     }
 
     private Genes genes(Part part, Dice seeds) {

@@ -13,10 +13,12 @@ final class ModelInput {
 
     private static final String RARE_HABITS = "clLI";
 
+    private static final String PLAIN_HABITS = "pDIwFT";
+
     private ModelInput() {}
 
-    static String settings(Genes genes) {
-        return "key,value\nrounds," + (2 + genes.below(5)) + "\nhub," + genes.below(4) + "\nseed," + genes.number()
+    static String settings(Genes genes, boolean isPlain) {
+        return "key,value\nrounds," + (2 + genes.below(5)) + "\nhub," + (isPlain ? 0 : genes.below(4)) + "\nseed," + genes.number()
                 + "\nscale," + genes.number() + "\ngreeting," + genes.number() + "\ndetail," + genes.below(4)
                 + "\nunused," + genes.number() + "\n";
     }
@@ -35,11 +37,11 @@ final class ModelInput {
     }
 
     /** @param terms are edited apart from the graph, since they are edited most */
-    static String nodes(long seed, Genes graph, Genes terms) {
+    static String nodes(long seed, Genes graph, Genes terms, boolean isPlain) {
         var dice = new Dice(seed);
-        String habits = habitsOfModel(dice);
-        int nodes = (int) dice.scale(3, 24);
-        int rootOdds = dice.oneIn(3) ? 2 : 4;
+        String habits = isPlain ? PLAIN_HABITS : habitsOfModel(dice);
+        int nodes = (int) dice.scale(isPlain ? 12 : 3, 24);
+        int rootOdds = isPlain ? 2 : 4;
         List<String> rows = new ArrayList<>();
         for (int node = 0; node < nodes; node++) {
             var senders = new StringBuilder();
@@ -47,13 +49,13 @@ final class ModelInput {
                 senders.append(" n").append(graph.below(node));
             }
             var its = new StringBuilder(node >= nodes - 2 ? "ph" : "");
-            habits.chars().filter(_ -> dice.oneIn(3)).forEach(habit -> its.append((char) habit));
+            habits.chars().filter(_ -> dice.oneIn(isPlain ? 6 : 3)).forEach(habit -> its.append((char) habit));
             String another = String.valueOf(habits.charAt(dice.between(0, habits.length() - 1)));
             its.append(graph.maybe(another));
             String row = "n" + node + "," + graph.below(ModelCode.KINDS) + "," + terms.number() + "," + terms.number()
                     + "," + its + "," + senders;
             boolean isMoved = graph.oneIn(12);
-            if (!graph.oneIn(6)) {
+            if (!graph.isLeftOut(6)) {
                 rows.add(row);
                 if (isMoved && rows.size() > 1) {
                     Collections.swap(rows, rows.size() - 1, rows.size() - 2);

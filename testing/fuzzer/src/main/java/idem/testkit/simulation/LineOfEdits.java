@@ -21,7 +21,7 @@ public final class LineOfEdits {
     public LineOfEdits(long seed) {
         dice = new Dice(seed);
         caches = new Caches(dice.anyLong());
-        if (seed % 2 == 0) {
+        if (seed % 3 != 0) {
             caches = caches.skipping(seed % 8 == 0 ? dice.between(0, 1) * SCANT_BYTES : Taping.POOLED_BYTES);
         }
     }
