@@ -49,6 +49,35 @@ The example could be made to pass with more sites for each deal, or fewer subjec
 
 An insertion also folds the histories of the units and the outward deals again, which reads every tape. That costs about what writing them did.
 
+## The table
+
+[The manual](../docs/reuse.md#what-it-saves) has the rows. Those of `night` are from `bdf5c93ca`, with fewer samples so that a machine without AVX-512 took minutes. That makes each share several times larger than the real job's, and leaves the objects' work alone.
+The policy's 1,368 core-seconds would be about 8% of the real `night` there. Only `deals` had its receipts compared with runs from scratch in these timings.
+
+Twenty variants of `surge_scale` took 4.2 runs with AVX-512, against a target of four, beside a build on the same cores. A fifth of each variant went on sampling, probably in tasks that are too brief to be remembered, and a sixth on keys and lookups.
+A lower threshold would gain some of that, and cost every run more.
+
+## The fuzzer
+
+Its models never had a long request, and 700 reuses had one probe that succeeded. They now send sparse and dense arrays, some of which show the number of receivers in one word, and a third are plain graphs.
+From the seeds 41000, 42000 and 43000 it compared 10,200 reuses with the reference, and none differed. The first 9,800 skipped 16,179 objects, and ran 491 probes, of which 239 found a difference.
+
+All twenty plants were caught. The seven new ones took these numbers of reuses: an object's code 2, its state 4, the wiring's requests 127, its files 18, its senders 46, the ids that it sees 41, and a probe's digests 715.
+
+| hazard | test |
+| --- | --- |
+| Code, constants, input or the build differ | `ReuseKeysTest`, `SkippingTest`; for S3, `BucketInputTest` |
+| Bytes rot | `noChangedByteOfASegment…`, `noChangedByteOfATape…` |
+| A processor erred in the base | `BasesTest.aDisputeReaches…` |
+| Spot checks miss hits | `aWrongReplyOfTheBase…`, `aWrongHistoryOfTheBase…` |
+| A twin shares an error | `BasesTest.aBaseThatCannotBeUsed…` |
+| `verify` trusts remembered work | `JavaClientTest.aRunReusesTheTasks…` |
+| Logs vanish | `aTaskThatLogsOrThrows…`, `SkippedObjectsTest` |
+| Tapes lack unserved requests | `someRunsAreNoBase`, `requestsThatAreNoLongerServed…` |
+| Children have one sum | `someRunsAreNoBase` |
+| Another submitter's work | `BasesTest.aBaseThatCannotBeUsed…`, `aClientCannotNameSourcesItself` |
+| Data outlives a deletion | `JavaClientTest.aRunReusesTheTasks…`, `CacheFolderTest` |
+
 ## What is left
 
 - The command's JVM, its check and its wiring take 1.5 s before an edit of `deals` is sent, and the cut, the fingerprints and the leader's comparison 0.7 s more.

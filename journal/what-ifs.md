@@ -87,7 +87,7 @@ Sampling was 92% of that run. A machine that samples twice as fast would double 
 
 That is about 1.3%, so **every `submit` now remembers its tasks.** `night` itself was not run, and neither was a large cluster, where each node also follows the program's code once. A task that is too brief for its size is not remembered, which bounds the cost for other programs.
 
-`--remember` stays, for the record of objects. That costs `night` little, but tapes may take a byte for each 16 ns of work, and storing a byte takes about 2 ns. So a program such as `deals` could pay several percent in every run. That is only
+[The record of objects has since become the default too.](recording-by-default.md) `--remember` stayed at first, for the record of objects. That costs `night` little, but tapes may take a byte for each 16 ns of work, and storing a byte takes about 2 ns. So a program such as `deals` could pay several percent in every run. That is only
 reasoned. Measure `bench/reuse/run deals 8 warm plain base`, and if it is small, remove `Reuse.recordsObjects`.
 
 ## What is left

@@ -32,7 +32,8 @@ final class Model {
     private static final List<Part> PARTS_TO_EDIT = List.of(
             Part.CODE, Part.CODE, Part.CODE, Part.SETTINGS, Part.FILES, Part.GRAPH, Part.GRAPH, Part.TERMS, Part.TERMS);
 
-    private static final List<Part> PARTS_OF_PLAIN_GRAPHS = List.of(Part.GRAPH, Part.GRAPH, Part.GRAPH, Part.TERMS, Part.SETTINGS);
+    private static final List<Part> PARTS_OF_PLAIN_GRAPHS =
+            List.of(Part.GRAPH, Part.GRAPH, Part.GRAPH, Part.TERMS, Part.SETTINGS);
 
     final List<Edit> edits;
     final String source;
@@ -48,7 +49,9 @@ final class Model {
         source = sharedSource() + new ModelCode(seeds.anyLong(), genes(Part.CODE, seeds)).write();
         input.putAll(ModelInput.files(genes(Part.FILES, seeds)));
         input.put("settings.csv", ModelInput.settings(genes(Part.SETTINGS, seeds), isPlain()));
-        input.put("nodes.csv", ModelInput.nodes(seeds.anyLong(), genes(Part.GRAPH, seeds), genes(Part.TERMS, seeds), isPlain()));
+        input.put(
+                "nodes.csv",
+                ModelInput.nodes(seeds.anyLong(), genes(Part.GRAPH, seeds), genes(Part.TERMS, seeds), isPlain()));
     }
 
     Model edited(Dice dice) {

@@ -18,7 +18,8 @@ final class ModelInput {
     private ModelInput() {}
 
     static String settings(Genes genes, boolean isPlain) {
-        return "key,value\nrounds," + (2 + genes.below(5)) + "\nhub," + (isPlain ? 0 : genes.below(4)) + "\nseed," + genes.number()
+        return "key,value\nrounds," + (2 + genes.below(5)) + "\nhub," + (isPlain ? 0 : genes.below(4)) + "\nseed,"
+                + genes.number()
                 + "\nscale," + genes.number() + "\ngreeting," + genes.number() + "\ndetail," + genes.below(4)
                 + "\nunused," + genes.number() + "\n";
     }
