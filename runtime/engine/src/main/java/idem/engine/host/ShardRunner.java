@@ -137,6 +137,11 @@ final class ShardRunner implements Driver, Contention.Contender {
                 Demand.ONLY_MAIL);
     }
 
+    /** The builder calls it, before it starts or restores the shard. */
+    void prepare(Shard fresh) {
+        sharer.prepare(fresh.tasks());
+    }
+
     void send(Consumer<Shard> event) {
         if (!dismissed) {
             try {
@@ -204,6 +209,12 @@ final class ShardRunner implements Driver, Contention.Contender {
     long stateBytes() {
         Shard running = shard;
         return running == null ? 0 : running.stateBytes();
+    }
+
+    /** As {@link Shard#unqueuedBytes}. */
+    long unqueuedBytes() {
+        Shard running = shard;
+        return running == null ? 0 : running.unqueuedBytes();
     }
 
     /** As {@link Shard#inflow}, or null if the shard is not running. */

@@ -67,6 +67,7 @@ public final class Rebalancer {
     private final LoadEstimator loads;
     private final Bottlenecks bottlenecks = new Bottlenecks();
     private final MoveDamper damper = new MoveDamper();
+    private final Returns returns;
     private final Traffic[] traffic;
     private final long[] stateBytes;
     private final long[] waitingBytes;
@@ -80,6 +81,7 @@ public final class Rebalancer {
     private int[] lastOwners = {};
     private long measuredNs;
     private long searchDueNs;
+    private long searchedNs;
     private long settledNs;
     private long balancedNs;
     private double waitSeconds;
@@ -95,12 +97,14 @@ public final class Rebalancer {
         this.line = line;
         loads = new LoadEstimator(shards);
         members.forEach(member -> loads.assumeWarm(member.node()));
+        returns = new Returns(members, nowNs);
         traffic = new Traffic[shards];
         Arrays.fill(traffic, Traffic.NONE);
         stateBytes = new long[shards];
         waitingBytes = new long[shards];
         stallSeconds = new double[shards];
         measuredNs = nowNs;
+        searchedNs = nowNs;
         settledNs = nowNs;
         balancedNs = nowNs;
         waitSeconds = line.colocated().length == shards ? FIRST_WAIT_SECONDS : 0;
@@ -114,6 +118,11 @@ public final class Rebalancer {
         if (nowNs - measuredNs >= ROUND_NS) {
             measure(nowNs);
         }
+    }
+
+    /** Hears which nodes are live. Call it before each question. */
+    public void hearLive(List<Member> members, long nowNs) {
+        returns.see(members, nowNs);
     }
 
     /** Hears what a result waited for. */
@@ -223,9 +232,11 @@ public final class Rebalancer {
             // A node that has just been given every shard is busy restoring them, and shows none of their ties.
             searchDueNs = nowNs + (isGathered(owners) ? (long) (Assignment.HORIZON_SECONDS * 1e9) : 2 * ROUND_NS);
         }
-        if (nowNs - searchDueNs < 0) {
+        // Where losses follow each other closely, no search would ever be due.
+        if (nowNs - searchDueNs < 0 && !(nowNs - searchedNs >= ROUND_NS && haveShardsToShed(members, owners))) {
             return Map.of();
         }
+        searchedNs = nowNs;
         searchDueNs = nowNs + Math.max(ROUND_NS, SEARCH_GAP_NS_PER_NODE * members.size());
         if (nowNs - measuredNs >= ROUND_NS / 2) {
             measure(nowNs);
@@ -237,7 +248,11 @@ public final class Rebalancer {
         }
         PlacementProblem problem = problem(owners, owners, willing);
         if (problem.shards().stream().anyMatch(shard -> shard.node() == NOWHERE)) {
-            return moves(owners, Placer.house(problem), willing);
+            // The emptiest node is no place for a hub, nor, if it is empty for being slow, for any shard that a hub
+            // waits for.
+            return new Dedication(line, willing.size()).isInForce()
+                    ? rehouse(owners, wellPlaced(owners, willing), willing)
+                    : moves(owners, Placer.house(problem), willing);
         }
         Map<Integer, Integer> relief = relieve(owners, willing, problem);
         if (!relief.isEmpty()) {
@@ -263,6 +278,16 @@ public final class Rebalancer {
         Map<Integer, Integer> moves = goesAhead ? moves(owners, found, willing) : Map.of();
         balancedNs = moves.isEmpty() ? balancedNs : nowNs;
         return moves;
+    }
+
+    /** Says whether any node that is left out for being preempted still has shards, or any shard is misplaced. */
+    private boolean haveShardsToShed(List<Member> members, int[] owners) {
+        var leaving = new BitSet();
+        members.stream()
+                .filter(member -> member.preempted() && member.draining())
+                .forEach(member -> leaving.set(member.node()));
+        return (!leaving.isEmpty() && IntStream.of(owners).anyMatch(leaving::get))
+                || (line.dedicated().length > 0 && !Arrays.equals(owners, wellPlaced(owners, willing(members))));
     }
 
     /** A run with hubs stops for each round of moves, and on nodes of many cores a round has a second's worth to send again. */
@@ -293,16 +318,33 @@ public final class Rebalancer {
         moves.replaceAll((shard, node) -> nodesByFormer.getOrDefault(owners[shard], node));
     }
 
-    /** Takes shards from the nodes whose links are overloaded. */
+    /** Takes shards from the nodes whose links are overloaded, and those that are {@linkplain Dedication#misplaced misplaced}. */
     private Map<Integer, Integer> relieve(int[] owners, List<Member> willing, PlacementProblem problem) {
         if (!new Dedication(line, willing.size()).isInForce() || outgrewNode) {
             return Map.of();
         }
-        int[] staying = owners.clone();
+        int[] staying = wellPlaced(owners, willing);
         Placer.crowdingLinks(problem).forEach(shard -> staying[shard] = NOWHERE);
-        return Arrays.equals(owners, staying)
-                ? Map.of()
-                : moves(owners, choose(owners, staying, willing, Map.of()), willing);
+        return Arrays.equals(owners, staying) ? Map.of() : rehouse(owners, staying, willing);
+    }
+
+    /** A shard that may stay does so if no node but a hub's has room for it, or it would go from one of those to the next for ever. */
+    private Map<Integer, Integer> rehouse(int[] owners, int[] staying, List<Member> willing) {
+        Map<Integer, Integer> moves = moves(owners, choose(owners, staying, willing, Map.of()), willing);
+        List<Integer> dedicated = new Dedication(line, willing.size()).nodes(owners);
+        Set<Integer> usable = willing.stream().map(Member::node).collect(Collectors.toSet());
+        moves.entrySet()
+                .removeIf(move -> usable.contains(owners[move.getKey()]) && dedicated.contains(move.getValue()));
+        return moves;
+    }
+
+    /** Returns the owners, without those of the misplaced shards. */
+    private int[] wellPlaced(int[] owners, List<Member> willing) {
+        int[] staying = owners.clone();
+        if (!outgrewNode && !areMovesDear(willing)) {
+            new Dedication(line, willing.size()).misplaced(owners, willing).forEach(shard -> staying[shard] = NOWHERE);
+        }
+        return staying;
     }
 
     /** Says whether a move would put most of a shard's bytes on its node's link. A node of one core has more need of the core. */
@@ -408,9 +450,14 @@ public final class Rebalancer {
         for (Member member : members) {
             fullest = Math.max(fullest, (double) heldBytes.getOrDefault(member.node(), 0L) / roomOf(member));
         }
+        // Every round of a run with hubs would wait for a shard on such a node. Where moves are dear, it must be filled
+        // while it can be.
+        boolean awaitsPaths = dedication.isInForce() && !outgrewNode && !areMovesDear(members);
         List<PlacementProblem.Node> nodes = new ArrayList<>();
         for (Member member : members) {
-            boolean closed = dedicated.contains(member.node()) || (outgrewNode && heldBytes.containsKey(member.node()));
+            boolean closed = (awaitsPaths && returns.isReconnecting(member.node()))
+                    || dedicated.contains(member.node())
+                    || (outgrewNode && heldBytes.containsKey(member.node()));
             long roomBytes = closed ? -1 : (long) (fullest * roomOf(member));
             double slowness = loads.slownessOf(member.node()) * bottlenecks.penaltyOf(member.node());
             nodes.add(new PlacementProblem.Node(member.cores(), slowness, roomBytes));
