@@ -102,3 +102,24 @@ An eighth of `million-short` ran twice with each rule, on four nodes of one core
 A request took 582 and 480 ns, and then 661 and 451, on a machine whose load was over 120. **So we could show no gain in time.** Waiting twice as long after a round that did not help is not built, and `BALANCING_GAP_NS` stays.
 
 On 64 machines a lost group began from an interim checkpoint in one of six recoveries. Interims were weighed against its computing alone, which is a tenth of a core. Being sent its input again now counts too, which has not been timed there.
+
+## Views by deputies, and the end of a cut
+On 499 rented machines the leader took 0.7 to 1.3 s to tell all hosts of a run's first owners, and twice lost its term just then, while it also served a fifth of the shards' first states. Later it was about 60% busy.
+We counted its frames in the simulator again. These are single runs of `LeaderLoadTest`, whose program now saves ten results a second, in milliseconds of the leader's core in each second.
+
+| | 125 nodes, before | 1,000, before | 125 | 1,000 | ratio |
+| --- | --- | --- | --- | --- | --- |
+| calm | 89 | 136 | 87 | 101 | 1.16 |
+| with a kill | 86 | 121 | 86 | 99 | 1.16 |
+| with a cut of a tenth and its end | 94 | not finished | 93 | 192 | **2.06** |
+
+| change | alone, on 1,000 nodes unless it says otherwise |
+| --- | --- |
+| A view goes to the leader's neighbours, which pass it on. | 1,249 frames a second became 31, and their receipts fell from 675 to 81. |
+| Reports of stored checkpoints linger for up to 67 ms. | All statuses came in 153 packets a second, where they took 679. News of being idle lingered too then, and no longer does, since a doubt must not. |
+| A judge is not believed for 2.5 s after its return. | After a cut of 20 nodes in 200, the leader wrote 314 packets about health, not 453. |
+| Blobs are fetched from the leader last. | not measured |
+
+**The cut still misses the target of 1.5.** Its accusations, challenges and answers are 1,200 packets a second, and its scouts 400. Each takes three to seven paths, and they are too spread out in time to share writes unless they wait for 0.1 s, which would delay the verdict by more than the leader's work does.
+
+**What failed.** Scouts to the leader that lingered for 33 ms saved about a sixth of their packets, and were taken out again. With the leader last among the holders of *new* blobs too, every result lay on the same four voters, so we left that as it was.
