@@ -122,4 +122,4 @@ We counted its frames in the simulator again. These are single runs of `LeaderLo
 
 **The cut still misses the target of 1.5.** Its accusations, challenges and answers are 1,200 packets a second, and its scouts 400. Each takes three to seven paths, and they are too spread out in time to share writes unless they wait for 0.1 s, which would delay the verdict by more than the leader's work does.
 
-**What failed.** Scouts to the leader that lingered for 33 ms (`d5d6d52b`) saved about a sixth of their packets, and were taken out again. With the leader last among the holders of *new* blobs too, every result lay on the same four voters, so we left that as it was.
+**What failed.** Scouts to the leader that lingered for 33 ms (`d5d6d52b`) saved a third of their packets on 400 nodes. That was 2% of the leader's work in those ten seconds, so they were taken out again. With the leader last among the holders of *new* blobs too, every result lay on the same four voters, so we left that as it was.
