@@ -21,3 +21,18 @@ Both had AVX-512, TLS, round trips of 2 ms plus up to 3 ms, and an eight-core cl
 
 ## The second fleet
 **Questions.** Does leaving out the machines with most stolen time bring the run without faults back to the release's pace? What do the quicker verdicts, the carried checkpoints and the views along the grid gain under faults?
+
+This was another fleet of the same kind, whose samples took 1.4 to 4.8 ns.
+
+| run | build | last result | accepted | first result | longest wait | idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| no faults | `a0f33812` | 64.0 s, with the right bytes | 3.4 s | 8.3 s | 1.8 s | 41% |
+| standard faults and sick machines | `a0f33812` | **228 of 402 at 125 s** | 3.2 | 8.3 | 56.1 | 61% |
+| no faults | `505b6631` | 50.4 s, with the right bytes | 2.8 | 5.9 | 1.7 | |
+
+- **The run under faults collapsed.** No checkpoint ever committed, so every replay began at the start, and the gate hardly opened. The group went on computing meanwhile. The client began 6 s late, so its faults came that much sooner.
+- **Without faults we were still a quarter slower than the release.** Half of the path waited for a core, and one machine that was never relieved had 14 s of it.
+- **The first fleet's slow starts were the harness's.** Its nodes were still warming up. With 140 s to do that, a run is accepted in 3 s by either build.
+
+## `million` beside the release
+**Question.** Was the first fleet slow, or has `million` become slower under faults?
