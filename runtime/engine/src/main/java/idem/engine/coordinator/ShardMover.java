@@ -37,6 +37,8 @@ final class ShardMover {
     private final Standbys standbys;
     private final Map<Integer, Long> heldNsByNode = new HashMap<>();
     private Direction.Borrowers borrowers = Direction.Borrowers.NONE;
+    private int borrowersDigest = borrowers.digest();
+    private byte[] borrowersPacket = borrowers.toPacket();
     private double turn;
 
     ShardMover(
@@ -51,8 +53,8 @@ final class ShardMover {
     }
 
     void hear(EpochContext now, int node, Report.Status status) {
-        if (status.canLend() && status.borrowers() != borrowers.digest()) {
-            network.toHost(node, borrowers.toPacket());
+        if (status.canLend() && status.borrowers() != borrowersDigest) {
+            network.toHost(node, borrowersPacket);
         }
         if (status.crowded()) {
             now.rebalancer().hearOfFault(nanoClock.getAsLong());
@@ -127,8 +129,13 @@ final class ShardMover {
     }
 
     void chooseBorrowers(EpochContext now) {
-        borrowers = new Direction.Borrowers(
+        var latest = new Direction.Borrowers(
                 Dedication.borrowers(pool.admitted(), now.views().dedicated()));
+        if (!latest.equals(borrowers)) {
+            borrowers = latest;
+            borrowersDigest = latest.digest();
+            borrowersPacket = latest.toPacket();
+        }
     }
 
     void setTurn(double turn) {

@@ -32,6 +32,7 @@ final class ViewBroadcaster {
     private final LongSupplier nanoClock;
     private final Map<Integer, Long> remindedNs = new HashMap<>();
     private Map<Integer, List<Integer>> followersByDeputy = new HashMap<>();
+    private final Map<Integer, Long> announcedNsBySince = new HashMap<>();
     private long announcement;
     private int announcedSince;
 
@@ -52,6 +53,8 @@ final class ViewBroadcaster {
         // Another leader's clock starts elsewhere, and one instant may have several announcements.
         announcement = 31 * announcement + nanoClock.getAsLong();
         announcedSince = lastAnnounced;
+        announcedNsBySince.values().removeIf(atNs -> nanoClock.getAsLong() - atNs >= views.crossingNs());
+        announcedNsBySince.put(lastAnnounced, nanoClock.getAsLong());
         followersByDeputy = chooseDeputies(views, lastAnnounced);
         Set<Integer> followers =
                 followersByDeputy.values().stream().flatMap(List::stream).collect(Collectors.toSet());
@@ -87,7 +90,9 @@ final class ViewBroadcaster {
     void remind(Views views, int node, int since, boolean checkpointWanted) {
         long nowNs = nanoClock.getAsLong();
         Long lastNs = remindedNs.get(node);
-        if (lastNs == null || nowNs - lastNs >= REMINDER_GAP_NS) {
+        Long announcedNs = announcedNsBySince.get(since);
+        boolean mayHaveCrossed = announcedNs != null && nowNs - announcedNs < views.crossingNs();
+        if (!mayHaveCrossed && (lastNs == null || nowNs - lastNs >= REMINDER_GAP_NS)) {
             remindedNs.put(node, nowNs);
             tell(views, node, since, checkpointWanted);
         }

@@ -23,6 +23,7 @@ final class Views {
     private static final long REPORTS_PER_SECOND = 1000;
 
     private static final long LEAST_REPORT_GAP_NS = 20_000_000;
+    private static final long CROWDS_GAP_NS = 200_000_000;
     private static final int GAPS_PER_ROUTINE_REPORT = 6;
 
     private final RunState state;
@@ -62,6 +63,11 @@ final class Views {
     /** Returns how much later than in a small cluster a host's routine report falls due, and gets through to a busy leader. */
     long reportDelayNs() {
         return GAPS_PER_ROUTINE_REPORT * (reportGapNs - LEAST_REPORT_GAP_NS);
+    }
+
+    /** Returns for how long after an announcement the reports of a cluster of hundreds mostly date from before it. */
+    long crossingNs() {
+        return reportGapNs < CROWDS_GAP_NS ? 0 : 2 * reportGapNs;
     }
 
     List<Integer> dedicated() {

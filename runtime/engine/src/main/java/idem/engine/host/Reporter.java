@@ -200,7 +200,8 @@ final class Reporter {
         }
         List<Report.Checkpoint> stored = areAllStored(runners) ? List.copyOf(checkpoints.values()) : List.of();
         ReplayAgreement agreement = agreementOf(runners);
-        reportedAgreement = lingerNs == 0 ? agreement : reportedAgreement;
+        // Among hundreds, a status may queue at the leader for seconds, where an agreement by itself goes first.
+        reportedAgreement = lingerNs == 0 && gapNs < CROWDS_GAP_NS ? agreement : reportedAgreement;
         attach(new Report.Status(
                 standing.epoch(),
                 standing.checkpointWanted(),

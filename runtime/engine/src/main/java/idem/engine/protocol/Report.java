@@ -28,6 +28,11 @@ public sealed interface Report {
                 || CODEC.isOfKind(packet, Agreed.class);
     }
 
+    /** Says, without decoding it, whether a packet is one of those that each host repeats, so that only its latest matters. */
+    static boolean isStatus(byte[] packet) {
+        return CODEC.isOfKind(packet, Status.class);
+    }
+
     /**
      * Sent regularly.
      *

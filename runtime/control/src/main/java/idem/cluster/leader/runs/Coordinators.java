@@ -58,6 +58,9 @@ public final class Coordinators {
     /** An update looks at every node, so a large cluster gets fewer of those that bring no news. */
     private static final int NODES_PER_MS = 10;
 
+    /** They are spaced by the clock, so on a leader that is short of core they would leave the reports next to nothing. */
+    private static final int GAPS_WHILE_BEHIND = 10;
+
     /** So often may a coordinator run out of memory while it gathers an outcome. Once may be another run's fault. */
     private static final int MOST_STARVATIONS = 3;
 
@@ -129,9 +132,11 @@ public final class Coordinators {
 
     public void tick(Ledger ledger, List<Address> voters, Map<Long, RunShare> shares, long nowMs) {
         Ratings ratings = ports.ratings();
+        long gapMs =
+                (reports.isBehind() ? GAPS_WHILE_BEHIND : 1L) * ledger.roster().members() / NODES_PER_MS;
         if (ledger.version() == updatedVersion
                 && ratings.hasVerdictsOf(updatedRatings)
-                && nowMs - updatedAtMs < ledger.roster().members() / NODES_PER_MS) {
+                && nowMs - updatedAtMs < gapMs) {
             return;
         }
         updatedVersion = ledger.version();

@@ -1,27 +1,47 @@
 package idem.cluster.leader.runs;
 
 import idem.engine.protocol.Report;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The hosts' reports that the coordinators have yet to hear. After a loss or a call for checkpoints every host reports at once,
  * and neither a result nor a change of the ledger should wait for all of that. So results go first, and the loop's other tasks
  * have their turn after each few reports. Any thread may add to it.
+ *
+ * <p>A status counts only in the epoch that it names. A leader that fell ever further behind would hear none in time, and so
+ * could neither commit nor save. Once it is behind, a host's status therefore takes the place of its last.
  */
 final class ReportQueue {
     /** These take about a millisecond. */
     static final int MOST_IN_A_TURN = 32;
 
+    /** Statuses overtake each other, so the one that came last is not always the latest. None is dropped from a shorter queue. */
+    static final int BEHIND_FROM = 4 * MOST_IN_A_TURN;
+
     record Packet(long runTag, int fromNode, byte[] bytes) {}
+
+    private record Host(long runTag, int node) {}
+
+    private static final class Place {
+        Packet packet;
+
+        Place(Packet packet) {
+            this.packet = packet;
+        }
+    }
 
     private final Executor loop;
     private final Consumer<Packet> coordinators;
-    private final Queue<Packet> results = new ConcurrentLinkedQueue<>();
-    private final Queue<Packet> others = new ConcurrentLinkedQueue<>();
+    private final Queue<Packet> results = new ArrayDeque<>();
+    private final Queue<Place> others = new ArrayDeque<>();
+    private final Map<Host, Place> statuses = new HashMap<>();
     private final AtomicBoolean awaitsTurn = new AtomicBoolean();
 
     ReportQueue(Executor loop, Consumer<Packet> coordinators) {
@@ -30,8 +50,39 @@ final class ReportQueue {
     }
 
     void add(Packet packet) {
-        (Report.isOfResults(packet.bytes) ? results : others).add(packet);
+        put(packet);
         askForTurn();
+    }
+
+    synchronized boolean isBehind() {
+        return others.size() >= BEHIND_FROM;
+    }
+
+    private synchronized void put(Packet packet) {
+        if (Report.isOfResults(packet.bytes)) {
+            results.add(packet);
+        } else if (!Report.isStatus(packet.bytes)) {
+            others.add(new Place(packet));
+        } else {
+            var host = new Host(packet.runTag, packet.fromNode);
+            Place earlier = isBehind() ? statuses.get(host) : null;
+            if (earlier != null) {
+                earlier.packet = packet;
+            } else {
+                var place = new Place(packet);
+                statuses.put(host, place);
+                others.add(place);
+            }
+        }
+    }
+
+    private synchronized @Nullable Packet take() {
+        if (!results.isEmpty() || others.isEmpty()) {
+            return results.poll();
+        }
+        Place place = others.remove();
+        statuses.remove(new Host(place.packet.runTag, place.packet.fromNode), place);
+        return place.packet;
     }
 
     private void askForTurn() {
@@ -42,8 +93,9 @@ final class ReportQueue {
 
     private void takeTurn() {
         try {
-            for (int heard = 0; heard < MOST_IN_A_TURN && !isEmpty(); heard++) {
-                coordinators.accept((results.isEmpty() ? others : results).remove());
+            Packet next;
+            for (int heard = 0; heard < MOST_IN_A_TURN && (next = take()) != null; heard++) {
+                coordinators.accept(next);
             }
         } finally {
             awaitsTurn.set(false);
@@ -53,7 +105,7 @@ final class ReportQueue {
         }
     }
 
-    private boolean isEmpty() {
+    private synchronized boolean isEmpty() {
         return results.isEmpty() && others.isEmpty();
     }
 }

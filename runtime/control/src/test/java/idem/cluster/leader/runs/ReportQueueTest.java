@@ -2,13 +2,20 @@ package idem.cluster.leader.runs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.engine.protocol.ReplayAgreement;
 import idem.engine.protocol.Report;
 import idem.engine.protocol.WithheldResults;
+import idem.engine.protocol.WorkAtRisk;
+import idem.engine.run.Progress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -37,5 +44,47 @@ class ReportQueueTest {
         assertThat(heard.indexOf(LOSS)).isEqualTo(ReportQueue.MOST_IN_A_TURN);
         assertThat(heard.stream().filter(node -> node >= 0))
                 .containsExactlyElementsOf(IntStream.range(0, HOSTS).boxed().toList());
+    }
+
+    @Test
+    void aLeaderThatHearsAQuarterAsFastAsTheHostsReportFallsNoFurtherBehind() {
+        Queue<Runnable> loop = new ArrayDeque<>();
+        var sent = new AtomicInteger();
+        List<Integer> lags = new ArrayList<>();
+        Set<Integer> heard = new HashSet<>();
+        var queue = new ReportQueue(loop::add, packet -> {
+            lags.add(sent.get() / HOSTS - ((Report.Status) Report.CODEC.decode(packet.bytes())).epoch());
+            heard.add(packet.fromNode());
+        });
+
+        while (sent.get() < 40 * HOSTS) {
+            queue.add(new ReportQueue.Packet(1, sent.get() % HOSTS, statusIn(sent.get() / HOSTS)));
+            if (sent.incrementAndGet() % (4 * ReportQueue.MOST_IN_A_TURN) == 0) {
+                loop.remove().run();
+            }
+        }
+
+        assertThat(heard).hasSize(HOSTS);
+        assertThat(Collections.max(lags)).isLessThanOrEqualTo(1);
+    }
+
+    private static byte[] statusIn(int epoch) {
+        return new Report.Status(
+                        epoch,
+                        false,
+                        false,
+                        false,
+                        false,
+                        true,
+                        0,
+                        List.of(),
+                        Progress.NONE,
+                        WorkAtRisk.NONE,
+                        List.of(),
+                        false,
+                        0,
+                        ReplayAgreement.NONE,
+                        List.of())
+                .toPacket();
     }
 }
