@@ -25,6 +25,15 @@ Everything below was found on eight real processes that shared four cores, or in
 **A wrong guess.** We expected false verdicts to be dear, and replays to be the largest cost. The calm run's 13 ejections had 2.5 s of its path in all, since its nodes were half idle. They did withhold results for 6 s.
 In the other run replays had about 10 s of the 43 that were lost, the wait for new owners 17, and packets that were late or sent again 17.
 
+## On 499 machines again
+At `a0f33812e`, with the changes above and [those for stolen time](stolen-time.md), the calm run took 64.0 s, where the release took 50.4 on the same machines. It had four verdicts, where the first fleet's had 22.
+**The run with faults and sick machines had not ended after 125 s, and saved nothing for 56 s.** So it was worse than on the first fleet. We changed the following, and **have timed none of it.**
+
+| cause | how we knew | change |
+| --- | --- | --- |
+| **The leader's queue of reports ran away.** A status counts only in its own epoch, so nothing committed, and the gate stayed shut. Each stale status also drew a reminder. | The leader had no idle time from 26 to 79 s, and its coordinator got 8 to 15% of the core. Results came 4 s after the next election. The queue's length was not logged, so this is an inference. | Once 128 reports wait, a host's status takes the place of its last (`ReportQueue`), and updates without news come a tenth as often. In a profile of 250 simulated nodes, those took twice the CPU of the reports. Among hundreds, a report that may have crossed a view gets no reminder, and an agreement is always sent by itself. |
+| **One weak machine had a fifth of the calm run's path, and kept its shards for over 30 s.** | The trace. By reading, each search ended early with the emptying of other machines, and each change of owners made `MoveDamper` forget its plan. | A machine that results wait for gives up half of its load in whichever round comes next. |
+
 ## Why earlier homes need not be told
 A shard that is lost may have passed on a value from a home's lost history before it had compared that, so its receivers must tell that home what they have seen. Let the gate have opened after some recovery.
 Every shard had then compared all that it had seen of the homes recovered until then, and anything in a log or a checkpoint is something that such a shard had seen. So no value of those histories can still differ.
