@@ -63,10 +63,10 @@ class Access:
             is_logged = any(change["action"].startswith(f"delete run {run}") for change in changes)
             self.observe("D76", "whether a run was deleted without a record", is_deleted and not is_logged, False)
 
-    def issue(self: Any, name: str, role: str) -> str:
+    def issue(self: Any, name: str, role: str, *options: str) -> str:
         """Puts a new key and certificate into the folder of a client or a node, and returns the serial."""
         out = self.lab.fresh("issued")
-        answer = self.lab.ask("cluster issue", "--role", role, "--out", out, name, staged=True)
+        answer = self.lab.ask("cluster issue", "--role", role, *options, "--out", out, name, staged=True)
         if not os.path.isdir(f"{out}/{name}"):
             raise RuntimeError(said(answer))
         for file in "key.pem", "certificate.pem":

@@ -1,6 +1,6 @@
 """The jobs, their answers on the reference, and the clients that submit, watch, read and cancel them, all at once."""
 import concurrent.futures, contextlib, glob, os, random, re, threading
-import collecting, reusing
+import collecting, packing, reusing
 from lab import HERE, sh
 from session import Session
 
@@ -72,8 +72,12 @@ def draw_edits(rng, scale):
     return {**reusing.draw_jobs(rng, scale), ONCE: draw_jobs(rng, scale)[ONCE]}
 
 
+def draw_bills(rng, scale):
+    return {**packing.draw_jobs(rng, scale), ONCE: draw_jobs(rng, scale)[ONCE]}
+
+
 WORKLOADS = {"fresh": draw_fresh_jobs, "streams": draw_streams, "usual": draw_jobs, "large": draw_large_jobs, "examples": draw_examples,
-             "special": draw_special_jobs, "collections": draw_collections, "edits": draw_edits}
+             "special": draw_special_jobs, "collections": draw_collections, "edits": draw_edits, "bills": draw_bills}
 # These run to their end on the reference. A cluster is also given their doom, and must fail them having saved nothing else.
 DOOMS = {"Serving-memory": ["--set=doom=1"], "Serving-stack": ["--set=doom=2"], ENDLESS: ["--set=doom=3"]}
 PUBLISHING = """package probe;
@@ -111,19 +115,25 @@ class Clients:
                 self.jobs[job].append(f"--input={folder}")
         if "Streaming-a" in self.jobs:
             self.prepare_streams()
+        if "Billing-a" in self.jobs:
+            self.add_sequel("Billing", "--set=seed=1", "--set=desks=3", "--set=bills=300", "--set=work=1500000")
         with concurrent.futures.ThreadPoolExecutor(3) as pool:
             for answer in pool.map(lambda job: lab.ask("reference", *self.program(job), out=True, job=job), self.jobs):
                 if answer["rc"] != 3 if answer["job"] == "Racing" else "receipt" not in answer["json"]:
                     raise RuntimeError(f"the reference gave no answer for {answer['job']}: {answer['err']}")
 
     def prepare_streams(self):
-        """Gives `Streaming-a` a file of four chunks, and adds a job whose input is the reference's results of that one."""
+        """Gives `Streaming-a` a file of four chunks, and a sequel."""
         os.makedirs(folder := self.lab.fresh("input"))
         with open(f"{folder}/noise.bin", "wb") as file:
             file.write(random.Random(self.seed).randbytes(30_000_001))
         self.jobs["Streaming-a"].append(f"--input={folder}")
-        sh(self.lab.idem, "reference", *self.program("Streaming-a"), "--out", results := self.lab.fresh("input"))
-        self.jobs["Streaming-next"] = ["--set=ranges=1", "--set=work=500000", f"--input={results}"]
+        self.add_sequel("Streaming", "--set=ranges=1", "--set=work=500000")
+
+    def add_sequel(self, program, *settings):
+        """Adds a job whose input is the reference's results of a program's first job."""
+        sh(self.lab.idem, "reference", *self.program(f"{program}-a"), "--out", results := self.lab.fresh("input"))
+        self.jobs[f"{program}-next"] = [*settings, f"--input={results}"]
 
     def build(self, jar, *sources):
         classes, api = self.lab.fresh("classes"), glob.glob(f"{self.lab.app}/cli/target/lib/idem-api-*.jar")[0]

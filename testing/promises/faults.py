@@ -144,7 +144,8 @@ class Faults:
 
     def harm_disk(self, rng, node, copy):
         """Leaves the disk alone if repair is still behind, so that any loss is the system's doing."""
-        held = lambda nodes: {os.path.basename(f) for n in nodes for f in glob.glob(f"{self.lab.data(n)}/blobs/copies/*")}
+        held = lambda nodes: {sha for n in nodes for f in glob.glob(f"{self.lab.data(n)}/blobs/copies/*")
+                              for sha in (os.path.basename(f), *self.lab.packs.results_in(f))}
         alone = self.saved() & held([node]) - held(n for n in self.members if n != node)
         if alone:
             self.lab.note("alone", node=node, sha256=sorted(alone))

@@ -1,5 +1,6 @@
 """Real node processes, each in a network namespace of its own, and a record of all that is done to them or asked of them."""
 import collections, contextlib, fcntl, functools, glob, hashlib, json, os, re, shutil, signal, struct, subprocess, sys, threading, time, zipfile
+from packs import Packs
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 COPIES_KEPT = 0, 1, 2, 3, 4, 4, 5  # By the number of machines, as in docs/failures.md.
@@ -100,7 +101,7 @@ def manifest_digest(path, aliases):
 
 class Lab:
     def __init__(self, scratch, heap="500m", cores=1, jit=False, app=None, own_disks=False, open_files=None, unlike=False, hosts=None,
-                 own_folders=False, node_options=lambda node: [], init_options=(), archived=False):
+                 own_folders=False, node_options=lambda node: [], init_options=(), archived=False, node_environment={}):
         self.aliases = {}  # The build from which each other one was made.
         self.throttles = {}  # Of the nodes whose machines are at times sick.
         self.builds = {}  # The command of each node or client that does not use self.idem.
@@ -108,8 +109,9 @@ class Lab:
         if archived:
             os.makedirs(self.archive)
             self.init_options += ["--archive", self.archive]
-        self.unlike, self.hosts, self.own_folders = unlike, hosts, own_folders
+        self.unlike, self.hosts, self.own_folders, self.node_environment = unlike, hosts, own_folders, node_environment
         self.chunks = {}  # The hashes of the blobs that make up a large result, by its own.
+        self.packs = Packs()
         self.reference_heap, self.favours_clients = "1g", False
         self.own_disks, self.open_files, self.machines, self.delays = own_disks, open_files, {}, None
         self.dir, self.cores, self.began = scratch, cores, time.monotonic()
@@ -281,7 +283,7 @@ class Lab:
         self.aliases[build_of(f"{app}/idem")] = build_of(self.idem)
         return f"{app}/idem"
 
-    def start(self, node, found=False, warm_up=0):
+    def start(self, node, found=False, warm_up=0, options=()):
         self.note("start", node=node)
         self.set_machine(node)
         limit = ["prlimit", f"--nofile={self.open_files}"] if self.open_files else []
@@ -291,9 +293,9 @@ class Lab:
         self.nodes[node] = subprocess.Popen(
             [*self.inside(node), *self.with_memory(node), *limit, self.builds.get(node, self.idem), "node", "--cluster", folder,
              "--address", self.address(node), "--data", self.data(node), "--cores", str(self.cores), "--warm-up", str(warm_up),
-             *machine, *self.node_options(node), *["--found"] * found],
+             *machine, *self.node_options(node), *options, *["--found"] * found],
             stdout=open(f"{self.dir}/node{node}.log", "a"), stderr=subprocess.STDOUT, start_new_session=True,
-            env={**os.environ, "IDEM_JAVA_OPTS": jvm, "LD_PRELOAD": f"{self.dir}/machine.so",
+            env={**os.environ, **self.node_environment, "IDEM_JAVA_OPTS": jvm, "LD_PRELOAD": f"{self.dir}/machine.so",
                  "MACHINE_STATE": f"{self.dir}/machine{node}"})
 
     def signal(self, node, number):
@@ -318,10 +320,15 @@ class Lab:
             self.note("kill", node=node, rc=process.returncode)
 
     def intact_copies(self, nodes):
-        """Counts the machines of these nodes that have each blob."""
-        held = {(self.machine_of(node), name) for node in nodes
+        """Counts the machines of these nodes that have each blob. A result that is in packs counts as the one with most copies does."""
+        held = {(self.machine_of(node), name): f"{self.data(node)}/blobs/copies/{name}" for node in nodes
                 for name, sha in hashes(f"{self.data(node)}/blobs/copies").items() if name == sha}
-        return collections.Counter(name for _, name in held)
+        blobs = collections.Counter(name for _, name in held)
+        copies = blobs.copy()
+        for (_, name), path in held.items():
+            for sha in self.packs.results_in(path):
+                copies[sha] = max(copies[sha], blobs[name])
+        return copies
 
     def machine_of(self, node):
         return node % self.hosts if self.hosts else node
@@ -419,6 +426,8 @@ class Lab:
             fields.update(files=hashes(output), manifest=manifest_digest(output + ".manifest", self.aliases),
                           manifest_build=manifest_build(output + ".manifest"),
                           inputs=manifest_inputs(output + ".manifest"), checks=manifest_checks(output + ".manifest"))
+            if op == "reference":
+                self.packs.learn(output, fields["files"])
         event = self.note(op, t0=t0, client=client, at=at, args=[str(a).replace(self.dir + "/", "") for a in args], rc=rc,
                           json=answer, err=shorten(err.replace(self.dir + "/", "")), **fields)
         if verify and fields["files"]:

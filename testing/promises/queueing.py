@@ -3,7 +3,7 @@ import functools, os, random, subprocess, time
 from typing import Any
 from records import UNTOLD, listed_runs
 
-SCHEDULERS, TRIES, BACKLOG = 6, 8, 16
+SCHEDULERS, TRIES, BACKLOG, SWEEP = 6, 8, 16, 10
 PRIORITIES, GREEDY = (-1, -1, 0, 0, 5), "Serving-memory"
 
 
@@ -57,6 +57,24 @@ class Queueing:
             follower.join()
         suspended = any(run["suspensions"] and run["results"] and run["phase"] == "queued" for run in listed_runs(list(self.lab.events)))
         self.observe(UNTOLD, "whether any run was seen suspended after it had saved something", suspended, True)
+
+    def fair_shares(self: Any, minutes: float) -> None:
+        """One submitter fills the queue, and the leader is killed. Another's run, and then an urgent one of hers, must pass most of it."""
+        for name in "ann", "bob":
+            self.issue(name, "submitter")
+        job = self.clients.any_job()
+        self.clients.submit(job, out=True, client="ann")  # Its length is then known, so the next ones go in turn.
+        for submitter in [self.lab.in_background(lambda: self.clients.submit(job, "--detach", client="ann")) for _ in range(SWEEP)]:
+            submitter.join()
+        self.say("kill", [leader := self.leader()])
+        self.lab.kill(leader)
+        self.lab.start(leader)
+        for client, priority in ("bob", 0), ("ann", 1):
+            queued = {run["identity"] for run in self.lab.ask("status")["json"].get("runs", []) if run["phase"] == "queued"}
+            self.observe(UNTOLD, f"whether three runs were queued ahead of {client}'s", len(queued) >= 3, True)
+            self.clients.submit(job, f"--priority={priority}", out=True, client=client)
+            left = [run for run in self.lab.ask("status")["json"]["runs"] if run["identity"] in queued and run["phase"] != "finished"]
+            self.observe("D134", f"whether {client}'s run of priority {priority} passed half of the queue", 2 * len(left) >= len(queued), True)
 
     def interrupted_queue(self: Any, minutes: float) -> None:
         """As `recovered_queue`, but the first recovery is killed as soon as a survivor has left the old group, and so has no live queue."""

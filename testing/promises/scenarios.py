@@ -4,6 +4,7 @@ import lab as labs
 from access import Access
 from ailing import Ailing
 from archiving import Archiving
+from buckets import ENVIRONMENT, Buckets
 from bundled import Bundled
 from clients import ENDLESS, UNDETERMINED
 from continuing import Continuing
@@ -16,18 +17,21 @@ from keeping import Keeping
 from lab import ALL_HANGS, SYNCS_HANG, SYNCS_LIE
 from leftovers import Leftovers
 from operating import Operating, with_probes
+from packing import Packing
 from programming import Programming
 from queueing import Queueing
 from recomputing import Recomputing, odd_nodes_are_twins
 from renting import SERVERS, Renting, node_options
 from reusing import Reusing
+from splitting import Splitting
+from staying import Staying
 from upgrading import Upgrading
 
 KINDS_OF_FILE = "index", "log_*", "identity*", "mark*", "vote*", "raft-meta*"
 
 
-class Scenarios(Faults, Access, Ailing, Archiving, Bundled, Continuing, Dealing, Deleting, Expecting, Fencing, Keeping, Leftovers,
-                Operating, Programming, Queueing, Recomputing, Renting, Reusing, Upgrading):
+class Scenarios(Faults, Access, Ailing, Archiving, Buckets, Bundled, Continuing, Dealing, Deleting, Expecting, Fencing, Keeping, Leftovers,
+                Operating, Packing, Programming, Queueing, Recomputing, Renting, Reusing, Splitting, Staying, Upgrading):
     def voters(self):
         return self.having(lambda n: n["role"] != "worker")
 
@@ -740,4 +744,6 @@ SCENARIOS = {"storm": (5, None, {}), "back_to_back": (5, None, {}), "grow": (7, 
              "rolling_upgrade": (5, None, {}), "roles": (3, None, {}), "brief_silences": (11, None, {}), "swelling_tasks": (1, None, {}),
              "fenced_apart": (5, None, dict(archived=True)), "remembered": (3, None, {}), "reused_runs": (3, None, {}),
              "skipped_objects": (4, None, {}), "suspended_runs": (3, None, {}), "three_voters": (3, None, {}), "handed_over": (5, None, {}),
+             "two_processes": (3, None, {}), "packed_results": (4, None, {}), "lost_packs": (3, None, {}),
+             "staying_clients": (3, None, {}), "bucket_input": (3, None, dict(node_environment=ENVIRONMENT)), "fair_shares": (3, None, {}),
              "chunks": (6, None, {}), **{name: (9, SERVERS, dict(node_options=node_options)) for name in ("lost_zone", "preempted")}}
