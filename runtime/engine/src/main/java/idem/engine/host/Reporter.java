@@ -35,6 +35,11 @@ final class Reporter {
     /** After a loss, nearly all hosts agree at the same moment, so they may as well share their writes. */
     private static final long AGREEMENT_LINGER_NS = 5_000_000;
 
+    /** They all store their checkpoints within a second or so. From this gap on they are so many that sharing writes is worth a short wait. */
+    private static final long CROWDS_GAP_NS = 200_000_000;
+
+    private static final int GAPS_PER_CROWDS_LINGER = 8;
+
     private final Network network;
     private final LongSupplier nanoClock;
     private final long backlogLimitBytes;
@@ -51,6 +56,9 @@ final class Reporter {
 
     /** Whether {@link #isDue} has just asked for a report that has no news. */
     private boolean isRoutine;
+
+    /** Whether {@link #checkpointed} has just asked for one. */
+    private boolean hasJustStored;
 
     private long lingerNs;
     private boolean reportedIdle;
@@ -106,7 +114,8 @@ final class Reporter {
             return false;
         }
         checkpoints.put(checkpoint.shard(), checkpoint);
-        return areAllStored(runners);
+        hasJustStored = areAllStored(runners);
+        return hasJustStored;
     }
 
     /** Hears that the coordinator may lack this host's last report, or the host its last word. Any thread may call it. */
@@ -166,8 +175,11 @@ final class Reporter {
 
     void report(Collection<ShardRunner> runners, boolean crowded, List<Integer> unreachable) {
         doubted = false;
-        lingerNs = isRoutine ? Math.min(2 * standing.reportGapNs(), MOST_LINGER_NS) : 0;
+        long gapNs = standing.reportGapNs();
+        long crowdsLingerNs = gapNs >= CROWDS_GAP_NS ? gapNs / GAPS_PER_CROWDS_LINGER : 0;
+        lingerNs = isRoutine ? Math.min(2 * gapNs, MOST_LINGER_NS) : hasJustStored ? crowdsLingerNs : 0;
         isRoutine = false;
+        hasJustStored = false;
         reportedUnreachable = unreachable;
         reportedNs = nanoClock.getAsLong();
         reportedIdle = isIdle(runners);

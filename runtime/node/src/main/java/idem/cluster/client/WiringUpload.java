@@ -129,6 +129,7 @@ final class WiringUpload implements FileContent {
         return only(files, stored).values().stream()
                 .flatMap(List::stream)
                 .filter(chunk -> !chunk.isInBucket())
+                .map(BlobRef::stored)
                 .distinct();
     }
 
