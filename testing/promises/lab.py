@@ -101,7 +101,7 @@ def manifest_digest(path, aliases):
 
 class Lab:
     def __init__(self, scratch, heap="500m", cores=1, jit=False, app=None, own_disks=False, open_files=None, unlike=False, hosts=None,
-                 own_folders=False, node_options=lambda node: [], init_options=(), archived=False, node_environment={}):
+                 own_folders=False, node_options=lambda node: [], init_options=(), archived=False, node_environment=()):
         self.aliases = {}  # The build from which each other one was made.
         self.throttles = {}  # Of the nodes whose machines are at times sick.
         self.builds = {}  # The command of each node or client that does not use self.idem.
@@ -109,7 +109,7 @@ class Lab:
         if archived:
             os.makedirs(self.archive)
             self.init_options += ["--archive", self.archive]
-        self.unlike, self.hosts, self.own_folders, self.node_environment = unlike, hosts, own_folders, node_environment
+        self.unlike, self.hosts, self.own_folders, self.node_environment = unlike, hosts, own_folders, dict(node_environment)
         self.chunks = {}  # The hashes of the blobs that make up a large result, by its own.
         self.packs = Packs()
         self.reference_heap, self.favours_clients = "1g", False
