@@ -3,6 +3,7 @@ package idem.engine.coordinator;
 import static java.util.function.Predicate.not;
 
 import idem.engine.placement.Rebalancer;
+import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.ports.Effort;
 import idem.engine.ports.Member;
@@ -237,6 +238,7 @@ public final class Coordinator {
         if (spotChecks != null && !execution.ended()) {
             spotChecks.advance(known::duties, nanoClock.getAsLong());
         }
+        known.rebalancer().hearLive(pool.live(), nanoClock.getAsLong());
         decide(known);
         if (!proposer.isDeciding()) {
             broadcaster.spareSlowNodes(known.views());
@@ -400,6 +402,9 @@ public final class Coordinator {
         if (alarm.isPresent()) {
             proposer.decide(new RunCommand.Fail(alarm.get()));
         } else if (!now.isPlaced()) {
+            scheduler.starts(
+                    now.state().packs().stream().mapToLong(BlobRef::size).sum()
+                            / pool.live().stream().mapToInt(Member::cores).sum());
             mover.start(now);
         } else if (lacksOwners) {
             if (lost || pool.slow().stream().anyMatch(now.epoch().owners()::contains)) {

@@ -67,6 +67,7 @@ public final class Rebalancer {
     private final LoadEstimator loads;
     private final Bottlenecks bottlenecks = new Bottlenecks();
     private final MoveDamper damper = new MoveDamper();
+    private final Returns returns;
     private final Traffic[] traffic;
     private final long[] stateBytes;
     private final long[] waitingBytes;
@@ -96,6 +97,7 @@ public final class Rebalancer {
         this.line = line;
         loads = new LoadEstimator(shards);
         members.forEach(member -> loads.assumeWarm(member.node()));
+        returns = new Returns(members, nowNs);
         traffic = new Traffic[shards];
         Arrays.fill(traffic, Traffic.NONE);
         stateBytes = new long[shards];
@@ -116,6 +118,11 @@ public final class Rebalancer {
         if (nowNs - measuredNs >= ROUND_NS) {
             measure(nowNs);
         }
+    }
+
+    /** Hears which nodes are live. Call it before each question. */
+    public void hearLive(List<Member> members, long nowNs) {
+        returns.see(members, nowNs);
     }
 
     /** Hears what a result waited for. */
@@ -236,17 +243,13 @@ public final class Rebalancer {
         }
         List<Member> willing = willing(members);
         loads.hearSpeeds(willing);
-        if (new Dedication(line, willing.size()).isInForce() && !areMovesDear(willing)) {
-            bottlenecks.review();
-        }
         PlacementProblem problem = problem(owners, owners, willing);
-        if (problem.shards().stream().anyMatch(shard -> shard.node() == NOWHERE)) {
-            // The emptiest node is no place for a hub, nor, if it is empty for being slow, for any shard that a hub
-            // waits for.
-            boolean hasHubs = new Dedication(line, willing.size()).isInForce();
-            return moves(owners, hasHubs ? choose(owners, owners, willing, Map.of()) : Placer.house(problem), willing);
+        boolean evacuates = problem.shards().stream().anyMatch(shard -> shard.node() == NOWHERE);
+        boolean hasHubs = new Dedication(line, willing.size()).isInForce();
+        if (evacuates && !hasHubs) {
+            return moves(owners, Placer.house(problem), willing);
         }
-        Map<Integer, Integer> relief = relieve(owners, willing, problem);
+        Map<Integer, Integer> relief = hasHubs ? relieve(owners, willing, problem, evacuates) : Map.of();
         if (!relief.isEmpty()) {
             return relief;
         }
@@ -272,13 +275,14 @@ public final class Rebalancer {
         return moves;
     }
 
-    /** Says whether any node that is left out for being preempted still has shards. */
-    private static boolean haveShardsToShed(List<Member> members, int[] owners) {
+    /** Says whether any node that is left out for being preempted still has shards, or any shard is misplaced. */
+    private boolean haveShardsToShed(List<Member> members, int[] owners) {
         var leaving = new BitSet();
         members.stream()
                 .filter(member -> member.preempted() && member.draining())
                 .forEach(member -> leaving.set(member.node()));
-        return !leaving.isEmpty() && IntStream.of(owners).anyMatch(leaving::get);
+        return (!leaving.isEmpty() && IntStream.of(owners).anyMatch(leaving::get))
+                || (line.dedicated().length > 0 && !Arrays.equals(owners, wellPlaced(owners, willing(members))));
     }
 
     /** A run with hubs stops for each round of moves, and on nodes of many cores a round has a second's worth to send again. */
@@ -309,20 +313,59 @@ public final class Rebalancer {
         moves.replaceAll((shard, node) -> nodesByFormer.getOrDefault(owners[shard], node));
     }
 
-    /** Takes shards from the nodes whose links are overloaded, and hubs from those that their hypervisors stall. */
-    private Map<Integer, Integer> relieve(int[] owners, List<Member> willing, PlacementProblem problem) {
-        var dedication = new Dedication(line, willing.size());
-        if (!dedication.isInForce() || outgrewNode) {
-            return Map.of();
+    /**
+     * Makes one round of all that a run with hubs can't wait for. It takes the shards that are {@linkplain Dedication#misplaced misplaced}, and some
+     * from the nodes whose links are overloaded or that results wait for. They are housed as lost ones are, since the emptiest node is often a slow one.
+     */
+    private Map<Integer, Integer> relieve(
+            int[] owners, List<Member> willing, PlacementProblem problem, boolean evacuates) {
+        int[] staying = wellPlaced(owners, willing);
+        if (!evacuates && !outgrewNode) {
+            Placer.crowdingLinks(problem).forEach(shard -> staying[shard] = NOWHERE);
         }
+        if (!outgrewNode && !areMovesDear(willing)) {
+            bottlenecks.review(evacuates || !Arrays.equals(owners, staying)).forEach(node -> halve(node, staying));
+        }
+        return evacuates || !Arrays.equals(owners, staying) ? rehouse(owners, staying, willing) : Map.of();
+    }
+
+    /** Leaves a node its heaviest shard, those that are dear to move, and others up to half of its load. */
+    private void halve(int node, int[] staying) {
+        List<Integer> shards = IntStream.range(0, staying.length)
+                .filter(shard -> staying[shard] == node)
+                .boxed()
+                .sorted(Comparator.comparingDouble(loads::coresOf).reversed())
+                .toList();
+        double left = shards.stream().mapToDouble(loads::coresOf).sum() / 2;
+        for (int shard : shards) {
+            boolean mustStay = shard == shards.getFirst()
+                    || stallSeconds[shard] > Assignment.USUAL_STALL_SECONDS
+                    || IntStream.of(line.dedicated()).anyMatch(hub -> hub == shard);
+            if (mustStay || loads.coresOf(shard) <= left) {
+                left -= loads.coresOf(shard);
+            } else {
+                staying[shard] = NOWHERE;
+            }
+        }
+    }
+
+    /** A shard that may stay does so if no node but a hub's has room for it, or it would go from one of those to the next for ever. */
+    private Map<Integer, Integer> rehouse(int[] owners, int[] staying, List<Member> willing) {
+        Map<Integer, Integer> moves = moves(owners, choose(owners, staying, willing, Map.of()), willing);
+        List<Integer> dedicated = new Dedication(line, willing.size()).nodes(owners);
+        Set<Integer> usable = willing.stream().map(Member::node).collect(Collectors.toSet());
+        moves.entrySet()
+                .removeIf(move -> usable.contains(owners[move.getKey()]) && dedicated.contains(move.getValue()));
+        return moves;
+    }
+
+    /** Returns the owners, without those of the misplaced shards. */
+    private int[] wellPlaced(int[] owners, List<Member> willing) {
         int[] staying = owners.clone();
-        Placer.crowdingLinks(problem).forEach(shard -> staying[shard] = NOWHERE);
-        if (!areMovesDear(willing)) {
-            dedication.stalled(owners, willing).forEach(shard -> staying[shard] = NOWHERE);
+        if (!outgrewNode && !areMovesDear(willing)) {
+            new Dedication(line, willing.size()).misplaced(owners, willing).forEach(shard -> staying[shard] = NOWHERE);
         }
-        return Arrays.equals(owners, staying)
-                ? Map.of()
-                : moves(owners, choose(owners, staying, willing, Map.of()), willing);
+        return staying;
     }
 
     /** Says whether a move would put most of a shard's bytes on its node's link. A node of one core has more need of the core. */
@@ -428,9 +471,14 @@ public final class Rebalancer {
         for (Member member : members) {
             fullest = Math.max(fullest, (double) heldBytes.getOrDefault(member.node(), 0L) / roomOf(member));
         }
+        // Every round of a run with hubs would wait for a shard on such a node. Where moves are dear, it must be filled
+        // while it can be.
+        boolean awaitsPaths = dedication.isInForce() && !outgrewNode && !areMovesDear(members);
         List<PlacementProblem.Node> nodes = new ArrayList<>();
         for (Member member : members) {
-            boolean closed = dedicated.contains(member.node()) || (outgrewNode && heldBytes.containsKey(member.node()));
+            boolean closed = (awaitsPaths && returns.isReconnecting(member.node()))
+                    || dedicated.contains(member.node())
+                    || (outgrewNode && heldBytes.containsKey(member.node()));
             long roomBytes = closed ? -1 : (long) (fullest * roomOf(member));
             double slowness = loads.slownessOf(member.node()) * bottlenecks.penaltyOf(member.node());
             nodes.add(new PlacementProblem.Node(member.cores(), slowness, roomBytes));
