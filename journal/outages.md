@@ -66,6 +66,17 @@ Files that were saved while a node was away are therefore not counted when it re
 A search of 1,500 further schedules of `GroupSchedulesTest` found no second history, and one wait: seed 157 of `inTheEndABareMajorityMayRestart`. The cluster was settled though a reopened replica had yet to get the new leader's log, and so had no cached hard state.
 `settled` now waits until the leader has written to every replica. `WeakVotersTest` has the case.
 
+## Again, with results in packs
+Three real nodes without the optimizing compiler, on four busy cores, ran eight writers that saved 1,000 results a second. After each step every listed hash was right, and every result that had been listed before was still there.
+The times are upper bounds from polling `status`, one trial each.
+
+| outage | results flowed again within |
+| --- | --- |
+| A dies, later B dies, and A returns. | 11.4 s of A's start |
+| All reboot, and one never returns. | 10.2 s of the start of the command that the error named, which took 7.7 s |
+| A recovery makes a new group of one. | 61 s, of which the recovery took 31. In a first trial with five times the work for each result, and a build on the same cores, none came in 240 s. The replay alone needed over 130 s there. |
+| A disk is emptied. | They never stopped. `status` counted the files down, and said `settled` after 12 s. |
+
 ## The proofs, read again
 Two of the five arguments that a wait must stay took the stored bytes as given, where we may add to them.
 

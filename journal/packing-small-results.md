@@ -36,3 +36,24 @@ So the list of results is *not* on disk alone, as the plan had it. It is in the 
 ## What it costs
 A replay stores saved results again in new packs. Disks don't label those whose names they know to be saved, so such a pack is collected like any blob that nothing names.
 A run that is submitted again no longer brings back an earlier run's lost results by having the same blobs. A restart reads the whole index, which took 4 to 5 s for a million results on a busy machine.
+
+## Measured
+Three nodes of one core with heaps of 1 GiB, and the client, shared four cores of a machine whose load was 50 to 200 on 32. Each row is one run, and the times include the client's listing of all results.
+The steps were not timed one by one, except as the first two rows show.
+
+| run | a second | core-seconds | each node's live heap afterwards |
+| --- | --- | --- | --- |
+| 300,000 of 20 bytes, while the follower still reported in every request | under 7,500; not done in 40 s | 122 | |
+| The same, with that mended, and with fewer levels of fingerprints | 10,400 | 87 | |
+| A million from one writer, under a profiler | 9,900 | 250 | |
+| The same, beside two simulations | 8,200 | 199 | 94 to 101 MiB, from 12 |
+| A million from 48 writers, shared by Zipf's law | 10,100 | 335 | 91 to 98 MiB, from 12 |
+| 200,000 of 4,000 bytes | 7,300 | 78 | |
+
+A million take 240 MiB of a voter's disk, of which the packs are 22, the index about 125, and two snapshots most of the rest. An emptied disk had those packs back in 2 to 5 s, and its index in 30 s, before the follower's pages were made 2.5 times as large.
+That is far from the disk's own speed, since the work goes by results and not by bytes. The 764 MiB of the last row came back in 8.1 s, where `cp` and a sync took 5.4 s, but that sync also waited for others' writes.
+
+With two of three disks destroyed, `cluster recover` found all of a million in 209 s, and `results --data` listed them in 37 s. Both still make an object of each result, and the command took gigabytes.
+Eight writers that together published only 1,000 a second made packs of about 13, so slow writers pay up to 100 bytes more of the heap for each result.
+
+The sweep of disk faults was run with `-Didem.packs=true` on a random half of the 819 trials that touch blobs or the index. In 388 the fault was survived, in 25 it was not reached, and none failed.
