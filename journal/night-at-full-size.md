@@ -36,3 +36,15 @@ This was another fleet of the same kind, whose samples took 1.4 to 4.8 ns.
 
 ## `million` beside the release
 **Question.** Was the first fleet slow, or has `million` become slower under faults?
+
+It was the fleet. These two runs shared another one, with the standard faults. Both were stopped before their ends, so **their bytes were not checked.**
+
+| build | results at 130 s | later | first result | longest wait | sent for each result | written | idle |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `1f080c98` | 197 | 349 at 230 s, which is a pace of about 265 s for all | 16.6 s | 5.8 s | 49 MB | 10.1 MB | 58% |
+| `505b6631` | 158 | stopped | 16.9 | 6.5 | 47 | 12.4 | 65% |
+
+The newer build's path was 70 s of network and queues for it, 36 of running, 28 of waiting for a core, 27 of replays and 14 of failovers, in 218. Only three periods are on their way at a time, and each must cross four hops, so the cores can't be kept busy.
+
+## The third fleet
+**Questions.** Does a leader that keeps only each host's latest status end the collapse? And does leaving out a sixth of the machines gain more than their cores cost, with faults and without?
