@@ -65,6 +65,8 @@ def write_nested(files: Path) -> None:
     pq.write_table(table, files / "pyarrow-nested.parquet", **small)
     pq.write_table(table, files / "pyarrow-nested-v2.parquet", data_page_version="2.0", use_dictionary=False, **small)
     duckdb.from_arrow(table).write_parquet(str(files / "duckdb-nested.parquet"))
+    flattened = pa.table({"site": [{"city": "Bern", "zone": "A"}], "site.city": ["BERN"]})
+    pq.write_table(flattened, files / "pyarrow-flattened.parquet")
 
 
 def write() -> None:

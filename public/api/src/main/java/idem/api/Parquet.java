@@ -288,7 +288,7 @@ final class Parquet extends Table {
 
     @Override
     BigDecimal decimalAt(int field, String name) {
-        return switch (valueAt(field)) {
+        return switch (numericAt(field)) {
             case BigDecimal decimal -> decimal;
             case Long whole -> BigDecimal.valueOf(whole);
             case Number binary when Double.isFinite(binary.doubleValue()) -> new BigDecimal(binary.toString());
@@ -299,7 +299,7 @@ final class Parquet extends Table {
     /** A float is taken for a whole number only while its neighbours are no more than 1 away. */
     private long convertedLong(int field, String name) {
         try {
-            return switch (valueAt(field)) {
+            return switch (numericAt(field)) {
                 case Long whole -> whole;
                 case BigDecimal decimal -> decimal.longValueExact();
                 case Double d when d == Math.rint(d) && Math.ulp(d) <= 1 -> d.longValue();
@@ -315,10 +315,16 @@ final class Parquet extends Table {
         double[] numbers = column.numbers();
         if (at < numbers.length && Double.isFinite(numbers[at])) {
             return numbers[at];
-        } else if (valueAt(field) instanceof Number number && Double.isFinite(number.doubleValue())) {
+        } else if (numericAt(field) instanceof Number number && Double.isFinite(number.doubleValue())) {
             return number.doubleValue();
         }
         throw mustBe(name, "a finite number");
+    }
+
+    /** A folder's name has no type, so {@code month=01} is a number to whoever asks for one. */
+    private @Nullable Object numericAt(int field) {
+        Object value = valueAt(field);
+        return isOfFolder(field) ? folders.get(field - split.fields().size()).number() : value;
     }
 
     private @Nullable Object valueAt(int field) {
@@ -382,7 +388,8 @@ final class Parquet extends Table {
         return column;
     }
 
-    private boolean isOfFolder(int index) {
+    @Override
+    boolean isOfFolder(int index) {
         return index >= split.fields().size();
     }
 

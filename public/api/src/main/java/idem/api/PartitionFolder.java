@@ -14,11 +14,12 @@ import org.jspecify.annotations.Nullable;
  * A folder such as {@code year=2027}, in whose name Spark, Hive, pyarrow and DuckDB keep a column that they leave out of its files.
  *
  * @param text null for a null
+ * @param number what the text spells, or null if that is no number
  */
-record PartitionFolder(String column, @Nullable String text) {
+record PartitionFolder(String column, @Nullable String text, @Nullable BigDecimal number) {
     private static final String NULL = "__HIVE_DEFAULT_PARTITION__";
     private static final Pattern ESCAPES = Pattern.compile("(%\\p{XDigit}{2})++");
-    private static final Pattern NUMBER = Pattern.compile("-?(0|[1-9]\\d{0,37})(\\.\\d{1,38})?");
+    private static final Pattern NUMBER = Pattern.compile("-?\\d{1,38}(\\.\\d{1,38})?([eE][-+]?\\d{1,3})?");
 
     /** {@return those that a file lies in, but for any that name one of its own {@code columns}} */
     static List<PartitionFolder> of(String file, List<String> columns) {
@@ -27,8 +28,9 @@ record PartitionFolder(String column, @Nullable String text) {
         for (int at = 0; at < names.length - 1; at++) {
             String[] parts = names[at].split("=", 2);
             if (parts.length == 2 && ColumnNames.matching(columns, unescaped(parts[0])).length == 0) {
-                folders.add(
-                        new PartitionFolder(unescaped(parts[0]), parts[1].equals(NULL) ? null : unescaped(parts[1])));
+                String text = parts[1].equals(NULL) ? null : unescaped(parts[1]);
+                boolean isNumber = text != null && NUMBER.matcher(text).matches();
+                folders.add(new PartitionFolder(unescaped(parts[0]), text, isNumber ? new BigDecimal(text) : null));
             }
         }
         return folders;
@@ -38,12 +40,8 @@ record PartitionFolder(String column, @Nullable String text) {
         return new Field(column, "text", Field.Kind.TEXT, Field.BYTES, 0, 0, 0, true);
     }
 
-    /** {@return its one value, which is a number if that would be written just so} */
     Values value() {
-        boolean isNumber = text != null
-                && NUMBER.matcher(text).matches()
-                && new BigDecimal(text).toPlainString().equals(text);
-        return Values.boxed(new @Nullable Object[] {isNumber ? new BigDecimal(text) : text});
+        return Values.boxed(new @Nullable Object[] {text});
     }
 
     private static String unescaped(String name) {

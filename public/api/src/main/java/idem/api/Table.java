@@ -103,9 +103,9 @@ public abstract sealed class Table permits Csv, Parquet {
         return members == 0 ? columns : List.copyOf(columns.subList(0, columns.size() - members));
     }
 
-    /** {@return whether there is such a column} */
+    /** {@return whether the file itself has such a column} One that only a folder's name gives does not count. */
     public final boolean has(String column) {
-        return ColumnNames.matching(columns, column).length > 0;
+        return Arrays.stream(matching(column)).anyMatch(field -> !isOfFolder(field));
     }
 
     /** {@return true after moving to the next row, or false if there is none} */
@@ -255,6 +255,10 @@ public abstract sealed class Table permits Csv, Parquet {
 
     abstract long countRemaining();
 
+    boolean isOfFolder(int field) {
+        return false;
+    }
+
     abstract InvalidInputException invalidHeader(String problem);
 
     abstract boolean isEmptyAt(int field);
@@ -313,8 +317,14 @@ public abstract sealed class Table permits Csv, Parquet {
         return askedFields[asked];
     }
 
+    /** A column at the top hides a struct's member, as in a table that was flattened and kept its structs. */
+    private int[] matching(String column) {
+        int[] atTheTop = ColumnNames.matching(columns(), column);
+        return atTheTop.length > 0 ? atTheTop : ColumnNames.matching(columns, column);
+    }
+
     private int onlyMatch(String column) {
-        int[] fields = ColumnNames.matching(columns, column);
+        int[] fields = matching(column);
         if (fields.length == 0) {
             throw invalidHeader(
                     "has no column " + column + ", only " + shortened(String.join(",", columns), MAX_LISTED_CHARS));

@@ -214,6 +214,31 @@ class PeersFilesTest {
     }
 
     @Test
+    void aFoldersNameIsANumberHoweverItsWriterSpeltThat() throws IOException {
+        Table rows = Table.open(InputFile.of("month=01/rate=1e-07/cap=1e%2B3/zone=n1/0.parquet", bytes("pyarrow-required")));
+        rows.next();
+        assertThat(rows.integer("month", 1, 12)).isEqualTo(1);
+        assertThat(rows.text("month")).isEqualTo("01");
+        assertThat(rows.number("rate")).isEqualTo(1e-7);
+        assertThat(rows.decimal("cap")).isEqualByComparingTo("1000");
+        assertThatThrownBy(() -> rows.number("zone")).hasMessageEndingWith("but is the text \"n1\"");
+    }
+
+    @Test
+    void aFolderDoesNotStandInForAnOptionalColumn() throws IOException {
+        Table rows = Table.open(InputFile.of("share=0.5/n=9/0.parquet", bytes("pyarrow-required")));
+        assertThat(rows.has("share")).isFalse();
+        assertThat(rows.has("n")).isTrue();
+    }
+
+    @Test
+    void aColumnAtTheTopHidesAMemberOfItsName() throws IOException {
+        Table rows = Table.open(file("pyarrow-flattened"), "site.city");
+        assertThat(rows.texts("site.city")).containsExactly("BERN");
+        assertThat(rows.texts("site.zone")).containsExactly("A");
+    }
+
+    @Test
     void convertsOnlyWhatIsExact() throws IOException {
         Table rows = Table.open(file("duckdb-types"));
         assertThatThrownBy(() -> rows.text("int8")).hasMessageEndingWith("call next() first");
