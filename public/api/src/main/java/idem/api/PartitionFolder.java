@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param text null for a null
  * @param number what the text spells, or null if that is no number
  */
-record PartitionFolder(String column, @Nullable String text, @Nullable BigDecimal number) {
+record PartitionFolder(
+        String column, @Nullable String text, @Nullable BigDecimal number) {
     private static final String NULL = "__HIVE_DEFAULT_PARTITION__";
     private static final Pattern ESCAPES = Pattern.compile("(%\\p{XDigit}{2})++");
     private static final Pattern NUMBER = Pattern.compile("-?\\d{1,38}(\\.\\d{1,38})?([eE][-+]?\\d{1,3})?");

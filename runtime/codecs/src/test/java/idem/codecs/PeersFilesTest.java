@@ -215,7 +215,8 @@ class PeersFilesTest {
 
     @Test
     void aFoldersNameIsANumberHoweverItsWriterSpeltThat() throws IOException {
-        Table rows = Table.open(InputFile.of("month=01/rate=1e-07/cap=1e%2B3/zone=n1/0.parquet", bytes("pyarrow-required")));
+        Table rows =
+                Table.open(InputFile.of("month=01/rate=1e-07/cap=1e%2B3/zone=n1/0.parquet", bytes("pyarrow-required")));
         rows.next();
         assertThat(rows.integer("month", 1, 12)).isEqualTo(1);
         assertThat(rows.text("month")).isEqualTo("01");
