@@ -8,6 +8,10 @@ import idem.engine.ports.Blobs;
 import idem.engine.ports.Member;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
+import idem.engine.protocol.ReplayAgreement;
+import idem.engine.protocol.Report;
+import idem.engine.protocol.WorkAtRisk;
+import idem.engine.run.Progress;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.wire.PacketKind;
@@ -33,6 +37,7 @@ class LossesInALargeClusterTest {
     private final List<Integer> askedToFetch = new ArrayList<>();
     private long nowMs;
     private boolean called;
+    private int views;
     private RunState state = RunState.submitted(new BlobRef("ab", 1, List.of(0)), List.of(), NODES)
             .along(PlacementOrder.EMPTY.withDedicated(new int[] {0}));
     private final Coordinator coordinator =
@@ -88,6 +93,36 @@ class LossesInALargeClusterTest {
         assertThat(state.execution().nodes()).contains(back);
     }
 
+    @Test
+    void aHostIsRemindedOfALossOnlyOnceItsStatusCannotHaveCrossedTheView() {
+        byte[] stale = new Report.Status(
+                        state.execution().epoch(),
+                        false,
+                        false,
+                        false,
+                        false,
+                        true,
+                        0,
+                        List.of(),
+                        Progress.NONE,
+                        WorkAtRisk.NONE,
+                        List.of(),
+                        false,
+                        0,
+                        ReplayAgreement.NONE,
+                        List.of())
+                .toPacket();
+        loseOwnerOf(7);
+        int announced = views;
+
+        coordinator.receive(state.ownerOf(100), stale);
+        assertThat(views).isEqualTo(announced);
+
+        pass(1_000);
+        coordinator.receive(state.ownerOf(100), stale);
+        assertThat(views).isEqualTo(announced + 1);
+    }
+
     private void loseOwnerOf(int shard) {
         members.removeIf(member -> member.node() == state.ownerOf(shard));
         pass(500);
@@ -108,7 +143,10 @@ class LossesInALargeClusterTest {
         @Override
         public void toHost(int node, byte[] packet) {
             switch (Direction.CODEC.decode(PacketKind.body(packet))) {
-                case Direction.View view -> called |= view.standing().checkpointWanted();
+                case Direction.View view -> {
+                    views++;
+                    called |= view.standing().checkpointWanted();
+                }
                 case Direction.Prefetch _ -> askedToFetch.add(node);
                 default -> {}
             }
