@@ -18,7 +18,7 @@ So the list of results is *not* on disk alone, as the plan had it. It is in the 
 ## The steps
 | step | why |
 | --- | --- |
-| `Packer` | A pack is sealed when it is full, or when its first result is the next to be saved. So a lone result waits for nothing, and a burst shares a put. |
+| `Packer` | A pack is sealed when it is full, or when its first result is the next to be saved, so a burst shares a put. At first a lone result waited for its turn too, which put a run's steady results in single file behind any stalled put. It now goes at once. |
 | The first 64 results of a shard stay alone. | Equal runs then still share their blobs, and a small run does just what it did. |
 | A pause after each pack, which grows with the shard's results, up to 0.2 s | Many shards that each publish steadily would otherwise make packs of a few results, at a kilobyte of heap for each pack. |
 | `ResultPage`, for every list of results | A list that was written element by element would repeat the pack's reference, and decode to 400 bytes of objects for each result. One hook in the codec covers the log, snapshots, indexes and messages, and old lists are told apart by one byte, so there is nothing to import. |

@@ -41,6 +41,10 @@ final class Packer {
         gatheredBytes += result.content.bytes();
     }
 
+    boolean hasOnlyOne() {
+        return gathered.size() == 1;
+    }
+
     boolean beginsWith(UnsavedResult result) {
         return !gathered.isEmpty() && gathered.getFirst().equals(result);
     }

@@ -322,9 +322,10 @@ final class Results implements Services.ResultSink {
                 break;
             }
         }
-        // A pack that has room goes on gathering while earlier results are being saved.
-        boolean isNext = !offered.isEmpty() && packer.beginsWith(offered.getFirst());
-        if (isNext && (packedNs == 0 || nowNs - packedNs >= gatheringNs())) {
+        // A pack that has room goes on gathering while earlier results are being saved, unless results come too
+        // seldom to fill it. One of those must not wait for another's put, which a silent disk may hold up.
+        boolean isDue = packer.hasOnlyOne() || (!offered.isEmpty() && packer.beginsWith(offered.getFirst()));
+        if (isDue && (packedNs == 0 || nowNs - packedNs >= gatheringNs())) {
             storePack(packer, nowNs);
         }
         return stored;
