@@ -48,6 +48,7 @@ The steps were not timed one by one, except as the first two rows show.
 | A million from one writer, under a profiler | 9,900 | 250 | |
 | The same, beside two simulations | 8,200 | 199 | 94 to 101 MiB, from 12 |
 | A million from 48 writers, shared by Zipf's law | 10,100 | 335 | 91 to 98 MiB, from 12 |
+| The same, once lone results went at once, beside the whole test suite | 4,900 | 566 | 96 to 99 MiB, from 12 |
 | 200,000 of 4,000 bytes | 7,300 | 78 | |
 
 A million take 240 MiB of a voter's disk, of which the packs are 22, the index about 125, and two snapshots most of the rest. An emptied disk had those packs back in 2 to 5 s, and its index in 30 s, before the follower's pages were made 2.5 times as large.
