@@ -109,6 +109,17 @@ class SkippingTest {
     }
 
     @Test
+    void aSpotCheckOfTheBaseMakesNoObjectSeemToLookAtIds() {
+        EditedModel inserted = ONE_WAY.file("feeds.txt", "a e b c d.");
+        var caches = new Caches(1).skipping(Taping.POOLED_BYTES);
+        var sampled = new Simulation(subject(ONE_WAY), CALM, 1, caches);
+        sampled.cluster.replays = new StretchReplays(sampled.cluster.timeline);
+        assertThat(sampled.finish().coverage().of("stretches replayed")).isPositive();
+
+        assertThat(causesIn(run(subject(inserted), caches.next()))).isEqualTo(causesIn(after(ONE_WAY, inserted)));
+    }
+
+    @Test
     void noTapeFeedsAnObjectWhoseRequestsHaveOtherNumbers() {
         EditedModel renumbered = ONE_WAY.code("interface Sink {", "interface Sink { void a();")
                 .code("int count;", "int count; public void a() {}")

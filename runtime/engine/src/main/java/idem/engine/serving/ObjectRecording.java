@@ -24,8 +24,9 @@ import idem.engine.snapshot.ImageWriter;
 import idem.engine.tasks.OwnTask;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -52,8 +53,8 @@ final class ObjectRecording implements Externals {
     private final RequestTape tape = new RequestTape();
     private final ChannelTap tap = new ChannelTap();
 
-    /** All that the object can have read, but for those that it has made since. */
-    private final Set<NamedFuture<?>> futures = new LinkedHashSet<>();
+    /** All that the object can have read, but for those that it has made since. Hashing a future itself would count as the object's look at an id. */
+    private final Map<FutureName, NamedFuture<?>> futures = new LinkedHashMap<>();
 
     private Stretch.@Nullable Start start;
     private long requests;
@@ -118,7 +119,7 @@ final class ObjectRecording implements Externals {
     void request(Inbox inbox, EntryReader entry, long future) {
         requests++;
         tape.request(inbox.sender(), entry.code(), entry.array(), entry.cursor(), entry.end() - (future < 0 ? 0 : 2));
-        futures.addAll(ChannelTap.futuresAhead(inbox));
+        ChannelTap.futuresAhead(inbox).forEach(this::note);
     }
 
     /** Takes a request of a run, which has just been served, and perhaps the future that the run carries. */
@@ -126,7 +127,7 @@ final class ObjectRecording implements Externals {
         requests++;
         tape.request(sender, method, arguments, 0, arguments.length);
         if (carried != null) {
-            futures.add(carried);
+            var _ = note(carried);
         }
     }
 
@@ -154,7 +155,7 @@ final class ObjectRecording implements Externals {
         long endedNs = sample.nowNs();
         workNs += endedNs - turnStartNs;
         if (object.awaitedFuture != null) {
-            futures.add(object.awaitedFuture);
+            var _ = note(object.awaitedFuture);
         }
         hasPaused = true;
         if (!isWhole()) {
@@ -196,17 +197,26 @@ final class ObjectRecording implements Externals {
 
     private List<Stretch.Value> values() {
         List<Stretch.Value> values = new ArrayList<>();
-        Queue<NamedFuture<?>> left = new ArrayDeque<>(futures);
+        Queue<NamedFuture<?>> left = new ArrayDeque<>(futures.values());
         for (int room = Stretch.MOST_WORDS; !left.isEmpty(); ) {
             NamedFuture<?> future = left.remove();
             KnownReply reply = replyOf(future).orElse(null);
             if (reply != null && reply.words().length <= room) {
                 room -= reply.words().length;
-                values.add(new Stretch.Value(new FutureName(future.caller(), future.number()), reply.words()));
-                reply.nested().stream().filter(futures::add).forEach(left::add);
+                values.add(new Stretch.Value(nameOf(future), reply.words()));
+                reply.nested().stream().filter(this::note).forEach(left::add);
             }
         }
         return values;
+    }
+
+    /** Says whether it is new. */
+    private boolean note(NamedFuture<?> future) {
+        return futures.putIfAbsent(nameOf(future), future) == null;
+    }
+
+    private static FutureName nameOf(NamedFuture<?> future) {
+        return new FutureName(future.caller(), future.number());
     }
 
     private static Optional<KnownReply> replyOf(NamedFuture<?> future) {
@@ -238,7 +248,7 @@ final class ObjectRecording implements Externals {
                 out.writeBoolean(outbox.isClosed());
             }
             case NamedFuture<?> future -> {
-                futures.add(future);
+                var _ = note(future);
                 new External.Future(future.caller(), future.number()).write(out);
             }
             default ->
