@@ -99,10 +99,25 @@ The host knows the bytes that it must fetch, and can weigh its heap, which it do
 One process for all was rejected for that reason, and polling for the waits because it would not fetch results as they are saved.
 The first version pointed `System.out` at a new stream for each command. Picocli compares that with the one it saw a moment before, and if they differ replaces the command's own writer, so answers went astray when eight commands began together.
 
-**`hello` is still far from 100 ms.** By reading, these are the steps, and each should be profiled first:
-- Every command asks for the cluster's status several times, and that lists every run that the ledger has. So a small run costs more with each earlier one. Commands should ask for the one run, key or stamp that they need.
-- Every command connects and shakes hands anew, even in a process that stays.
-- A run takes at least seven entries in the log, one after another: its submission, its placement, its result, three commits and its end. Place it in the entry that admits it, and end it by one epoch, as `TerminationDetector.showsEndAlone` does after a loss.
+**What one `hello` did,** by a log of every request and entry on three nodes:
+
+| step | before | now |
+| --- | --- | --- |
+| Entries in the log | 5: submission, placement, result, commit and end | the same, and one for its record if it keeps one |
+| Statuses, each with every run that the ledger had | 8 | 6 outlines, with the one run or key that matters and the others' identities |
+| Other reads, each confirmed by a quorum | 6 | the same |
+| Rounds of syncs on the voters, beside the entries' | 9: two in the log of changes, two in the indexes, and five notes of progress | the same |
+| New threads, connections and searches for the leader | twice for each of the two commands | none, in a process that stays (`KeptConnections`) |
+| Shards on 30 cores, each started, checkpointed and asked for its outcome | 180 | 18, if a program has no more objects than that, and no children |
+| From the result to the call for checkpoints | 40 ms of quiet, and two ticks of 20 ms | none, if the run is on one node |
+
+A sync took only 0.3 ms on these disks. The time is in the processors: with 300 runs in the ledger, a fifth of the leader's samples and of the client's were in coding the statuses, and most of the rest is code that a few hundred runs don't make hot.
+So the rounds of syncs were left alone. Each of them backs a promise about restored disks.
+
+**A wrong turn.** The first host to report its rest at once did so while a request was still queued for another of its shards. That cost a second commit, and the whole gain.
+The second version had every idle host of any young run report at once, which only added reports.
+
+**Not built.** Placing a run in the entry that admits it, and ending it without a commit, would each save about 7 ms. A blob that a disk has already is written again, which was a seventh of all the processors' time under load.
 
 ## Rejected
 - **One placer for all runs' shards.** Its search would grow with the sum of all runs, on the leader, and each run's moves would disturb the others.
