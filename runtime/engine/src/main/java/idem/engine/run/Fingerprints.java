@@ -19,6 +19,7 @@ public final class Fingerprints {
     public static final Fingerprints NONE = new Fingerprints(List.of());
 
     private static final int GROWTH = 8;
+    private static final int FIRST_STEP = 64;
 
     private final List<long[]> levels;
 
@@ -42,7 +43,8 @@ public final class Fingerprints {
 
     public boolean contain(long value) {
         for (long[] level : levels) {
-            if (Arrays.binarySearch(level, value) >= 0) {
+            int place = placeOf(value, level);
+            if (place < level.length && level[place] == value) {
                 return true;
             }
         }
@@ -50,7 +52,8 @@ public final class Fingerprints {
     }
 
     public Fingerprints plus(LongStream more) {
-        long[] sorted = more.filter(value -> !contain(value)).sorted().toArray();
+        long[] sorted = more.filter(value -> !contain(value)).toArray();
+        Arrays.sort(sorted);
         // A stream's own distinct() would box them all.
         long[] last = IntStream.range(0, sorted.length)
                 .filter(at -> at == 0 || sorted[at] != sorted[at - 1])
@@ -76,12 +79,28 @@ public final class Fingerprints {
     List<Long> between(long least, long greatest) {
         List<Long> found = new ArrayList<>(0);
         for (long[] level : levels) {
-            int place = Arrays.binarySearch(level, least);
-            for (int at = place < 0 ? -place - 1 : place; at < level.length && level[at] <= greatest; at++) {
+            for (int at = placeOf(least, level); at < level.length && level[at] <= greatest; at++) {
                 found.add(level[at]);
             }
         }
         return found;
+    }
+
+    /** Finds the first that is no less than a value. Hashes are spread evenly, so it looks near where that should be, and misses the cache less. */
+    private static int placeOf(long value, long[] level) {
+        int guess = (int) Math.unsignedMultiplyHigh(value - Long.MIN_VALUE, level.length);
+        int from = guess;
+        int to = guess;
+        for (long step = FIRST_STEP; from > 0 && level[from - 1] >= value; step *= 2) {
+            to = from;
+            from = (int) Math.max(0, from - step);
+        }
+        for (long step = FIRST_STEP; to < level.length && level[to] < value; step *= 2) {
+            from = to;
+            to = (int) Math.min(level.length, to + step);
+        }
+        int found = Arrays.binarySearch(level, from, to, value);
+        return found < 0 ? -found - 1 : found;
     }
 
     private static long[] merged(long[] one, long[] other) {

@@ -27,6 +27,7 @@ import idem.verifier.program.CheckedProgram;
 import idem.verifier.program.Originals;
 import idem.verifier.program.PassedCode;
 import idem.verifier.refusal.Refusal;
+import idem.verifier.wiring.Settings;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -96,6 +97,7 @@ public final class ProgramOptions {
 
     private @Nullable CompletableFuture<Map<String, String>> hashes;
     private @Nullable SettingsOverlay overlay;
+    private @Nullable CompletableFuture<PassedCode> codeAlone;
     private boolean areSumsJudged;
     private boolean areSettingsRecorded;
 
@@ -161,7 +163,7 @@ public final class ProgramOptions {
             throw e;
         }
         sums.ifPresent(this::check);
-        warnOnce(checked.warnings(), checked.declaresSettings());
+        warnOnce(checked.warnings(), checked.classes());
         return checked;
     }
 
@@ -172,10 +174,19 @@ public final class ProgramOptions {
 
     /** Checks the program's code and the input's sums, and leaves the wiring to a node. */
     SubmittedProgram.Unwired checkCode() {
-        PassedCode code = passCode();
+        PassedCode code = startPassingCode().join();
         InputSums.of(files(), _ -> false).ifPresent(this::check);
-        warnOnce(code.warnings(), false);
+        warnOnce(code.warnings(), code.classes());
         return new SubmittedProgram.Unwired(code, inputAsSeen());
+    }
+
+    /** Checks the code on another thread, once, for {@link #checkCode}. */
+    public CompletableFuture<PassedCode> startPassingCode() {
+        if (codeAlone == null) {
+            codeAlone = CompletableFuture.supplyAsync(
+                    this::passCode, Thread.ofPlatform().name("check").daemon()::start);
+        }
+        return codeAlone;
     }
 
     private PassedCode passCode() {
@@ -184,18 +195,18 @@ public final class ProgramOptions {
         return Verifier.pass(source);
     }
 
-    private void warnOnce(List<Refusal> warnings, boolean declaresSettings) {
+    private void warnOnce(List<Refusal> warnings, Map<String, byte[]> classes) {
         if (hasWarned.getAndSet(true)) {
             return;
         }
         if (!warnings.isEmpty()) {
             RefusalReport.printWarnings(warnings, stderr());
         }
-        if (areSettingsRecorded || settings.isEmpty() || declaresSettings) {
+        if (areSettingsRecorded || settings.isEmpty()) {
             return;
         }
         List<String> added = overlay().addedKeys();
-        if (!added.isEmpty()) {
+        if (!added.isEmpty() && !Settings.areDeclaredIn(classes.values())) {
             Errors.warn(
                     stderr(),
                     "--set adds " + String.join(", ", added) + " to settings.csv, which may have no effect;"
