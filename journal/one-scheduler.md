@@ -117,7 +117,7 @@ So the rounds of syncs were left alone. Each of them backs a promise about resto
 The outlines and the kept connections together took `hello` from 0.26 s to 0.18, and the rate from 19 runs a second to 26. The end by one commit and the fewer shards then gave 0.15 to 0.16 s, and no higher rate, though by then every run also recorded its objects.
 The two of each pair were not timed alone, and the builds were not timed alternately. **Both targets are missed.** At 26 runs a second the processes took 0.42 core-seconds for each run, half of it in the servers, and no thread was seen to be full.
 
-**Twenty of `medium` on four cores missed their target,** in one trial beside other work, whose load may have differed between the halves. Why is not known. The other sweeps gain mostly by overlapping their submissions with the runs.
+**Twenty of `medium` on four cores missed their target,** in one trial beside other work, whose load may have differed between the halves. Why is not known. The other sweeps presumably gain by overlapping their submissions with the runs.
 
 **A wrong turn.** The first host to report its rest at once did so while a request was still queued for another of its shards. That cost a second commit, and the whole gain.
 The second version had every idle host of any young run report at once, which only added reports.
