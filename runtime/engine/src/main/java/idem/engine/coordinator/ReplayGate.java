@@ -114,7 +114,7 @@ final class ReplayGate {
             SavedResult earlier = known.named(result.name());
             if (earlier == null) {
                 fresh.add(result.name());
-            } else if (earlier.sha256().equals(result.sha256())) {
+            } else if (earlier.standsFor(result)) {
                 same.add(result.name());
             }
         }

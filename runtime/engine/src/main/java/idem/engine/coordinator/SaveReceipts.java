@@ -50,9 +50,11 @@ final class SaveReceipts {
 
     private boolean answer(Applied applied) {
         Report.Published published = applied.published;
-        Map<String, String> lacking = new HashMap<>();
-        published.results().forEach(result -> lacking.put(result.name(), result.sha256()));
-        ResultList.find(lacking.keySet(), saved).forEach(result -> lacking.remove(result.name(), result.sha256()));
+        Map<String, SavedResult> lacking = new HashMap<>();
+        published.results().forEach(result -> lacking.put(result.name(), result));
+        for (SavedResult result : ResultList.find(lacking.keySet(), saved)) {
+            lacking.computeIfPresent(result.name(), (_, offered) -> result.standsFor(offered) ? null : offered);
+        }
         if (lacking.isEmpty()) {
             String last = published.results().getLast().name();
             network.toHost(

@@ -96,6 +96,11 @@ public record SavedResult(
         return isMissing() && sha256().equals(other.sha256());
     }
 
+    /** Says whether another record of its name adds nothing to it, so that the shard which offers that may let go of its bytes. */
+    public boolean standsFor(SavedResult other) {
+        return sha256().equals(other.sha256()) && (!isMissing() || other.isMissing());
+    }
+
     /** Returns whichever of two records of a name is to be kept, of which this is the earlier. */
     public SavedResult orMended(SavedResult other) {
         return isMendedBy(other) ? other : this;

@@ -24,6 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SavingTest {
     private static final BlobRef BLOB = new BlobRef("ab", 1, List.of(0));
@@ -70,6 +72,29 @@ class SavingTest {
         publish(0, ExecutionState.FIRST_INCARNATION);
         assertThat(state.results()).isEmpty();
         assertThat(told).isEmpty();
+    }
+
+    /** A recovery knows the result, and has no copy. The proposal that would mend it may fail, as when the voters change. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOwnerKeepsAMissingResultUntilItsCopiesAreOnRecord(boolean isReplay) {
+        state = state.adding(List.of(new SavedResult("sum", new BlobRef(BLOB.sha256(), BLOB.size(), List.of()))));
+        if (isReplay) {
+            moveTo(1);
+            moveTo(0);
+        }
+        update();
+        int incarnation = state.execution().shards().getFirst().owner().incarnation();
+
+        givesUp = true;
+        publish(0, incarnation);
+        assertThat(told).isEmpty();
+
+        givesUp = false;
+        publish(0, incarnation);
+        publish(0, incarnation);
+        assertThat(state.results()).isEqualTo(RESULTS);
+        assertThat(told).isNotEmpty();
     }
 
     @Test
@@ -131,8 +156,11 @@ class SavingTest {
     private final class Listening implements Network {
         @Override
         public void toHost(int node, byte[] packet) {
-            if (Direction.CODEC.decode(PacketKind.body(packet)) instanceof Direction.Saved saved) {
-                told.add(saved);
+            Direction direction = Direction.CODEC.decode(PacketKind.body(packet));
+            if (direction instanceof Direction.Saved
+                    || (direction instanceof Direction.Withheld answer
+                            && !answer.alreadySaved().isEmpty())) {
+                told.add(direction);
             }
         }
 
