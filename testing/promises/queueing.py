@@ -76,6 +76,20 @@ class Queueing:
             left = [run for run in self.lab.ask("status")["json"]["runs"] if run["identity"] in queued and run["phase"] != "finished"]
             self.observe("D134", f"whether {client}'s run of priority {priority} passed half of the queue", 2 * len(left) >= len(queued), True)
 
+    def allotted_runs(self: Any, minutes: float) -> None:
+        """Two submitters follow one run after another, on enough nodes for each to have its own, while those fail."""
+        def follow(client: str) -> None:
+            while not self.over.is_set():
+                self.clients.submit(self.clients.any_job(), out=True, client=client)
+
+        self.issue("bob", "submitter")
+        followers = [self.lab.in_background(functools.partial(follow, client)) for client in ("owner", "bob")]
+        self.pace = 0.4
+        self.at_random(minutes, ["kill_an_owner"] * 3 + ["pause", "partition"], 1, 20)
+        for follower in followers:
+            follower.join()
+        self.observe(UNTOLD, "whether any run was allotted nodes", any(run.get("allotted_nodes") for run in listed_runs(list(self.lab.events))), True)
+
     def interrupted_queue(self: Any, minutes: float) -> None:
         """As `recovered_queue`, but the first recovery is killed as soon as a survivor has left the old group, and so has no live queue."""
         self.recovered_queue(minutes, interrupted=True)

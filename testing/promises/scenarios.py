@@ -744,6 +744,6 @@ SCENARIOS = {"storm": (5, None, {}), "back_to_back": (5, None, {}), "grow": (7, 
              "rolling_upgrade": (5, None, {}), "roles": (3, None, {}), "brief_silences": (11, None, {}), "swelling_tasks": (1, None, {}),
              "fenced_apart": (5, None, dict(archived=True)), "remembered": (3, None, {}), "reused_runs": (3, None, {}),
              "skipped_objects": (4, None, {}), "suspended_runs": (3, None, {}), "three_voters": (3, None, {}), "handed_over": (5, None, {}),
-             "two_processes": (3, None, {}), "packed_results": (4, None, {}), "lost_packs": (3, None, {}),
+             "two_processes": (3, None, {}), "packed_results": (4, None, {}), "lost_packs": (3, None, {}), "allotted_runs": (9, None, {}),
              "staying_clients": (3, None, {}), "bucket_input": (3, None, dict(node_environment=ENVIRONMENT)), "fair_shares": (3, None, {}),
              "chunks": (6, None, {}), **{name: (9, SERVERS, dict(node_options=node_options)) for name in ("lost_zone", "preempted")}}
