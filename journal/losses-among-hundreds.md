@@ -42,7 +42,7 @@ A shard that starts from an image still tells every home that has ever been reco
 ## Moves that don't repay
 Among equal nodes, `million-short` moved shards between almost every two commits, and a cut of it took at least an eighth less CPU without moves. Loads are noisy, so a search nearly always finds a placement that would have been better in the last second.
 
-A run that has lately moved shards now only watches a plan, and follows it once later measurements show that staying has cost what the moves would (`MoveDamper`). A first round goes ahead at once, as does one after a node has come.
+A run that has lately moved shards now only watches a plan, and follows it once later measurements show that staying has cost what the moves would (`MoveDamper`). A first round goes ahead at once, as does one after a node has come or gone. At first only a node's coming counted, and a fault then cost `ShortPipelineTest` 2.56 s, against 1.75 now and 1.58 with no damper.
 A move that has to replay is also priced by its state and its logs, at the rate at which they are sent.
 
 | in the model | before | after |

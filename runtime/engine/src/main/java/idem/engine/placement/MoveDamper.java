@@ -1,9 +1,7 @@
 package idem.engine.placement;
 
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +18,7 @@ final class MoveDamper {
 
     private static final double MEMORY_NS = 30e9;
 
-    private Set<Integer> seenNodes = Set.of();
+    private List<Integer> seenNodes = List.of();
 
     /** A count that fades. Staying must cost the price of the moves so many times over. */
     private double recentRounds;
@@ -38,9 +36,9 @@ final class MoveDamper {
     boolean allows(PlacementProblem problem, List<Integer> nodes, int[] found, long nowNs) {
         double passedNs = (double) (nowNs - judgedNs);
         judgedNs = nowNs;
-        // A node that has come is no noise.
-        recentRounds = seenNodes.containsAll(nodes) ? recentRounds * Math.exp(-passedNs / MEMORY_NS) : 0;
-        seenNodes = new HashSet<>(nodes);
+        // A node that has come or gone is no noise.
+        recentRounds = seenNodes.equals(nodes) ? recentRounds * Math.exp(-passedNs / MEMORY_NS) : 0;
+        seenNodes = nodes;
         int[] present =
                 problem.shards().stream().mapToInt(PlacementProblem.Shard::node).toArray();
         Watched earlier = watched;
