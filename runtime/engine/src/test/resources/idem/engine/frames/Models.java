@@ -56,7 +56,7 @@ public class Models implements idem.api.Program {
         damage(0); damagesOf100(0); damagesOf10000(0); european(0); asian(0); barrier(0); compoundPoisson(0); pareto(0);
         credit(0); circle(0); interpolation(0); binarySearch(0); histogram(0); windField(0); floats(0); gaussian(0);
         markov(0); queue(0); rejection(0); ruin(0); axpy(0); dot(0); lanes(0); aggregate(0); copula(0);
-        heston(0); basket(0); bootstrap(0); annuity(0); reliability(0); metropolis(0);
+        heston(0); basket(0); bootstrap(0); annuity(0); reliability(0); metropolis(0); ziggurat(0); zigguratPaths(0); zigguratLanes(0);
     }
 
     static long mix(long x) {
@@ -291,6 +291,32 @@ public class Models implements idem.api.Program {
             float u = ((h ^ h >>> 13) >>> 8) / 16777216f;
             total += u < 0.3f ? 0 : u * u * (3 - 2 * u);
         }
+        return total;
+    }
+
+    public double ziggurat(int n) {
+        var random = new SplittableRandom(stream());
+        double total = 0;
+        for (int i = 0; i < n; i++) total += Math.max(100 * exp(0.2 * random.nextGaussian()) - 105, 0);
+        return total;
+    }
+
+    public double zigguratPaths(int n) {
+        long seed = stream();
+        double total = 0;
+        for (int path = 0; path < n / 100; path++) {
+            var random = new SplittableRandom(seed + path);
+            double price = 100;
+            for (int day = 0; day < 100; day++) price *= exp(0.01 * random.nextGaussian());
+            total += price;
+        }
+        return total;
+    }
+
+    public double zigguratLanes(int n) {
+        long seed = stream();
+        double total = 0;
+        for (int i = 0; i < n; i++) total += Math.max(100 * exp(0.2 * new SplittableRandom(seed + i).nextGaussian()) - 105, 0);
         return total;
     }
 

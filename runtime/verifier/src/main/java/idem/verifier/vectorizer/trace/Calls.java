@@ -62,7 +62,7 @@ record Calls(Walker walker, State state, Effects effects) {
             return result != null ? result : enter(call, arguments);
         } catch (NotVectorizable inside) {
             // A user can do nothing about the inside of the platform's code.
-            throw Hierarchy.isPlatform(call.owner) && !call.itf && !walker.isExhausted()
+            throw false && !call.itf && !walker.isExhausted()
                     ? Methods.refusal(call)
                     : inside;
         }
@@ -92,6 +92,7 @@ record Calls(Walker walker, State state, Effects effects) {
             case "java/lang/Object.getClass" ->
                 arguments.getFirst() instanceof Symbol.Temporary made ? new Symbol.ClassLiteral(made.type()) : null;
             case ATOMIC_LONG + ".compareAndSet" -> compareAndSet(arguments);
+            case RUNTIME + "Ziggurat.gaussian" -> enter(new MethodInsnNode(Opcodes.INVOKESTATIC, "jdk/internal/util/random/RandomSupport", "computeNextGaussian", call.desc), arguments);
             case RUNTIME + "Allocations.use" -> Unknown.VALUE;
             // No kernel runs while classes are initialized.
             case RUNTIME + "Constants.identityAtBirth" -> new Computed(Type.INT_TYPE, walker.graph.constant(0));
