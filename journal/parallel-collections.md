@@ -78,7 +78,7 @@ These are single runs of the same roll-up, on four cores of a machine whose load
 | A task may poll 4,096 times between looks at the clock, as an object may, in place of 256 | 57 s and 188; those looks had been 5% of the samples, so some of this is noise | yes |
 | A task with a large argument keeps its turn for up to a second (`2cc5205e6`) | 62 s and 194, though 3.1 GB were live at most in place of 4.6 | no |
 
-The ziggurat is the JDK's own bytecode, loaded again with `StrictMath.exp`, so the roll-up now has plain Java's bytes. Loops that draw normal numbers from a `SplittableRandom` no longer run in vectors, and what that costs was not measured.
+The ziggurat is the JDK's own bytecode, loaded again with `StrictMath.exp`, so the roll-up now has plain Java's bytes. Loops that draw normal numbers from a `SplittableRandom` then no longer ran in vectors, until [a review](everyday-and-data-review.md#normal-draws-in-kernels) measured and mended that.
 In a loop by itself, `log` went from 7.8 to 6.4 ns and `exp` from 13.9 to 8.2, beside `Math`'s 6.0 and 4.1.
 
 **A wrong guess** was that strict arithmetic and the JVM's options explain the rest. On 320 groups, plain Java took 18.8 core-seconds, and 19.1 with both. The handwritten Idem program took 31. That is the price of being suspendable: polls in

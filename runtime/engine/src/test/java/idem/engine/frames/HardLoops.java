@@ -34,6 +34,7 @@ final class HardLoops {
         iterationsThatNeverHappenMayBeEndless();
         aliasesExceptionsAndOverflowsAreAsInPlainJava(calls);
         branchesThatAreNeverTakenMayUseUnfitObjects();
+        zigguratsDrawTheJdksNumbersAndLeaveItsState(calls);
         modelsGiveTheirPlainResultsAndCanMoveToAThreadWithoutKernels();
         System.out.println("done");
     }
@@ -113,6 +114,24 @@ final class HardLoops {
         }
     }
 
+    private static void zigguratsDrawTheJdksNumbersAndLeaveItsState(int calls) throws ReflectiveOperationException {
+        List<String> loops = Stream.of(
+                        "random.nextGaussian()",
+                        "random.nextExponential()",
+                        "random.nextGaussian(ds[i], x) - random.nextDouble()",
+                        "random.nextExponential() - random.nextGaussian() - random.nextGaussian()",
+                        "i % 3 == 0 ? random.nextGaussian() : unit(i)",
+                        "((java.util.random.RandomGenerator) random).nextExponential()",
+                        "new java.util.SplittableRandom(a + i).nextGaussian()",
+                        "random.split().nextExponential()")
+                .map(draw -> "for (; i < to; i++) { double z = " + draw
+                        + "; sum += StrictMath.exp(z / 4) + StrictMath.pow(2 + unit(i), z); } second = random.nextDouble();")
+                .toList();
+        assertThat(LoopFuzzer.compare(loops, 0, calls, seed -> new LoopArguments(seed).draw()))
+                .as("loops that ran in vectors")
+                .isEqualTo(loops.size());
+    }
+
     private static void branchesThatAreNeverTakenMayUseUnfitObjects() throws ReflectiveOperationException {
         List<String> loops = Stream.of(
                         "for (int j = 0; j < 3; j++) second += i + j < 0 ? fresh.weights[j] : unit(i + j);",
@@ -154,6 +173,8 @@ final class HardLoops {
                         "windField",
                         "binarySearch",
                         "bootstrap",
+                        "ziggurat",
+                        "zigguratLanes",
                         "axpy",
                         "lanes");
     }

@@ -108,7 +108,7 @@ final class KernelClass {
         Lookup trusted = RawFields.trustedLookup();
         try {
             // An initializer must not run, or fail, in a kernel on behalf of a path that no lane takes.
-            Class.forName(owner.getName(), true, owner.getClassLoader());
+            trusted.ensureInitialized(owner);
             MethodHandle handle;
             if (sets) {
                 handle = trusted.findSetter(owner, field.name(), type);

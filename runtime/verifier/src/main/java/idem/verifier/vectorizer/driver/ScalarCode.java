@@ -8,6 +8,7 @@ import static org.objectweb.asm.Type.LONG_TYPE;
 import static org.objectweb.asm.Type.getMethodDescriptor;
 import static org.objectweb.asm.Type.getType;
 
+import idem.verifier.runtime.SplittableDraws;
 import idem.verifier.runtime.StaticField;
 import idem.verifier.vectorizer.ir.FieldName;
 import idem.verifier.vectorizer.ir.Induction;
@@ -192,6 +193,7 @@ final class ScalarCode {
             case DIVIDE, DIVIDE_INTS ->
                 owner.invokeStatic(Subroutines.class, "divide", getMethodDescriptor(type, type, type));
             case REMAINDER -> owner.invokeStatic(Subroutines.class, "remainder", getMethodDescriptor(type, type, type));
+            case DRAW -> owner.invokeStatic(SplittableDraws.class, node.symbol(), getMethodDescriptor(type, LONG_TYPE, LONG_TYPE));
             case AND -> code.math(GeneratorAdapter.AND, type);
             case OR -> code.math(GeneratorAdapter.OR, type);
             case XOR -> code.math(GeneratorAdapter.XOR, type);

@@ -54,6 +54,8 @@ public enum Operation {
     DIVIDE,
     DIVIDE_INTS,
     REMAINDER,
+    /** (seed, gamma) The symbol is a method of {@code SplittableDraws}. */
+    DRAW,
     AND,
     OR,
     XOR,

@@ -51,7 +51,7 @@ record Costs(int lanes) {
             case LOAD, MIN, MAX, DOUBLE_TO_INT, DOUBLE_TO_LONG -> 4;
             case DIVIDE_INTS -> node.operand(1).is(CONSTANT) ? 4 : 12;
             case DIVIDE, REMAINDER -> 12;
-            case SQRT -> 24;
+            case SQRT, DRAW -> 24;
             default -> 1;
         };
     }

@@ -104,7 +104,7 @@ final class Dependences {
 
     private static boolean hasVectorForm(Node node) {
         return switch (node.operation()) {
-            case FIELD, OWN_STATIC, LENGTH, SAME, INSTANCE_OF, HAS_CLASS, REMAINDER, STORE -> false;
+            case FIELD, OWN_STATIC, LENGTH, SAME, INSTANCE_OF, HAS_CLASS, REMAINDER, DRAW, STORE -> false;
             case DIVIDE -> node.kind() == Kind.DOUBLE;
             // Native code can't be handed an array of booleans.
             case LOAD, LOAD_NEXT ->

@@ -62,7 +62,7 @@ record Calls(Walker walker, State state, Effects effects) {
             return result != null ? result : enter(call, arguments);
         } catch (NotVectorizable inside) {
             // A user can do nothing about the inside of the platform's code.
-            throw false && !call.itf && !walker.isExhausted()
+            throw Hierarchy.isPlatform(call.owner) && !call.itf && !walker.isExhausted()
                     ? Methods.refusal(call)
                     : inside;
         }
@@ -92,7 +92,7 @@ record Calls(Walker walker, State state, Effects effects) {
             case "java/lang/Object.getClass" ->
                 arguments.getFirst() instanceof Symbol.Temporary made ? new Symbol.ClassLiteral(made.type()) : null;
             case ATOMIC_LONG + ".compareAndSet" -> compareAndSet(arguments);
-            case RUNTIME + "Ziggurat.gaussian" -> enter(new MethodInsnNode(Opcodes.INVOKESTATIC, "jdk/internal/util/random/RandomSupport", "computeNextGaussian", call.desc), arguments);
+            case RUNTIME + "Ziggurat.gaussian", RUNTIME + "Ziggurat.exponential" -> draw(call.name, arguments.getFirst());
             case RUNTIME + "Allocations.use" -> Unknown.VALUE;
             // No kernel runs while classes are initialized.
             case RUNTIME + "Constants.identityAtBirth" -> new Computed(Type.INT_TYPE, walker.graph.constant(0));
@@ -123,6 +123,31 @@ record Calls(Walker walker, State state, Effects effects) {
         Symbol value = apply(OWN_STATIC, call, arguments);
         effects.roots().add(value.node());
         return value;
+    }
+
+    /** A ziggurat's rare paths are too long to trace, so its draws stay scalar, and only what uses them is in vectors. */
+    private @Nullable Symbol draw(String distribution, Symbol generator) {
+        String splittable = Methods.SPLITTABLE_RANDOM;
+        String declared = generator.type().getInternalName();
+        if (!walker.methods.isSubtype(splittable, declared) || (generator instanceof Symbol.Temporary && !declared.equals(splittable))) {
+            return null;
+        }
+        Symbol random = declared.equals(splittable) ? generator : guessed(generator, splittable);
+        var seed = new FieldName(splittable, "seed", Type.LONG_TYPE);
+        var gamma = new FieldName(splittable, "gamma", Type.LONG_TYPE);
+        List<Node> fields = List.of(
+                walker.heap.getField(random, seed, state, effects).node(),
+                walker.heap.getField(random, gamma, state, effects).node());
+        Node after = walker.graph.node(Operation.DRAW, Kind.LONG, 0, distribution + "Seed", fields);
+        walker.heap.putField(random, seed, new Computed(Type.LONG_TYPE, after), state, effects);
+        return new Computed(Type.DOUBLE_TYPE, walker.graph.node(Operation.DRAW, Kind.DOUBLE, 0, distribution, fields));
+    }
+
+    /** Stops the kernel unless the object is of just that class. */
+    private Symbol guessed(Symbol object, String type) {
+        Node isAsGuessed = walker.graph.node(HAS_CLASS, Kind.BOOLEAN, 0, type, List.of(object.node()));
+        effects.stopIf(walker.graph.apply(NOT, isAsGuessed), state);
+        return new Computed(Type.getObjectType(type), object.node());
     }
 
     /** This is how a {@code Random} advances. No other thread sees an object that can change, so it never fails. */
@@ -176,10 +201,7 @@ record Calls(Walker walker, State state, Effects effects) {
         Methods.Target target = walker.methods.target(call, arguments);
         List<Symbol> passed = new ArrayList<>(arguments);
         if (target.receiver() != null) {
-            Node receiver = arguments.getFirst().node();
-            Node isAsGuessed = walker.graph.node(HAS_CLASS, Kind.BOOLEAN, 0, target.receiver(), List.of(receiver));
-            effects.stopIf(walker.graph.apply(NOT, isAsGuessed), state);
-            passed.set(0, new Computed(Type.getObjectType(target.receiver()), receiver));
+            passed.set(0, guessed(arguments.getFirst(), target.receiver()));
         } else if (call.getOpcode() != Opcodes.INVOKESTATIC) {
             walker.heap.requireNonNull(arguments.getFirst(), state, effects);
         }

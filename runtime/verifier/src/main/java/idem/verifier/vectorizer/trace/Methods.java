@@ -28,7 +28,7 @@ public final class Methods {
     static final String FUNCTIONS = Type.getInternalName(ElementaryFunctions.class);
 
     private static final String RANDOM_GENERATOR = "java/util/random/RandomGenerator";
-    private static final String SPLITTABLE_RANDOM = "java/util/SplittableRandom";
+    static final String SPLITTABLE_RANDOM = "java/util/SplittableRandom";
 
     /** Any code could be traced rightly, but little of the rest is arithmetic, and reading it would slow every check. */
     private static final Set<String> TRACED_PLATFORM = Set.of(
