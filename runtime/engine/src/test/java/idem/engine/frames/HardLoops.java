@@ -124,8 +124,9 @@ final class HardLoops {
                         "((java.util.random.RandomGenerator) random).nextExponential()",
                         "new java.util.SplittableRandom(a + i).nextGaussian()",
                         "random.split().nextExponential()")
-                .map(draw -> "for (; i < to; i++) { double z = " + draw
-                        + "; sum += StrictMath.exp(z / 4) + StrictMath.pow(2 + unit(i), z); } second = random.nextDouble();")
+                .map(
+                        draw -> "for (; i < to; i++) { double z = " + draw
+                                + "; sum += StrictMath.exp(z / 4) + StrictMath.pow(2 + unit(i), z); } second = random.nextDouble();")
                 .toList();
         assertThat(LoopFuzzer.compare(loops, 0, calls, seed -> new LoopArguments(seed).draw()))
                 .as("loops that ran in vectors")

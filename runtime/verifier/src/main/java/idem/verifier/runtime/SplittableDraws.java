@@ -23,7 +23,8 @@ public final class SplittableDraws {
         try {
             GENERATOR = RawFields.trustedLookup()
                     .findConstructor(SplittableRandom.class, MethodType.methodType(void.class, long.class, long.class));
-            MIX = RawFields.trustedLookup().findStatic(SplittableRandom.class, "mix64", MethodType.methodType(long.class, long.class));
+            MIX = RawFields.trustedLookup()
+                    .findStatic(SplittableRandom.class, "mix64", MethodType.methodType(long.class, long.class));
             SEED = RawFields.trustedLookup().findVarHandle(SplittableRandom.class, "seed", long.class);
             NORMAL = Layers.of("normal");
             EXPONENTIAL = Layers.of("exponential");
@@ -42,7 +43,9 @@ public final class SplittableDraws {
         }
 
         private static Object constant(String name, Class<?> type) throws ReflectiveOperationException {
-            return RawFields.trustedLookup().findStaticVarHandle(Class.forName(TABLES), name, type).get();
+            return RawFields.trustedLookup()
+                    .findStaticVarHandle(Class.forName(TABLES), name, type)
+                    .get();
         }
 
         boolean accept(long bits) {
@@ -63,7 +66,9 @@ public final class SplittableDraws {
 
     public static double exponential(long seed, long gamma) throws Throwable {
         long bits = nextLong(seed, gamma);
-        return EXPONENTIAL.accept(bits) ? EXPONENTIAL.widthOf(bits) * (bits >>> 1) : Ziggurat.exponential(at(seed, gamma));
+        return EXPONENTIAL.accept(bits)
+                ? EXPONENTIAL.widthOf(bits) * (bits >>> 1)
+                : Ziggurat.exponential(at(seed, gamma));
     }
 
     /** {@return the seed that {@link #gaussian} leaves} */

@@ -193,7 +193,9 @@ final class ScalarCode {
             case DIVIDE, DIVIDE_INTS ->
                 owner.invokeStatic(Subroutines.class, "divide", getMethodDescriptor(type, type, type));
             case REMAINDER -> owner.invokeStatic(Subroutines.class, "remainder", getMethodDescriptor(type, type, type));
-            case DRAW -> owner.invokeStatic(SplittableDraws.class, node.symbol(), getMethodDescriptor(type, LONG_TYPE, LONG_TYPE));
+            case DRAW ->
+                owner.invokeStatic(
+                        SplittableDraws.class, node.symbol(), getMethodDescriptor(type, LONG_TYPE, LONG_TYPE));
             case AND -> code.math(GeneratorAdapter.AND, type);
             case OR -> code.math(GeneratorAdapter.OR, type);
             case XOR -> code.math(GeneratorAdapter.XOR, type);

@@ -92,7 +92,8 @@ record Calls(Walker walker, State state, Effects effects) {
             case "java/lang/Object.getClass" ->
                 arguments.getFirst() instanceof Symbol.Temporary made ? new Symbol.ClassLiteral(made.type()) : null;
             case ATOMIC_LONG + ".compareAndSet" -> compareAndSet(arguments);
-            case RUNTIME + "Ziggurat.gaussian", RUNTIME + "Ziggurat.exponential" -> draw(call.name, arguments.getFirst());
+            case RUNTIME + "Ziggurat.gaussian", RUNTIME + "Ziggurat.exponential" ->
+                draw(call.name, arguments.getFirst());
             case RUNTIME + "Allocations.use" -> Unknown.VALUE;
             // No kernel runs while classes are initialized.
             case RUNTIME + "Constants.identityAtBirth" -> new Computed(Type.INT_TYPE, walker.graph.constant(0));
@@ -129,7 +130,8 @@ record Calls(Walker walker, State state, Effects effects) {
     private @Nullable Symbol draw(String distribution, Symbol generator) {
         String splittable = Methods.SPLITTABLE_RANDOM;
         String declared = generator.type().getInternalName();
-        if (!walker.methods.isSubtype(splittable, declared) || (generator instanceof Symbol.Temporary && !declared.equals(splittable))) {
+        if (!walker.methods.isSubtype(splittable, declared)
+                || (generator instanceof Symbol.Temporary && !declared.equals(splittable))) {
             return null;
         }
         Symbol random = declared.equals(splittable) ? generator : guessed(generator, splittable);
