@@ -36,8 +36,9 @@ final class JsonObject {
     }
 
     private static JsonObject parse(String file, byte[] bytes) {
-        // Only ASCII matters here, so a description in another encoding does no harm.
-        byte[] text = new String(bytes, StandardCharsets.UTF_8).getBytes(StandardCharsets.UTF_8);
+        // Only ASCII matters here, so a description in another encoding does no harm. Json itself reads UTF-16.
+        boolean isUtf16 = bytes.length > 0 && (bytes[0] == (byte) 0xFF || bytes[0] == (byte) 0xFE);
+        byte[] text = isUtf16 ? bytes : new String(bytes, StandardCharsets.UTF_8).getBytes(StandardCharsets.UTF_8);
         if (convert(file, "", Json.read(InputFile.of(file, text), Object.class)) instanceof JsonObject object) {
             return object;
         }

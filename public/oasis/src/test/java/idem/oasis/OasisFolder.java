@@ -13,6 +13,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -59,7 +60,11 @@ final class OasisFolder {
     }
 
     void text(String file, String text) {
-        files.put(file, text.getBytes(UTF_8));
+        text(file, text, UTF_8);
+    }
+
+    void text(String file, String text, Charset encoding) {
+        files.put(file, text.getBytes(encoding));
     }
 
     String text(String file) {

@@ -2,6 +2,7 @@ package idem.oasis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +94,14 @@ class RunFolderTest {
 
         folder.text("log/stderror.err", "");
         folder.assertRefused(GIVEN + ": does not say how many samples to draw");
+    }
+
+    @Test
+    void settingsMayBeInUtf16AsPowerShellSavesThem() throws Exception {
+        folder.table("settings", "key,value samples,2");
+        OasisFolder.Results plain = folder.run();
+        folder.text(GIVEN, "\uFEFF" + folder.text(GIVEN), StandardCharsets.UTF_16LE);
+        assertThat(folder.run().rows("il_S1_selt")).isNotEmpty().isEqualTo(plain.rows("il_S1_selt"));
     }
 
     @Test
