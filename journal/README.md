@@ -12,6 +12,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [objects-read-input](objects-read-input.md): how a read waits, what is uploaded, and how a file is held to the same bytes.
 - [parquet](parquet.md): which libraries read and write tables, and how their bytes are kept the same.
 - [nested-parquet](nested-parquet.md): structs, lists and partitions in Parquet, and how ceded losses differ from Oasis's.
+- [everyday-and-data-review](everyday-and-data-review.md): an independent review of values, JSON, nested Parquet and input in S3, and how the JDK's normal draws got back into kernels.
 - [serving-by-sender](serving-by-sender.md): why an object selects a sender, and not a method.
 - [oasis-in-batches](oasis-in-batches.md): why the first `oasis` sent 64 events in a request.
 - [oasis-as-tasks](oasis-as-tasks.md): why `oasis` now runs batches of events as tasks over flat arrays, and what it costs.
