@@ -46,6 +46,9 @@ import org.jspecify.annotations.Nullable;
 public final class Coordinator {
     private static final System.Logger LOG = System.getLogger(Coordinator.class.getName());
 
+    /** Hosts answer a new leader within a tick or two, unless they are very many. */
+    private static final long FIRST_STATUS_NS = 100_000_000;
+
     private final Network network;
     private final Blobs blobs;
     private final LongSupplier nanoClock;
@@ -57,6 +60,7 @@ public final class Coordinator {
     private final ResultCommitter results;
     private final MemoryPolicy memory;
     private final CheckpointScheduler scheduler;
+    private final long createdNs;
     private final UsageMeter meter;
     private final OutcomeCollector outcomes = new OutcomeCollector(Direction.SendFindings::new);
     private final Effort effort = new Effort();
@@ -109,6 +113,7 @@ public final class Coordinator {
         scheduler = new CheckpointScheduler(nowNs);
         meter = new UsageMeter(pool);
         runningSinceNs = nowNs;
+        createdNs = nowNs;
     }
 
     /** Has {@code action} told why, instead of the run being failed, when no placement has room for it. Other runs may be to blame. */
@@ -398,6 +403,9 @@ public final class Coordinator {
         if (grace.awaits(lacksOwners ? pool.unadmitted(now.epoch().owners()) : Set.of(), nanoClock.getAsLong())) {
             return;
         }
+        if (lacksOwners && awaitsFirstStatus(now)) {
+            return;
+        }
         Optional<String> alarm = spotChecks == null ? Optional.empty() : spotChecks.alarm();
         if (alarm.isPresent()) {
             proposer.decide(new RunCommand.Fail(alarm.get()));
@@ -427,6 +435,13 @@ public final class Coordinator {
                 moveOrCall(now);
             }
         }
+    }
+
+    /** A new leader learns only from a survivor whether checkpoints are under way, and would otherwise abandon them. */
+    private boolean awaitsFirstStatus(EpochContext now) {
+        return !pool.hasHeardAny()
+                && nanoClock.getAsLong() - createdNs < FIRST_STATUS_NS
+                && now.epoch().owners().stream().anyMatch(pool::isLive);
     }
 
     /** The hosts of a large cluster take seconds to say that they have heard a call. */

@@ -79,6 +79,10 @@ final class NodePool {
         quarantine.judge(statuses, owners, nanoClock.getAsLong());
     }
 
+    boolean hasHeardAny() {
+        return !statuses.isEmpty();
+    }
+
     Progress progress() {
         return statuses.values().stream().map(Report.Status::progress).reduce(Progress.NONE, Progress::plus);
     }
