@@ -75,3 +75,12 @@ An edit makes a new program, whose classes are all loaded and compiled anew.
 ## Lent tasks
 A loan's words were written as variable-length numbers, so a double took ten bytes. That was 13 ns a request in a profile of `evening` on two nodes, of 570 outside its sampling. Words that are mostly wide now go as they are.
 The rest of the tasks' own machinery was 28 ns there, and their checkpoints, collections and batches most of what remained.
+
+## One graph, cut three ways at once
+The graph was built four times, and its paths were counted for each cut. The cut that was made meanwhile was for many shards, but `million` is a shuffle, so that one was thrown away.
+There is now one graph, in flat arrays, and both likely cuts are made beside the choice. In one profile each, the client's main thread went from 2.1 core-seconds after the wiring to 1.1. The cuts are the same.
+
+The parallel collector with huge pages took the submission from 11.2 s to 10.5 on four busy cores. That is within the noise, so a chosen heap still gets the default collector.
+
+On 64 machines, before this change, the objects were wired after 5.6 s, the run was accepted after 8.8, and the first result came after 12.6. Of those last 3.8 s, fetching took 0.6, a cold peril 0.8, a first hop 0.8, and cold policies and books 1.0.
+So **7 s is out of reach** while the wiring has one thread.

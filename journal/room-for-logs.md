@@ -48,3 +48,9 @@ Guessing from the number of objects did nothing, since the call came before any 
 | Trimming a log by the acks that have come by the commit | By reasoning, it now saves a tenth of the checkpoints that are left, or 1% of the run. |
 | Leaving out of an image what was sent after its sender's checkpoint | Without moves the troughs are found, and queues are 20 MB of an image of 130. |
 | Having the catalogue run two periods further ahead | On 64 machines most of the critical path goes through the catalogue, with two thirds of the cores idle, so it might gain there. But on the cut the books' queues rose to 1 GB and never ran dry. The run wrote 32 GB and not 8, and took 400 units and not 290. |
+
+## Other programs
+`34a3c6416` and `e55559ec` took turns at `bench/run flood --nodes 4 --seed 1`, on a VM without AVX-512 whose host was busy. The old build took 698, 567 and 499 core-seconds, and the new 571, 581 and 625.
+The old build's quickest run was the only one that hardly waited for the host, so **that shows no gain, and does not rule out a loss.** The new build also records its objects for reuse. Its peak memory was 5.8 to 7.3 GB, against 5.4 to 6.6.
+
+In profiles on four cores, `transpose` spent over half of its time on checkpoints, since each round logs the whole matrix. A third of the nodes' time in `tree`, `stencil` and `auction` was compiling and control, and over half in `fanout`. We changed nothing for those.
