@@ -96,7 +96,9 @@ class AppendedResultsTest {
         List<Long> checkpointBytes = new ArrayList<>();
 
         script.runUntil(() -> {
-            if (script.state().openChunks().size() > pieces / 2) {
+            // Half of the pieces may be written before the first checkpoint is due.
+            if (script.state().openChunks().size() > pieces / 2
+                    && script.state().committedEpoch() > 0) {
                 checkpointBytes.add(script.state().execution().shards().stream()
                         .flatMap(shard -> shard.checkpoint().stream())
                         .mapToLong(Layer::lengthBytes)

@@ -357,6 +357,7 @@ public final class Coordinator {
     }
 
     private void hear(EpochContext now, int node, Report.Status status) {
+        boolean wasAwaited = awaitsFirstStatus(now) && now.isPlaced() && now.hasOwnersOutside(pool.admitted());
         pool.hear(node, status);
         meter.hear(node, status);
         if (spotChecks != null) {
@@ -379,7 +380,7 @@ public final class Coordinator {
         }
         // The next update is as far off as a run that starts on one node may take in all.
         boolean mayBeOver = now.epoch().isIdle() && now.state().line().colocated().length > 0;
-        if (now.epoch().isComplete() || mayBeOver) {
+        if (now.epoch().isComplete() || mayBeOver || wasAwaited) {
             decide(now);
         }
     }
