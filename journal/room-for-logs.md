@@ -40,6 +40,17 @@ On the cut no other stage is over a ninth of the workers' time. The largest are 
 **Two checkpoints came before the first result,** 2 and 6 s after the shards were placed. They took 28 and 27 core-seconds in cold code, against 6 for a later one, and wrote 2.2 GB. The first one's cost is now guessed from the size of the wiring's state.
 Guessing from the number of objects did nothing, since the call came before any shard had reported them.
 
+### Before and after
+`34a3c6416` and `6c11e118` took turns at the first 14 periods, on the same kind of machine and nodes. The second has all our changes, and others' too, among them the damper and the record of objects. All six runs gave the same bytes and receipt.
+
+| | the machine's core-seconds | seconds | GB written to the disk |
+| --- | --- | --- | --- |
+| before | 1,321, 1,038, 1,105 | 55.9, 39.7, 43.8 | 19.7, 20.5, 24.4 |
+| after | 1,254, 970, 1,001 | 64.6, 36.9, 38.5 | 20.9, 9.4, 12.8 |
+
+So the medians fell by 9%. **Each build's first run was slow, and the new one's was the slowest in time.** We suspect fresh memory, of which larger logs touch more. The later first checkpoint was not timed alone.
+The whole job was not run. At the 47 to 52 core-seconds that a later period took, it would come to 2,300 or more, so **the target of 1,800 is missed.**
+
 ## Not kept
 | idea | why not |
 | --- | --- |
