@@ -40,6 +40,17 @@ On the cut no other stage is over a ninth of the workers' time. The largest are 
 **Two checkpoints came before the first result,** 2 and 6 s after the shards were placed. They took 28 and 27 core-seconds in cold code, against 6 for a later one, and wrote 2.2 GB. The first one's cost is now guessed from the size of the wiring's state.
 Guessing from the number of objects did nothing, since the call came before any shard had reported them.
 
+### Before and after
+`34a3c6416` and `6c11e118` took turns at the first 14 periods, on the same kind of machine and nodes. The second has all our changes, and others' too, among them the damper and the record of objects. All six runs gave the same bytes and receipt.
+
+| | the machine's core-seconds | seconds | GB written to the disk |
+| --- | --- | --- | --- |
+| before | 1,321, 1,038, 1,105 | 55.9, 39.7, 43.8 | 19.7, 20.5, 24.4 |
+| after | 1,254, 970, 1,001 | 64.6, 36.9, 38.5 | 20.9, 9.4, 12.8 |
+
+So the medians fell by 9%. **Each build's first run was slow, and the new one's was the slowest in time.** We suspect fresh memory, of which larger logs touch more. The later first checkpoint was not timed alone.
+The whole job was not run. At the 47 to 52 core-seconds that a later period took, it would come to 2,300 or more, so **the target of 1,800 is missed.**
+
 ## Not kept
 | idea | why not |
 | --- | --- |
@@ -48,3 +59,9 @@ Guessing from the number of objects did nothing, since the call came before any 
 | Trimming a log by the acks that have come by the commit | By reasoning, it now saves a tenth of the checkpoints that are left, or 1% of the run. |
 | Leaving out of an image what was sent after its sender's checkpoint | Without moves the troughs are found, and queues are 20 MB of an image of 130. |
 | Having the catalogue run two periods further ahead | On 64 machines most of the critical path goes through the catalogue, with two thirds of the cores idle, so it might gain there. But on the cut the books' queues rose to 1 GB and never ran dry. The run wrote 32 GB and not 8, and took 400 units and not 290. |
+
+## Other programs
+`34a3c6416` and `e55559ec` took turns at `bench/run flood --nodes 4 --seed 1`, on a VM without AVX-512 whose host was busy. The old build took 698, 567 and 499 core-seconds, and the new 571, 581 and 625.
+The old build's quickest run was the only one that hardly waited for the host, so **that shows no gain, and does not rule out a loss.** The new build also records its objects for reuse. Its peak memory was 5.8 to 7.3 GB, against 5.4 to 6.6.
+
+In profiles on four cores, `transpose` spent over half of its time on checkpoints, since each round logs the whole matrix. A third of the nodes' time in `tree`, `stencil` and `auction` was compiling and control, and over half in `fanout`. We changed nothing for those.
