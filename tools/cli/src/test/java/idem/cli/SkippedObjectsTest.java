@@ -30,20 +30,22 @@ class SkippedObjectsTest extends OnOneNode {
 
     @Test
     void aRunStartsAgainWithAllItsObjectsIfItsGuessFailsOrATapeIsLost() throws IOException {
-        node.idem(0, "submit", "catloss", "--input", generate("small", "in"));
-        Path treaty = halving(generate("small", "treaty"), "books.csv", 1);
-        Path policy = halving(generate("small", "policy"), "policies.csv", 3);
+        Path treaty = halving(mostlyTasks("treaty"), "books.csv", 1);
+        Path policy = halving(mostlyTasks("policy"), "policies.csv", 3);
+        // These come first, or the base's objects would be charged for the JVM's warming up.
+        String plainTreaty = submit("catloss", treaty);
+        String plainPolicy = submit("catloss", policy);
+        node.idem(0, "submit", "catloss", "--input", mostlyTasks("in"));
 
-        assertThat(Integer.parseInt(field(reusing(1, "catloss", treaty), "skipped")))
-                .isPositive();
-        assertThat(reusing(1, "catloss", policy)).contains("group gave another reply than in the base");
+        assertThat(agreeing(submit("catloss", treaty, "--reuse=3"), plainTreaty)).containsPattern("\"skipped\":[1-9]");
+        assertThat(agreeing(submit("catloss", policy, "--reuse=3"), plainPolicy)).contains("group gave another reply than in the base");
 
         try (Stream<Path> files = Files.walk(folder.resolve("data/remembered"))) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
                 Files.write(file, new byte[0]);
             }
         }
-        assertThat(reusing(1, "catloss", treaty)).contains("the tape of group is lost");
+        assertThat(agreeing(submit("catloss", treaty, "--reuse=3"), plainTreaty)).contains("the tape of group is lost");
     }
 
     @Test
@@ -59,10 +61,16 @@ class SkippedObjectsTest extends OnOneNode {
 
     /** Returns the summary. */
     private String reusing(int base, String program, Path input) {
-        String reused = node.idem(0, "submit", program, "--input", input, "--json", "--reuse=" + base)
-                .out();
-        String plain =
-                node.idem(0, "submit", program, "--input", input, "--json").out();
+        String reused = submit(program, input, "--reuse=" + base);
+        return agreeing(reused, submit(program, input));
+    }
+
+    private String submit(String program, Path input, String... options) {
+        Stream<Object> command = Stream.of("submit", program, "--input", input, "--json");
+        return node.idem(0, Stream.concat(command, Stream.of(options)).toArray()).out();
+    }
+
+    private static String agreeing(String reused, String plain) {
         assertThat(field(reused, "receipt")).isEqualTo(field(plain, "receipt"));
         assertThat(field(reused, "requests")).isEqualTo(field(plain, "requests"));
         return reused;
@@ -73,6 +81,25 @@ class SkippedObjectsTest extends OnOneNode {
         Invocation done = Invocation.of(Stream.concat(Stream.of("generate", size, "1", in), Stream.of(options))
                 .toArray());
         assertThat(done.exitCode()).as(done.err()).isZero();
+        return in;
+    }
+
+    /** A guess is made if it stakes under a second, or a tenth of the base's time. Only the share holds on a crowded machine too. */
+    private Path mostlyTasks(String name) throws IOException {
+        Path in = generate("small", name);
+        Path settings = in.resolve("settings.csv");
+        Files.writeString(
+                settings,
+                Files.readString(settings)
+                        .replace("years,1000", "years,100")
+                        .replace("years_per_period,50", "years_per_period,10")
+                        .replace("samples,4", "samples,20000"));
+        Path events = in.resolve("events.csv");
+        Files.write(
+                events,
+                Files.readAllLines(events).stream()
+                        .filter(row -> row.matches("\\w+,(year|\\d\\d?),.*"))
+                        .toList());
         return in;
     }
 
