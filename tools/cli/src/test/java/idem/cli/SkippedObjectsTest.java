@@ -37,15 +37,18 @@ class SkippedObjectsTest extends OnOneNode {
         String plainPolicy = submit("catloss", policy);
         node.idem(0, "submit", "catloss", "--input", mostlyTasks("in"));
 
-        assertThat(agreeing(submit("catloss", treaty, "--reuse=3"), plainTreaty)).containsPattern("\"skipped\":[1-9]");
-        assertThat(agreeing(submit("catloss", policy, "--reuse=3"), plainPolicy)).contains("group gave another reply than in the base");
+        assertThat(agreeing(submit("catloss", treaty, "--reuse=3"), plainTreaty))
+                .containsPattern("\"skipped\":[1-9]");
+        assertThat(agreeing(submit("catloss", policy, "--reuse=3"), plainPolicy))
+                .contains("group gave another reply than in the base");
 
         try (Stream<Path> files = Files.walk(folder.resolve("data/remembered"))) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
                 Files.write(file, new byte[0]);
             }
         }
-        assertThat(agreeing(submit("catloss", treaty, "--reuse=3"), plainTreaty)).contains("the tape of group is lost");
+        assertThat(agreeing(submit("catloss", treaty, "--reuse=3"), plainTreaty))
+                .contains("the tape of group is lost");
     }
 
     @Test
@@ -67,7 +70,8 @@ class SkippedObjectsTest extends OnOneNode {
 
     private String submit(String program, Path input, String... options) {
         Stream<Object> command = Stream.of("submit", program, "--input", input, "--json");
-        return node.idem(0, Stream.concat(command, Stream.of(options)).toArray()).out();
+        return node.idem(0, Stream.concat(command, Stream.of(options)).toArray())
+                .out();
     }
 
     private static String agreeing(String reused, String plain) {
