@@ -51,6 +51,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [what-ifs](what-ifs.md): saying what an edit changed, the fuzzer of edits, large arguments and replies, and what remembering costs.
 - [skipping-objects](skipping-objects.md): what a smaller plan may leave out, how tapes stand in for it, and what an edit then costs.
 - [recording-by-default](recording-by-default.md): what made tapes cheap enough for every run, digests for probes, and why a deal's edit misses 5%.
+- [reuse-and-two-processes-reviewed](reuse-and-two-processes-reviewed.md): an independent review that found no stale answer, a spot check that spoilt skipping, and what recording and a second process cost.
 - [untangling-shard](untangling-shard.md): the six classes behind `Shard`, and one list of what a checkpoint holds.
 - [untangling-hosts](untangling-hosts.md): the parts of `Coordinator`, `RunHost` and `ShardRunner`, and the orderings between threads that they keep.
 - [requests-as-words](requests-as-words.md): generated stubs that encode a call without allocating.
