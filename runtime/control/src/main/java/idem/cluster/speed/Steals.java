@@ -8,7 +8,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 
 /**
- * What the leader knows of the time that the nodes lose to their hypervisors.
+ * What the leader knows of the time that the nodes lose to their hypervisors, whether it is stolen or goes on dear wake-ups.
  *
  * <p>A machine that loses a fifth of its time does so in stalls of up to half a second. That is no case for {@link SlowNodes}, but among
  * hundreds of machines one of them is always in a stall, and a program that works in rounds waits for it while the rest are idle. So
@@ -20,15 +20,20 @@ public record Steals(Map<Integer, Integer> permilleByNode, Set<Integer> preempte
     /** A smaller cluster seldom waits for a stall, and has more need of every core. */
     static final int LEAST_NODES = 100;
 
-    private static final int NODES_PER_PREEMPTED = 6;
+    private static final int NODES_PER_PREEMPTED = 8;
 
     /** A preempted node loses at least so much, and so many times what the median node does. */
-    private static final int LEAST_PERMILLE = 50;
+    private static final int LEAST_PERMILLE = 100;
 
     private static final int TIMES_THE_MEDIAN = 2;
 
     /** A node that is preempted already counts as this much worse, since each change costs a round of moves. */
     private static final double INCUMBENCY = 1.5;
+
+    /** A machine whose wake-ups take longer than this many of the median one's loses that excess too, on about half of its work. */
+    private static final double WAKE_UPS_ALIKE = 1.2;
+
+    private static final double SHARE_LIKE_WAKE_UPS = 0.5;
 
     /** Returns 0 for a node that has lost too little to say so. */
     public int permilleOf(int node) {
@@ -38,11 +43,14 @@ public record Steals(Map<Integer, Integer> permilleByNode, Set<Integer> preempte
     /** Judges the {@code live} nodes afresh, by their latest reports. */
     Steals review(List<Integer> live, Map<Integer, Steal> reports) {
         List<Integer> heard = live.stream().filter(reports::containsKey).toList();
+        long[] wakeUps = heard.stream()
+                .mapToLong(node -> reports.getOrDefault(node, Steal.NONE).wakeUpNs())
+                .filter(ns -> ns > 0)
+                .sorted()
+                .toArray();
+        long usualNs = 2 * wakeUps.length > live.size() ? wakeUps[wakeUps.length / 2] : 0;
         var latest = new Steals(
-                heard.stream()
-                        .collect(Collectors.toMap(
-                                node -> node,
-                                node -> reports.getOrDefault(node, Steal.NONE).permille())),
+                heard.stream().collect(Collectors.toMap(node -> node, node -> lossOf(reports.getOrDefault(node, Steal.NONE), usualNs))),
                 Set.of());
         long saturated = heard.stream()
                 .filter(node -> reports.getOrDefault(node, Steal.NONE).isSaturated())
@@ -61,5 +69,12 @@ public record Steals(Map<Integer, Integer> permilleByNode, Set<Integer> preempte
                         .sorted(Comparator.comparingDouble(weight).reversed())
                         .limit(live.size() / NODES_PER_PREEMPTED)
                         .collect(Collectors.toSet()));
+    }
+
+    private static int lossOf(Steal steal, long usualWakeUpNs) {
+        double excess = usualWakeUpNs == 0 || steal.wakeUpNs() == 0
+                ? 0
+                : Math.max(0, 1 - WAKE_UPS_ALIKE * (double) usualWakeUpNs / (double) steal.wakeUpNs());
+        return steal.permille() + (int) (1_000 * SHARE_LIKE_WAKE_UPS * excess);
     }
 }

@@ -11,10 +11,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class StealsTest {
-    private static final int NODES = 120;
+    private static final int NODES = 160;
 
     @Test
-    void atMostASixthArePreemptedAndTheyAreTheWorst() {
+    void atMostAnEighthArePreemptedAndTheyAreTheWorst() {
         assertThat(review(Steals.NONE, NODES, node -> node < 40 ? 400 - node : 10, false)
                         .preempted())
                 .containsExactlyInAnyOrderElementsOf(
@@ -52,16 +52,25 @@ class StealsTest {
     }
 
     @Test
+    void aMachineWhoseWakeUpsTakeTwiceAsLongIsPreemptedThoughNothingIsStolen() {
+        List<Integer> all = IntStream.range(0, NODES).boxed().toList();
+        Map<Integer, Steal> reports = all.stream()
+                .collect(Collectors.toMap(node -> node, node -> new Steal(0, false, node == 7 ? 200_000 : 80_000 + 300L * node)));
+
+        assertThat(Steals.NONE.review(all, reports).preempted()).containsExactly(7);
+    }
+
+    @Test
     void aMeterTellsOfALossAtOnceAndOfItsEndSlowly() {
         var meter = new StealMeter(new CpuTimes(0, 0, 0));
-        assertThat(meter.read(new CpuTimes(200, 100, 1))).isEmpty();
+        assertThat(meter.read(new CpuTimes(200, 100, 1), 0)).isEmpty();
 
-        assertThat(meter.read(new CpuTimes(400, 150, 81)).orElseThrow().permille())
+        assertThat(meter.read(new CpuTimes(400, 150, 81), 0).orElseThrow().permille())
                 .isBetween(150, 170);
 
         List<Integer> later = new ArrayList<>();
         for (int reading = 1; reading <= 10; reading++) {
-            meter.read(new CpuTimes(400 + 200 * reading, 150 + 200 * reading, 81))
+            meter.read(new CpuTimes(400 + 200 * reading, 150 + 200 * reading, 81), 0)
                     .ifPresent(steal -> later.add(steal.permille()));
         }
         assertThat(later).hasSizeBetween(1, 4).allMatch(permille -> permille > 50);
@@ -72,19 +81,19 @@ class StealsTest {
         var meter = new StealMeter(new CpuTimes(0, 0, 0));
         List<Steal> told = new ArrayList<>();
         for (int reading = 1; reading <= 8; reading++) {
-            meter.read(new CpuTimes(200 * reading, 0, 0)).ifPresent(told::add);
+            meter.read(new CpuTimes(200 * reading, 0, 0), 0).ifPresent(told::add);
         }
-        assertThat(told).containsExactly(new Steal(0, true));
+        assertThat(told).containsExactly(new Steal(0, true, 0));
 
         meter.forgetReports();
 
-        assertThat(meter.read(new CpuTimes(1_800, 0, 0))).contains(new Steal(0, true));
+        assertThat(meter.read(new CpuTimes(1_800, 0, 0), 0)).contains(new Steal(0, true, 0));
     }
 
     private static Steals review(Steals before, int nodes, IntUnaryOperator permille, boolean saturated) {
         List<Integer> all = IntStream.range(0, nodes).boxed().toList();
         Map<Integer, Steal> reports = all.stream()
-                .collect(Collectors.toMap(node -> node, node -> new Steal(permille.applyAsInt(node), saturated)));
+                .collect(Collectors.toMap(node -> node, node -> new Steal(permille.applyAsInt(node), saturated, 0)));
         return before.review(all, reports);
     }
 }

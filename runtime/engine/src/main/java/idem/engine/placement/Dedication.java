@@ -30,7 +30,7 @@ public final class Dedication {
     private static final int LEAST_NODES_PER_HUB = 12;
 
     /** Every round waits for a hub, so it leaves a machine that loses so much to its hypervisor, and twice what the median one does. */
-    private static final int MOST_STOLEN_PERMILLE = 100;
+    private static final int MOST_STOLEN_PERMILLE = 150;
 
     private final int[] shards;
     private final BitSet covered = new BitSet();
