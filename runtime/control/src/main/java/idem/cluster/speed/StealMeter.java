@@ -49,7 +49,8 @@ final class StealMeter {
         last = now;
         var steal = new Steal((int) (1_000 * stolen), isSaturated, wakeUpNs);
         boolean isNews = isSaturated != reported.isSaturated()
-                || (double) Math.abs(wakeUpNs - reported.wakeUpNs()) > LEAST_NEWS_OF_WAKE_UPS * (double) reported.wakeUpNs()
+                || (double) Math.abs(wakeUpNs - reported.wakeUpNs())
+                        > LEAST_NEWS_OF_WAKE_UPS * (double) reported.wakeUpNs()
                 || Math.abs(steal.permille() - reported.permille())
                         >= Math.max(LEAST_NEWS_PERMILLE, LEAST_NEWS_SHARE * reported.permille());
         if (!isNews && (reported.equals(Steal.NONE) || ++readingsSinceReport < READINGS_PER_REPEAT)) {

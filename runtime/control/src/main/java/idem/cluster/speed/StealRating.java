@@ -51,7 +51,12 @@ public final class StealRating {
     private volatile Steals steals = Steals.NONE;
 
     /** Takes a {@code machine} that gives nothing if its system does not count stolen time. */
-    public StealRating(Transport transport, Directory directory, Supplier<Optional<CpuTimes>> machine, LongSupplier wakeUpNs, Loop loop) {
+    public StealRating(
+            Transport transport,
+            Directory directory,
+            Supplier<Optional<CpuTimes>> machine,
+            LongSupplier wakeUpNs,
+            Loop loop) {
         this.transport = transport;
         this.directory = directory;
         this.machine = machine;
@@ -130,7 +135,10 @@ public final class StealRating {
                     "runs leave out {} nodes that their hypervisors hold up most, {} of them from now on: {}",
                     steals.preempted().size(),
                     newcomers.size(),
-                    newcomers.stream().limit(MOST_NAMED).map(node -> node + " " + reports.get(node)).toList());
+                    newcomers.stream()
+                            .limit(MOST_NAMED)
+                            .map(node -> node + " " + reports.get(node))
+                            .toList());
             var verdicts = new StealMessage.Preempted(
                     steals.preempted().stream().sorted().toList());
             voters.stream()

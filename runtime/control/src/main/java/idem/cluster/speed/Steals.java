@@ -50,7 +50,9 @@ public record Steals(Map<Integer, Integer> permilleByNode, Set<Integer> preempte
                 .toArray();
         long usualNs = 2 * wakeUps.length > live.size() ? wakeUps[wakeUps.length / 2] : 0;
         var latest = new Steals(
-                heard.stream().collect(Collectors.toMap(node -> node, node -> lossOf(reports.getOrDefault(node, Steal.NONE), usualNs))),
+                heard.stream()
+                        .collect(Collectors.toMap(
+                                node -> node, node -> lossOf(reports.getOrDefault(node, Steal.NONE), usualNs))),
                 Set.of());
         long saturated = heard.stream()
                 .filter(node -> reports.getOrDefault(node, Steal.NONE).isSaturated())

@@ -55,7 +55,8 @@ class StealsTest {
     void aMachineWhoseWakeUpsTakeTwiceAsLongIsPreemptedThoughNothingIsStolen() {
         List<Integer> all = IntStream.range(0, NODES).boxed().toList();
         Map<Integer, Steal> reports = all.stream()
-                .collect(Collectors.toMap(node -> node, node -> new Steal(0, false, node == 7 ? 200_000 : 80_000 + 300L * node)));
+                .collect(Collectors.toMap(
+                        node -> node, node -> new Steal(0, false, node == 7 ? 200_000 : 80_000 + 300L * node)));
 
         assertThat(Steals.NONE.review(all, reports).preempted()).containsExactly(7);
     }
