@@ -129,7 +129,7 @@ public final class StealRating {
         if (!steals.preempted().equals(before.preempted())) {
             List<Integer> newcomers = steals.preempted().stream()
                     .filter(node -> !before.preempted().contains(node))
-                    .sorted(Comparator.comparing(steals::permilleOf).reversed())
+                    .sorted(Comparator.comparingInt(steals::permilleOf).reversed())
                     .toList();
             LOG.info(
                     "runs leave out {} nodes that their hypervisors hold up most, {} of them from now on: {}",
