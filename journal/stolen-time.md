@@ -48,6 +48,24 @@ In the simulator, a tenth of 100 machines were stalled for a quarter of the time
 A hub that moves lands among other shards, which the placer used to leave there until their loads told. Under faults on those machines, the group had shared its core with three to thirteen of them, for 21 s once and for over a minute another time.
 A machine of one core now sheds them at once. That gain is reasoned, and has not been timed.
 
+## The second fleet
+`a0f33812` had all that, on another 499 machines. It took 64.0 s, with the right bytes and no recovery, and its first result came after 8.3 s. **The release took 50.4 s on the same machines.** Each is one run.
+Hops fell from 29 s of the path to 10, and the group's machine from 14 s to 3. But waits for a core rose from 22 s to 29, and 27 s of the path were on four machines that had only 7 to 18% stolen, and were never left out.
+A quarter of the nodes were next to empty, the hubs included, so the others were 70% busy, and those four were full.
+
+Their tickers, which do the same little work 50 times a second everywhere, took twice the median CPU time, and so did each of their packets. The network's thread had shown the same while they were idle, with a correlation of 0.86.
+In `53595d6f` each node times a wake-up, and its excess joins the stolen time. **That commit is not in use,** since it is a third measure of a machine, changes the protocol, and has met no fleet. We replayed the rules over the three traces, with the ticker's time in its place. These are the shares of the path that were on the machines which each rule names.
+
+| rule | first fleet | the same, the release | second fleet |
+| --- | --- | --- | --- |
+| stolen time, a sixth | 63% | 65% | 20% |
+| stolen time, an eighth | 54% | 56% | 5% |
+| **with wake-ups, an eighth** | 61% | 56% | 67% |
+| with wake-ups, a twelfth | 56% | 50% | 53% |
+
+The second fleet's path is what the first rule had left, so its column favours any other. **The rule was chosen on these traces, and that the timer sees what the ticker did is reasoning.**
+On one virtual machine the timer gave 204 to 260 µs, whether its core was idle or full.
+
 ## Rejected
 - **A longer or more frequent test.** Each round would wait for it, and the kernel counts the stalls for nothing.
 - **Giving such machines less work.** A stall holds a round up however little the machine has to do in it.
@@ -55,8 +73,8 @@ A machine of one core now sheds them at once. That gain is reasoned, and has not
 - **Leaving machines out of a saturated or small cluster.** A machine that loses a fifth of its time still gives four fifths.
 
 ## What is left
-- A container's quota and a busy neighbour on the same machine are not stolen time, and only the test finds them.
 - Some machines pay four times as much as others for the same packets, which neither measure shows.
+- A container's quota and a busy neighbour on the same machine are not stolen time, and only the test finds them.
 - The group's machine was 80% busy at 14 results a second, about half of that in the kernel, for 2.4 MB each. So these machines need about 24 s for that alone.
 - On the machine that a round waits for, the policies' shards wait for each other. About a third of their turns is the next period's assessments, which could follow all the claims.
   We tried `cb07b82e` again, which does that, on three local nodes with a full-size node's policies and a quarter of the samples. Three warm runs took 11.8, 9.4 and 8.7 s with it, and 10.2, 9.6 and 8.0 without, so it stays out.
