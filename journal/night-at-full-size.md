@@ -48,3 +48,22 @@ The newer build's path was 70 s of network and queues for it, 36 of running, 28 
 
 ## The third fleet
 **Questions.** Does a leader that keeps only each host's latest status end the collapse? And does leaving out a sixth of the machines gain more than their cores cost, with faults and without?
+
+This was a third fleet of 499, whose samples took 1.5 to 6.1 ns. The build was `2d16b905`. For the rows with all machines, a change that was not committed raised `Steals.LEAST_NODES` out of reach. Each row is one run, in this order.
+Every run that saved all its results had the right bytes. The client exited by itself only in the third, since it was stopped a few seconds after the others' last results.
+
+| run | build | last result | accepted | first result | longest wait |
+| --- | --- | --- | --- | --- | --- |
+| standard faults and sick machines | `2d16b905` | 125.9 s | 5.9 s | 10.8 s | 15.9 s |
+| no faults | with all machines | 71.5 | 6.0 | 10.7 | 3.9 |
+| no faults | `2d16b905` | 56.4 | 3.6 | 7.7 | 2.9 |
+| standard faults and sick machines | with all machines | 337 of 402 at 130 s | 4.0 | 12.9 | 28.3 |
+| no faults | `505b6631` | 67.0 | 3.8 | 9.6 | 3.4 |
+
+- **Leaving out the machines with most stolen time gained in both pairs,** so it stays. Without faults the build was faster than the release here, having been slower on the second fleet. Single runs can't settle that.
+- **The collapse did not return in that form, but faults cost as much as on the first fleet,** and the longest wait is twice as long. The run took 2.2 times as long as without trouble.
+- **What is left is the leader, and checkpoints.** There were four elections: one for each kill of the leader, one at the first cut, and one 3 s after another. That cut's shards got new owners after 6 s.
+  Only three epochs were stored in the first 110 s, at 14, 75 and 110 s, so replays were long. On the path, failovers had 23 s and the work lost with the group 12, of 119.
+- **Even the run without faults is twice the target.** Its path waited 23 s for cores, on many machines in turn, while a third of all the cores were idle.
+
+Four runs at once were not timed at this size. The five fleets cost 694 core-hours.

@@ -38,10 +38,13 @@ With the whole fix the script exits with 0, after five trials. Six trials on fiv
 One that hoards inside a stream of the JDK's can't be unwound. On five nodes it restarted three, and its run failed after 34 s.
 
 **A fourth fix, for [servers with two processes](../two-processes.md).** A worker that is silent while its server is well is neither paused nor cut off. So its shards wait for it, for up to 10 s (`WorkerGrace`), and its next life reports them.
-A worker that is killed alone then costs its restart, about 2 s, in place of a tenth of that. `TwoProcessesTest.aRunThatCannotBeStoppedTakesOnlyOneWorkerAndNoVoter` shows it.
+A worker that is killed alone then costs its restart, about 2 s, in place of a tenth of that.
 A warning from the filling node itself would serve nodes of one process too, but is a race, and is lost if that node leads.
 
-**Open** for nodes of one process, under this page's name. `MemoryGuardTest.aRunThatCannotBeStoppedTakesOnlyOneNode` is expected to fail, on three real nodes.
+**That does not always hold.** Beside the whole suite, `TwoProcessesTest.aRunThatCannotBeStoppedTakesOnlyOneWorkerAndNoVoter` lost a second worker in two trials of four, though never a voter. A starved worker took over 10 s to restart.
+With a wait of 30 s it failed in three of six. By reading, the wait ends when the next life joins, which is before that has reported. Waiting for its first status too has not been tried. So that test's last assertion is marked as sometimes failing.
+
+**Open,** under this page's name. For nodes of one process, `MemoryGuardTest.aRunThatCannotBeStoppedTakesOnlyOneNode` is expected to fail, on three real nodes.
 
 **Test.** `OpenMemoryBugsTest.aRunThatFillsNodeAfterNodeFailsThoughEachReportIsLate`, the case after it, `OutOfMemoryTest.soDoesWhatHasEachFullNodeSuspectedBeforeItReports`
 and `PagedGraphTest.anImageCanBeAbandoned` show the first fix, and `RestartedNodesTest` and `CrashLoopGuardTest` the second.
