@@ -67,3 +67,6 @@ Every run that saved all its results had the right bytes. The client exited by i
 - **Even the run without faults is twice the target.** Its path waited 23 s for cores, on many machines in turn, while a third of all the cores were idle.
 
 Four runs at once were not timed at this size. The five fleets cost 694 core-hours.
+
+## The fourth fleet
+**Question.** Where does each machine's time go at full size, with faults and without: computing, sending, on disk or waiting, and who is last in each period? The critical path follows one chain, and can't say that.
