@@ -99,4 +99,4 @@ All of this is reasoning.
 2. **A recovery whose survivors are shown to be current** still suspends deletions. Their cached hard state could spare that.
 3. **`starved-voters-hold-elections`,** when all voters are starved. To a majority that has not stalled yet, a leader's first stall of 3 s is its death, so one election must stay. The later ones need not.
    Ratis reads its timeouts once. They could be made very long, with `CheckQuorum` and `LocalVoters.succeed` deciding by the present allowance. But Ratis takes its heartbeats, its loyalty to a leader and
-   its retries after a split vote from the same timeouts, so we would have to write those too. It was not built.
+   its retries after a split vote from the same timeouts, so we would have to write those too. [A smaller fix](bugs/starved-voters-hold-elections.md) was found later.

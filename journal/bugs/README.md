@@ -456,7 +456,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [stale-answers-beside-a-disk-that-knows-better](stale-answers-beside-a-disk-that-knows-better.md): Commands gave stale answers, with a warning, though a live disk knew better.
 - [stall-unbounds-every-queue](stall-unbounds-every-queue.md): One deep queue loosened every other for good.
 - [stall-waits-for-a-quiet-run](stall-waits-for-a-quiet-run.md): A stall of flow control lasted for as long as any other object worked.
-- [starved-voters-hold-elections](starved-voters-hold-elections.md): Starved voters hold elections until their timeouts have grown.
+- [starved-voters-hold-elections](starved-voters-hold-elections.md): Starved voters held elections until their timeouts had grown.
 - [status-drops-queued-requests](status-drops-queued-requests.md): `idem status` could delete queued requests.
 - [status-fails-without-the-receipt](status-fails-without-the-receipt.md): `status RUN` showed nothing if the run's receipt was lost.
 - [status-gives-two-runs-one-place](status-gives-two-runs-one-place.md): A listing gave two queued runs one place.

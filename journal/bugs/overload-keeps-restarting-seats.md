@@ -1,6 +1,6 @@
 # A starved control group could be without a leader for over a minute
 
-**The needless restarts are fixed. Starved voters still change leaders until their timeouts have grown,** which is open as `starved-voters-hold-elections`.
+The needless restarts are fixed here, and [the needless elections](starved-voters-hold-elections.md) were later.
 
 **Found by** `SweepTest`, on a machine with about four times as many busy threads as cores.
 
@@ -26,6 +26,6 @@ Five real nodes were each stopped for up to 3 s in every 3.5 s. In three stretch
 **A third cause.** That test failed on 7 of 60 seeds, always for a seat that restarted a second time, a minute or more into the spell. Its first allowance, of 4 to 5 s, came from the second longest of its first few stalls, and the later need of 10 to 11 s was over twice that.
 A new server now provides for the longest stall, up to twice the usual one (`Stalls.expectedNs`). Two of the 60 seeds still fail: in one all the first stalls were short, and in the other a leader kept its first timeouts.
 
-**What is left.** Ratis reads its timeouts once, and a leader steps down by itself when they run out. So the first leaders of a starved spell still fall, and `HealthTest.starvedVotersKeepTheirLeader` is expected to fail.
+**What was left.** Ratis reads its timeouts once, and a leader stepped down by itself when they ran out. So the first leaders of a starved spell still fell.
 
 **Cost.** When a real delay begins, the first leader under it comes later by about four round trips. A starved voter waits for up to 20 s before it stands by itself, though a leader that its judges miss is succeeded as soon as before. No format or protocol changes.

@@ -381,7 +381,7 @@ final class ModelReplica implements Replica {
     }
 
     private boolean wouldVoteFor(RaftCall.Vote vote) {
-        return !hasLeader() && suffices(vote);
+        return !hasLeader() && !fence.awaitsLeader() && suffices(vote);
     }
 
     private boolean voteFor(RaftCall.Vote vote) {
@@ -440,6 +440,7 @@ final class ModelReplica implements Replica {
         if (leading != null
                 || !configuration().replicas().contains(replica)
                 || !fence.mayCampaign()
+                || (trial && fence.awaitsLeader())
                 || !fence.admitsCandidate(term, state().log(), trial)) {
             return false;
         }

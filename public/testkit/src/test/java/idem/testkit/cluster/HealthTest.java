@@ -3,7 +3,6 @@ package idem.testkit.cluster;
 import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.NodeRecord;
 import idem.engine.run.SavedResult;
@@ -367,7 +366,6 @@ class HealthTest {
 
     /** Each voter stands still now and then for longer than an election's timeout, as on a starved machine. */
     @Test
-    @OpenBug(name = "starved-voters-hold-elections", symptom = "elections")
     void starvedVotersKeepTheirLeader() {
         var scene = new Scene(Periods.on(2, 2), 5, SEED);
         scene.finish();
@@ -376,6 +374,18 @@ class HealthTest {
         starve(scene, 20);
 
         assertThat(scene.term() - term).as("elections").isZero();
+    }
+
+    @Test
+    void votersThatHaveStoodStillReplaceALeaderThatStaysSilent() {
+        var scene = new Scene(Periods.on(2, 2), 5, SEED);
+        scene.finish();
+        long term = scene.term();
+
+        scene.followers().forEach(follower -> scene.world.pause(follower, seconds(1)));
+        scene.world.pause(scene.world.leader(), seconds(60));
+
+        scene.await("another leader", 7, () -> scene.term() > term);
     }
 
     @Test

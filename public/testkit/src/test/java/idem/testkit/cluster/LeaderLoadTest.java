@@ -3,6 +3,8 @@ package idem.testkit.cluster;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.ledger.Ledger;
+import idem.engine.placement.Rebalancer;
 import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
@@ -41,6 +43,20 @@ class LeaderLoadTest {
 
         System.out.printf(Locale.ROOT, "%d nodes: the end was known after %.2f s%n", LARGE, tookS);
         assertThat(scene.world.history.run().orElseThrow().committedEpoch()).isLessThanOrEqualTo(epoch + 1);
+    }
+
+    @Test
+    void theVotersOfALargeClusterAreSentNoCheckpoints() {
+        int nodes = Rebalancer.SPARE_VOTERS_FROM;
+        var scene = new Scene(Periods.on(nodes, 2_000), nodes, SEED);
+        scene.await("a commit", 60, () -> !scene.world.history.ledger().layers().isEmpty());
+        Ledger ledger = scene.world.history.ledger();
+
+        assertThat(ledger.layers().stream()
+                        .flatMap(layer -> layer.holders().stream())
+                        .map(disk -> scene.world.serverAt(
+                                ledger.roster().disk(disk).orElseThrow().address())))
+                .doesNotContainAnyElementsOf(scene.voters());
     }
 
     private static Costs costsOn(int nodes) {

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes a leader step down once most replicas have stopped backing it, or it has stopped sending to one.
  *
- * <p>Ratis looks for the first only when it has been idle for a whole timeout, which a leader that is sent proposals never
+ * <p>Ratis looks for the first only when it has been idle for a long while, which a leader that is sent proposals never
  * is. Plain Raft would elect another without it. But restarted replicas refuse its term, and elect no log shorter than its.
  *
  * <p>The second it never mends. A sender dies of any unexpected exception, as when the log is trimmed while it reads, and
@@ -25,10 +25,12 @@ final class CheckQuorum {
     private static final Logger LOG = LoggerFactory.getLogger(CheckQuorum.class);
 
     private final Calls calls;
+    private final StallGrace grace;
     private final Loop loop;
     private volatile long renewedNs;
 
-    CheckQuorum(Calls calls, Loop loop) {
+    CheckQuorum(Calls calls, StallGrace grace, Loop loop) {
+        this.grace = grace;
         this.calls = calls;
         this.loop = loop;
         renewedNs = loop.nanoTime();
@@ -47,7 +49,8 @@ final class CheckQuorum {
         return backed.thenAccept(renewed -> {
             if (renewed) {
                 renewedNs = loop.nanoTime();
-            } else if (isOlderThan(LAPSES_AFTER.plus(voter.allowance()))) {
+            } else if (isOlderThan(
+                    LAPSES_AFTER.plus(voter.allowance()).plus(grace.lasts() ? StallGrace.LENGTH : Duration.ZERO))) {
                 resign(voter, neglected);
             }
         });

@@ -39,10 +39,17 @@ public final class Fence {
     private final LongSupplier nanoClock;
     private final Keeper keeper;
     private final BooleanSupplier lapsed;
+    private final BooleanSupplier awaitsLeader;
     private volatile long openedAtNs;
     private volatile long vouchedTerm = -1;
 
-    Fence(@Nullable Floor floor, LongSupplier nanoClock, Keeper keeper, BooleanSupplier lapsed) {
+    Fence(
+            @Nullable Floor floor,
+            LongSupplier nanoClock,
+            Keeper keeper,
+            BooleanSupplier lapsed,
+            BooleanSupplier awaitsLeader) {
+        this.awaitsLeader = awaitsLeader;
         this.lapsed = lapsed;
         this.keeper = keeper;
         this.floor = floor;
@@ -51,11 +58,11 @@ public final class Fence {
     }
 
     public static Fence open(LongSupplier nanoClock) {
-        return new Fence(NONE, nanoClock, (_, _) -> {}, () -> false);
+        return new Fence(NONE, nanoClock, (_, _) -> {}, () -> false, () -> false);
     }
 
     public static Fence closed(LongSupplier nanoClock) {
-        return new Fence(null, nanoClock, (_, _) -> {}, () -> false);
+        return new Fence(null, nanoClock, (_, _) -> {}, () -> false, () -> false);
     }
 
     /** Every survey's floor is safe by itself, so the lowest is kept: a higher one may name a log that has since died. */
@@ -106,6 +113,11 @@ public final class Fence {
 
     public boolean mayCampaign() {
         return nanoClock.getAsLong() - openedAtNs > CAMPAIGN_DELAY.toNanos();
+    }
+
+    /** Says whether the replica should neither ask for a pre-vote nor grant one yet. See {@link LocalVoters#awaitsLeader}. */
+    public boolean awaitsLeader() {
+        return awaitsLeader.getAsBoolean();
     }
 
     public boolean admitsLeader(long term) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +38,7 @@ final class LocalVoter {
     private final HardStateCache lease;
     private final UnusedReplicas unused;
     private final PromiseHook beforePromise;
+    private final BooleanSupplier awaitsLeader;
     private final ClusterConfig config;
     private final Loop loop;
     private final Calls calls;
@@ -64,6 +66,7 @@ final class LocalVoter {
             HardStateCache lease,
             UnusedReplicas unused,
             PromiseHook beforePromise,
+            BooleanSupplier awaitsLeader,
             ClusterConfig config,
             Calls calls,
             Loop loop,
@@ -73,6 +76,7 @@ final class LocalVoter {
         this.lease = lease;
         this.unused = unused;
         this.beforePromise = beforePromise;
+        this.awaitsLeader = awaitsLeader;
         this.config = config;
         this.loop = loop;
         this.calls = calls;
@@ -288,7 +292,7 @@ final class LocalVoter {
             }
             lease.promised(id(), covering, lapses);
         };
-        return new Fence(floor, loop::nanoTime, keeper, () -> lease.lapses() != lapses);
+        return new Fence(floor, loop::nanoTime, keeper, () -> lease.lapses() != lapses, awaitsLeader);
     }
 
     private synchronized void load() {

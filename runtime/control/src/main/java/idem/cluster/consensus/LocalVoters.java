@@ -71,6 +71,7 @@ public final class LocalVoters implements AutoCloseable {
     private final NoLeaderReporter noLeaderReporter;
     private final ElectionUnblocker unblocker;
     private final PairLink pairLink;
+    private final StallGrace grace;
     private final DistinctLog log = new DistinctLog();
     private final AtomicBoolean surveying = new AtomicBoolean();
 
@@ -98,6 +99,7 @@ public final class LocalVoters implements AutoCloseable {
         noLeaderReporter = new NoLeaderReporter(address, PATIENCE, loop);
         unblocker = new ElectionUnblocker(calls, loop, disk.io());
         pairLink = new PairLink(address, firstVoters, calls, loop);
+        grace = new StallGrace(loop::nanoTime);
         ledAtNs = loop.nanoTime();
         disk.found().forEach(id -> held.put(id, heldReplica(id)));
     }
@@ -105,7 +107,7 @@ public final class LocalVoters implements AutoCloseable {
     public void start() {
         held.values()
                 .forEach(replica -> disk.io()
-                        .execute(() -> tend(replica, disk.isBlank(replica.id()), new CheckQuorum(calls, loop))));
+                        .execute(() -> tend(replica, disk.isBlank(replica.id()), new CheckQuorum(calls, grace, loop))));
     }
 
     public List<String> held() {
@@ -135,9 +137,15 @@ public final class LocalVoters implements AutoCloseable {
         return reopenedSinceLed || isLeaderlessFor(CachedHardState.LENGTH);
     }
 
-    /** Must be called every few seconds, or the replicas take the process to have been paused. */
+    /** Must be called a few times a second, or the replicas take the process to have been paused. */
     public void stayAwake() {
         var _ = lease.lapses();
+        var _ = grace.lasts();
+    }
+
+    /** Says whether a leader that is silent should be given longer, since this node has just stood still too. */
+    public boolean awaitsLeader() {
+        return grace.lasts() && everLed && !isLeaderlessFor(StallGrace.LENGTH);
     }
 
     /** See {@link Request.WhoIsAwaited}. */
@@ -299,7 +307,7 @@ public final class LocalVoters implements AutoCloseable {
                 try {
                     replica.openNew(first);
                 } finally {
-                    tend(replica, false, new CheckQuorum(calls, loop));
+                    tend(replica, false, new CheckQuorum(calls, grace, loop));
                 }
             }
             return new Reply.Done();
@@ -337,6 +345,7 @@ public final class LocalVoters implements AutoCloseable {
     }
 
     private CompletableFuture<?> review(LocalVoter replica, CheckQuorum checkQuorum) {
+        stayAwake();
         replica.closeIfPaused();
         replica.closeIfStopped();
         replica.voter().ifPresent(this::noteGrowth);
@@ -470,7 +479,7 @@ public final class LocalVoters implements AutoCloseable {
             LocalVoter fresh = heldReplica(id);
             if (held.putIfAbsent(id, fresh) == null) {
                 remake(fresh, floor);
-                tend(fresh, false, new CheckQuorum(calls, loop));
+                tend(fresh, false, new CheckQuorum(calls, grace, loop));
             }
         } else if (replica.isLost(floor)) {
             remake(replica, floor);
@@ -505,6 +514,7 @@ public final class LocalVoters implements AutoCloseable {
                 .filter(replica -> !replica.address().equals(failed.address()))
                 .toList()
                 .indexOf(voter.replica());
+        grace.end();
         if (turn >= 0) {
             var _ = loop.pause(TURN.multipliedBy(turn))
                     .thenComposeAsync(_ -> Quorum.wouldElect(voter, calls), disk.io())
@@ -521,7 +531,16 @@ public final class LocalVoters implements AutoCloseable {
 
     private LocalVoter heldReplica(String id) {
         return new LocalVoter(
-                new VoterId(id, address), disk, lease, unused, this::expectGrowth, config, calls, loop, onChange);
+                new VoterId(id, address),
+                disk,
+                lease,
+                unused,
+                this::expectGrowth,
+                this::awaitsLeader,
+                config,
+                calls,
+                loop,
+                onChange);
     }
 
     private CompletableFuture<Reply> later(Callable<Reply> work) {

@@ -310,7 +310,7 @@ final class FailureDetector {
     }
 
     private void moveAgainstLeader() {
-        if (missesLeader()) {
+        if (missesLeader() && !listener.awaitsLeader()) {
             byte[] motion = new HealthMessage.LeaderSilent(duties.leader().term()).encode();
             duties.voters().stream()
                     .filter(voter -> !voter.equals(duties.leader().address()))

@@ -23,6 +23,11 @@ public final class Health implements LinkListener {
         /** Most voters miss the leader. */
         void leaderFailed(Address leader);
 
+        /** Says whether this voter gives a silent leader longer, and so moves nothing against it yet. */
+        default boolean awaitsLeader() {
+            return false;
+        }
+
         /** The leader does nothing about this node's complaints, so its view may be out of date. */
         void unheeded();
     }

@@ -197,7 +197,6 @@ public record Ledger(
                 .flatMap(run -> run.state().execution().layersInUse())
                 .filter(layer -> !layer.isInitial())
                 .map(Layer::blob)
-                .distinct()
                 .forEach(blob -> blobs.merge(blob.sha256(), blob, (one, other) -> one.alsoOn(other.holders())));
         return List.copyOf(blobs.values());
     }

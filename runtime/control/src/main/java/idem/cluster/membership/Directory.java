@@ -42,7 +42,7 @@ public final class Directory implements DiskDirectory {
     private final Function<Request.ForLeader, CompletableFuture<Reply>> askLeader;
     private volatile Index index = Index.EMPTY;
     private volatile @Nullable Address leader;
-    private List<Address> voters = List.of();
+    private volatile List<Address> voters = List.of();
     private List<Address> nextVoters = List.of();
 
     /** Is made when it is first wanted, since most changes to a large cluster come while nothing is being stored. */
@@ -68,7 +68,16 @@ public final class Directory implements DiskDirectory {
 
     @Override
     public boolean isBusyLeading(Disk disk) {
-        return disk.address().equals(leader) && index.live().size() >= Rebalancer.SPARE_VOTERS_FROM;
+        return disk.address().equals(leader) && sparesVoters();
+    }
+
+    @Override
+    public boolean isSparedVoter(Disk disk) {
+        return sparesVoters() && voters.contains(disk.address().node());
+    }
+
+    private boolean sparesVoters() {
+        return index.live().size() >= Rebalancer.SPARE_VOTERS_FROM;
     }
 
     /** Takes in records, keeping whichever is newer for each disk. */

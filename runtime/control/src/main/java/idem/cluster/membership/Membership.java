@@ -374,6 +374,11 @@ public final class Membership {
         }
 
         @Override
+        public boolean awaitsLeader() {
+            return replicas.awaitsLeader();
+        }
+
+        @Override
         public void unheeded() {
             loop.execute(joiner::seek);
         }

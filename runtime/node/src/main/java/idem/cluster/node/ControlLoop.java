@@ -32,7 +32,13 @@ import org.slf4j.LoggerFactory;
  * Repairer} for as long as one of them leads.
  */
 final class ControlLoop implements AutoCloseable {
-    private static final Duration TICK = Duration.ofMillis(20);
+    private static final long LEAST_TICK_MS = 20;
+
+    /** A tick looks at every node, so a large cluster gets fewer of those that bring no news. */
+    private static final int NODES_PER_TICK_MS = 10;
+
+    /** The leader's {@link idem.cluster.leader.AwakeClock} would run slow between rarer ticks. */
+    private static final long MOST_TICK_MS = 80;
 
     /** What the control loop takes of a usual core, for each tick. It includes the requests and entries between two ticks. */
     private static final long TICK_COST_NS = 400_000;
@@ -143,12 +149,17 @@ final class ControlLoop implements AutoCloseable {
         }
     }
 
+    private Duration tickGap() {
+        int nodes = leadership == null ? 0 : membership.get().directory().live().size();
+        return Duration.ofMillis(Math.clamp(nodes / NODES_PER_TICK_MS, LEAST_TICK_MS, MOST_TICK_MS));
+    }
+
     private void tick() {
         woken.set(false);
         // Most nodes never have a replica, and are spared the thread and its ticks.
         if (!ticking) {
             ticking = true;
-            loop.every(() -> TICK, this::tick);
+            loop.every(this::tickGap, this::tick);
         }
         try {
             if (leadership != null && leadership.isOver()) {

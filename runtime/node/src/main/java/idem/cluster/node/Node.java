@@ -42,6 +42,7 @@ import idem.cluster.protocol.View;
 import idem.cluster.speed.CpuTimes;
 import idem.cluster.speed.FixedWork;
 import idem.cluster.store.BlobClient;
+import idem.cluster.store.Disk;
 import idem.cluster.store.Volume;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Tasks;
@@ -404,6 +405,7 @@ public final class Node implements AutoCloseable {
         private final VoterDisk replicas;
         private final ResultIndex index;
         private final ClusterNotes notes = new ClusterNotes(settings, transport.loop());
+        private final NetworkPriority priority = new NetworkPriority();
 
         RealMachine(VoterDisk replicas) throws IOException {
             index = data.openIndex();
@@ -474,6 +476,10 @@ public final class Node implements AutoCloseable {
             workers.suspects().follow(view.tags());
             logs.viewed(view, member.disk());
             remembered.viewed(view);
+            List<Disk> live = member.membership().directory().live();
+            if (!isCrowded() && priority.isDue(settings.address(), view.voters(), live)) {
+                var _ = transport.loop().offload(NetworkPriority::give);
+            }
         }
 
         @Override

@@ -22,6 +22,11 @@ public interface DiskDirectory {
         return false;
     }
 
+    /** Says whether a disk is on a voter's machine, in a cluster so large that voters are given no other work. */
+    default boolean isSparedVoter(Disk disk) {
+        return false;
+    }
+
     /** Returns where copies go, among these disks. */
     ReplicationPolicy policy();
 

@@ -42,6 +42,17 @@ final class Disks {
 
     private record View(List<Disk> liveList, List<Disk> knownList, Set<Integer> live, Map<Integer, Disk> known) {}
 
+    /** @param distance from the ring's start, which is negative for the disks that come after its turn */
+    private record Candidate(Disk disk, int unfitness, int rank, int distance) implements Comparable<Candidate> {
+        @Override
+        public int compareTo(Candidate other) {
+            if (unfitness != other.unfitness) {
+                return unfitness - other.unfitness;
+            }
+            return rank != other.rank ? rank - other.rank : Integer.compareUnsigned(distance, other.distance);
+        }
+    }
+
     private final Transport transport;
     private final DiskDirectory directory;
     private final FetchWindow window;
@@ -159,10 +170,9 @@ final class Disks {
      */
     List<Disk> forCheckpoint(int own, int turn) {
         List<Disk> ring = new ArrayList<>(around(own));
-        Comparator<Disk> byFitness =
-                fittestFirst(Optional.ofNullable(find(own)).map(Disk::machine).orElse(""));
+        String machine = Optional.ofNullable(find(own)).map(Disk::machine).orElse("");
         int fit = (int) ring.stream()
-                .takeWhile(disk -> byFitness.compare(disk, ring.getFirst()) == 0)
+                .takeWhile(disk -> unfitness(disk, machine) == unfitness(ring.getFirst(), machine))
                 .count();
         int copysets = Math.min(copysetsOf(own), fit / COPYSET);
         if (copysets > 1) {
@@ -190,13 +200,12 @@ final class Disks {
                 .toList();
     }
 
-    /** The shunned, the draining, one machine's and the dedicated come last. */
-    private Comparator<Disk> fittestFirst(String avoidedMachine) {
-        Set<Disk> shunned = view().liveList.stream().filter(this::isShunned).collect(Collectors.toSet());
-        return Comparator.<Disk, Boolean>comparing(shunned::contains)
-                .thenComparing(disk -> directory.isDraining(disk.id()))
-                .thenComparing(disk -> disk.machine().equals(avoidedMachine))
-                .thenComparing(this::isSpared);
+    /** The shunned, the draining, one machine's, the dedicated and a large cluster's voters are less fit than others, in that order. */
+    private int unfitness(Disk disk, String avoidedMachine) {
+        return (isShunned(disk) ? 8 : 0)
+                + (directory.isDraining(disk.id()) ? 4 : 0)
+                + (disk.machine().equals(avoidedMachine) ? 2 : 0)
+                + (isSpared(disk) || directory.isSparedVoter(disk) ? 1 : 0);
     }
 
     /** Among disks that are equally fit, the favoured come first, in their order. */
@@ -204,10 +213,13 @@ final class Disks {
         Map<Address, Integer> ranks = new HashMap<>();
         favoured.forEach(address -> ranks.put(address, ranks.size()));
         return view().liveList.stream()
-                .sorted(fittestFirst(avoidedMachine)
-                        .thenComparingInt(disk -> ranks.getOrDefault(disk.address(), ranks.size()))
-                        .thenComparing(disk -> disk.id() <= origin)
-                        .thenComparingInt(Disk::id))
+                .map(disk -> new Candidate(
+                        disk,
+                        unfitness(disk, avoidedMachine),
+                        ranks.getOrDefault(disk.address(), ranks.size()),
+                        disk.id() - origin - 1))
+                .sorted()
+                .map(Candidate::disk)
                 .toList();
     }
 

@@ -25,6 +25,9 @@ import java.util.stream.Stream;
 final class LayerRepairer {
     private static final int COPIES_AT_ONCE = 64;
 
+    /** A node's layers share their holders, so there are far fewer of these to judge than there are layers. */
+    private record Placement(List<Integer> holders, boolean ofFallback) {}
+
     private final Disks disks;
     private final SilentDisks silent;
     private final BlobCatalogue catalogue;
@@ -66,7 +69,9 @@ final class LayerRepairer {
         fallbackLayers = ofFallbacks;
         afterLoss = layers.values().stream()
                 .filter(layer -> !ofFallbacks.contains(layer.sha256()))
-                .flatMap(layer -> layer.holders().stream())
+                .map(BlobRef::holders)
+                .distinct()
+                .flatMap(List::stream)
                 .anyMatch(disk -> !disks.policy().isLive(disk));
         surveyed.forEach(survey -> review(survey, layers.keySet(), mayGo));
         copies.forEach((sha256, held) -> held.removeIf(disk -> !layers.containsKey(sha256) && !disks.isLive(disk)));
@@ -78,8 +83,11 @@ final class LayerRepairer {
         catalogue.layerCopies(copies.entrySet().stream()
                 .collect(Collectors.toMap(Map.Entry::getKey, held -> List.copyOf(held.getValue()))));
 
+        Map<Placement, Boolean> wantsMore = new HashMap<>();
         unreviewed = layers.values().stream()
-                .filter(layer -> targetOf(layer).wantsMoreThan(counted(layer)))
+                .filter(layer -> wantsMore.computeIfAbsent(
+                        new Placement(holders(layer), ofFallbacks.contains(layer.sha256())),
+                        _ -> targetOf(layer).wantsMoreThan(counted(layer))))
                 .sorted(Comparator.comparingInt(layer -> liveHolders(layer).size()))
                 .iterator();
         copyMore();
@@ -111,7 +119,6 @@ final class LayerRepairer {
             BlobRef layer = unreviewed.next();
             List<Integer> live = liveHolders(layer);
             if (!live.isEmpty()) {
-
                 Set<Integer> failed = failures.getOrDefault(layer.sha256(), Set.of());
                 List<Disk> candidates = disks.ringFor(layer.sha256()).stream()
                         .sorted(Comparator.comparing(disk -> failed.contains(disk.id())))
@@ -152,8 +159,10 @@ final class LayerRepairer {
     }
 
     private List<Integer> holders(BlobRef layer) {
-        return layer.alsoOn(List.copyOf(copies.getOrDefault(layer.sha256(), Set.of())))
-                .holders();
+        Set<Integer> added = copies.get(layer.sha256());
+        return added == null
+                ? layer.holders()
+                : layer.alsoOn(List.copyOf(added)).holders();
     }
 
     private static void add(Map<String, Set<Integer>> disksByHash, String sha256, int disk) {

@@ -56,7 +56,7 @@ final class Sockets implements AutoCloseable {
         this.authenticator = authenticator;
         loops = new MultiThreadIoEventLoopGroup(
                 threads,
-                new DefaultThreadFactory("idem-net", true),
+                new DefaultThreadFactory(Transport.THREAD_NAME, true),
                 epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 

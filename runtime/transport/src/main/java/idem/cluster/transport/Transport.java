@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * once it has been sent.
  */
 public final class Transport implements AutoCloseable {
+    /** What the names of the threads that serve the sockets begin with. */
+    public static final String THREAD_NAME = "idem-net";
+
     private static final int DETOURS_IN_TROUBLE = 4;
 
     private final Peer self;

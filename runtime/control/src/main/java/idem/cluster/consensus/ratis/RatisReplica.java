@@ -36,6 +36,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -118,18 +119,20 @@ final class RatisReplica implements Replica {
                 this::addressOf);
         this.machine = new LedgerMachine(files, () -> fence.admitsLog(report().log()), onChange);
         this.allowance = calls.lastingAllowance();
+        RaftProperties settings =
+                RatisSettings.forReplicaIn(folder, nodes, Runtime.getRuntime().maxMemory(), allowance);
         this.server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(replica.id()))
                 .setGroup(RaftGroup.valueOf(GROUP, peers(founders)))
                 .setOption(RaftStorage.StartupOption.RECOVER)
-                .setProperties(RatisSettings.forReplicaIn(
-                        folder, nodes, Runtime.getRuntime().maxMemory(), allowance))
+                .setProperties(settings)
                 .setParameters(rpc.asParameters())
                 .setStateMachine(machine)
                 .setThreadGroup(threads)
                 .build();
         try {
             this.division = server.getDivision(GROUP);
+            PatientLeader.install(division, this::leadsUnchanged, RatisSettings.restAfterLeading(settings));
             server.start();
             requireWholeHistory();
         } catch (IOException | RuntimeException | OutOfMemoryError e) {
@@ -414,6 +417,10 @@ final class RatisReplica implements Replica {
         } catch (IOException e) {
             files.failed(e);
         }
+    }
+
+    private boolean leadsUnchanged() {
+        return wanted.isEmpty() && division.getInfo().isLeaderReady();
     }
 
     private void syncSnapshots() {

@@ -56,6 +56,11 @@ public final class RatisSettings {
         return properties;
     }
 
+    /** Returns how long a leader that has lost its majority leaves the election to others. */
+    static TimeDuration restAfterLeading(RaftProperties properties) {
+        return RaftServerConfigKeys.Rpc.timeoutMin(properties).add(millis(1200));
+    }
+
     private static int extraMs(int nodes) {
         return (int) Math.min((long) nodes * nodes / 500, MOST_EXTRA_MS);
     }
@@ -73,8 +78,7 @@ public final class RatisSettings {
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, millis(100 + allowanceMs / 2));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, millis(400 + allowanceMs));
         RaftServerConfigKeys.Rpc.setSleepTime(properties, millis(100));
-        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
-                properties, millis(2000 + extraMs + pauseMs + allowanceMs / 2));
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, PatientLeader.PATIENCE);
         RaftServerConfigKeys.LeaderElection.setMemberMajorityAdd(properties, true);
         RaftServerConfigKeys.setStagingTimeout(properties, millis(3000 + 10L * extraMs + 2 * allowanceMs));
         // By default a server shuts itself down after a pause of a minute.

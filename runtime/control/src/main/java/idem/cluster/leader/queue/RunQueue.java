@@ -46,6 +46,9 @@ import org.slf4j.LoggerFactory;
 public final class RunQueue {
     private static final long DECIDE_EVERY_MS = 50;
 
+    /** A review looks at every node, so a large cluster gets fewer of those that bring no news. */
+    private static final int NODES_PER_MS = 2;
+
     /** A run that comes so long after the last of its program is not part of a sweep. */
     private static final long SWEEP_GAP_MS = 5000;
 
@@ -86,7 +89,7 @@ public final class RunQueue {
         follow(ledger);
         long nowMs = clock.millis();
         if (nowMs >= dueMs) {
-            dueMs = nowMs + DECIDE_EVERY_MS;
+            dueMs = nowMs + Math.max(DECIDE_EVERY_MS, live.size() / NODES_PER_MS);
             isDecided = false;
             learn(nowMs);
             claims = claims(nowMs);

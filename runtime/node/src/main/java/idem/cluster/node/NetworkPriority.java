@@ -1,0 +1,42 @@
+package idem.cluster.node;
+
+import idem.cluster.node.threads.ThreadPriorities;
+import idem.cluster.store.Disk;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.Transport;
+import idem.engine.placement.Rebalancer;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Puts the network's threads first on a voter among many machines. A new leader there has half a dozen busy threads, among them the
+ * compilers. On a small machine the network's equal share is less than it needs, and verdicts, commits and heartbeats all queue
+ * behind it. See {@code journal/a-new-leader-among-hundreds.md}.
+ */
+final class NetworkPriority {
+    private static final Logger LOG = LoggerFactory.getLogger(NetworkPriority.class);
+
+    private final AtomicBoolean given = new AtomicBoolean();
+
+    /** Says, once, that the time has come. Nodes that share a machine must not give way to each other, so machines are counted. */
+    boolean isDue(Address self, List<Address> voters, List<Disk> live) {
+        return !given.get()
+                && voters.contains(self)
+                && live.stream().map(Disk::machine).distinct().count() >= Rebalancer.SPARE_VOTERS_FROM
+                && given.compareAndSet(false, true);
+    }
+
+    /** It may block. */
+    static boolean give() {
+        try {
+            ThreadPriorities.lower(name -> !name.startsWith(Transport.THREAD_NAME));
+            return true;
+        } catch (IOException e) {
+            LOG.info("the network's threads keep their usual priority: {}", e.toString());
+            return false;
+        }
+    }
+}
