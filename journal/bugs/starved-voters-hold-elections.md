@@ -27,14 +27,14 @@ Together they halve the elections, but the later ones remain. They were not kept
 **Fix.** No timeout has to change for a voter to keep its vote back. For 5 s after a stall of its own, of 0.5 to 5 s, a voter gives a silent leader 5 s (`StallGrace`). It asks for no pre-vote, grants none, and moves nothing against the leader.
 A refused connection ends that at once, and a handover needs no pre-vote. A leader that has just stalled bears a silent majority for 5 s longer. Votes that are kept back can only put an election off, so no rule for stale disks changes.
 
-That was enough for the simulator, whose leader never steps down by itself. Ratis's does, after a pause of 2 s, or an idle 1.3 s with no answers. Both settings also time its followers, so `PatientLeader` puts longer ones into two of its fields, for a leader that is working.
-A wrapper around the followers' records was rejected, since Ratis casts those to its own class, and times its heartbeats by them.
+That was enough for the simulator, whose leader never steps down by itself. Ratis's does, after a pause of 2 s, or an idle 1.3 s with no answers. The first is now 5 s. The second is also its followers' election timeout, so `PatientSender` renews the times of a working leader's answers, and leaves the judgement to `CheckQuorum`.
+We first put longer timeouts into two of Ratis's private fields (`cf4de0a4`). `ModuleRulesTest` forbids that, and it also kept an idle leader from ending a change of voters, which `NeglectedReplicaTest` found.
 
 | elections in spells in which all five voters stop for up to 3 s in every 3.5 | before | after |
 | --- | --- | --- |
 | simulated | 3 to 8 in 70 s, with each of 8 seeds | one in 210 s with one of 60 seeds, in its first spell, and none with the rest |
 REAL
 
-**Cost.** A leader that is paused or cut off is replaced after up to 5 s, and not one, if half of its followers have just stalled. Two fields of Ratis are set by reflection, which `RatisAssumptionsTest` ties to its version.
+**Cost.** A leader that is paused or cut off is replaced after up to 5 s, and not one, if half of its followers have just stalled. An idle leader that has lost its majority steps down after 3 s, as a busy one always did, and not after 2.
 
 **Tests.** `HealthTest.starvedVotersKeepTheirLeader` passes unchanged, and `StalledLeaderTest` has Ratis's side. `votersThatHaveStoodStillReplaceALeaderThatStaysSilent` guards the other.

@@ -12,8 +12,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes a leader step down once most replicas have stopped backing it, or it has stopped sending to one.
  *
- * <p>Ratis looks for the first only when it has been idle for a long while, which a leader that is sent proposals never
- * is. Plain Raft would elect another without it. But restarted replicas refuse its term, and elect no log shorter than its.
+ * <p>Ratis looks for the first only when it has been idle for a whole timeout, which a leader that is sent proposals never
+ * is, and {@code PatientSender} keeps it from that too. Plain Raft would elect another without it. But restarted replicas refuse its term, and elect no log shorter than its.
  *
  * <p>The second it never mends. A sender dies of any unexpected exception, as when the log is trimmed while it reads, and
  * is replaced only if its replica already votes. With no sender left to wait for, Ratis takes a new replica to have caught up.

@@ -1,5 +1,9 @@
 package idem.cluster.consensus.ratis;
 
+import java.util.function.BooleanSupplier;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.FollowerInfo;
 import idem.cluster.consensus.Fence;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.LogPosition;
@@ -76,6 +80,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     private final EntryParts parts = new EntryParts();
     private final Map<String, Long> takenBytes = new ConcurrentHashMap<>();
     private final Function<RaftPeerId, Optional<Address>> configured;
+    private final BooleanSupplier isPatient;
     /** Ratis names a replica here before it joins the configuration. */
     private final Map<RaftPeerId, Address> introduced = new ConcurrentHashMap<>();
 
@@ -87,7 +92,9 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
             Supplier<VoterReport> own,
             Supplier<Set<Long>> draws,
             UnknownCandidates unknownCandidates,
-            Function<RaftPeerId, Optional<Address>> configured) {
+            Function<RaftPeerId, Optional<Address>> configured,
+            BooleanSupplier isPatient) {
+        this.isPatient = isPatient;
         this.replica = replica;
         this.calls = calls;
         this.fence = fence;
@@ -212,6 +219,11 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     @Override
     public RaftServerRpc newRaftServerRpc(RaftServer server) {
         return this;
+    }
+
+    @Override
+    public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+        return PatientSender.around(LogAppender.newLogAppenderDefault(server, state, follower), isPatient);
     }
 
     @Override

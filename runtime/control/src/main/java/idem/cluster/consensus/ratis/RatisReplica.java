@@ -36,7 +36,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -116,23 +115,22 @@ final class RatisReplica implements Replica {
                 this::report,
                 this::draws,
                 new UnknownCandidates(replica, files.vote(), this::report, this::beforeConfiguration, System::nanoTime),
-                this::addressOf);
+                this::addressOf,
+                this::leadsUnchanged);
         this.machine = new LedgerMachine(files, () -> fence.admitsLog(report().log()), onChange);
         this.allowance = calls.lastingAllowance();
-        RaftProperties settings =
-                RatisSettings.forReplicaIn(folder, nodes, Runtime.getRuntime().maxMemory(), allowance);
         this.server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(replica.id()))
                 .setGroup(RaftGroup.valueOf(GROUP, peers(founders)))
                 .setOption(RaftStorage.StartupOption.RECOVER)
-                .setProperties(settings)
+                .setProperties(RatisSettings.forReplicaIn(
+                        folder, nodes, Runtime.getRuntime().maxMemory(), allowance))
                 .setParameters(rpc.asParameters())
                 .setStateMachine(machine)
                 .setThreadGroup(threads)
                 .build();
         try {
             this.division = server.getDivision(GROUP);
-            PatientLeader.install(division, this::leadsUnchanged, RatisSettings.restAfterLeading(settings));
             server.start();
             requireWholeHistory();
         } catch (IOException | RuntimeException | OutOfMemoryError e) {
@@ -419,6 +417,7 @@ final class RatisReplica implements Replica {
         }
     }
 
+    /** Ratis is left to judge a leader that has yet to commit, and the progress of a new replica. */
     private boolean leadsUnchanged() {
         return wanted.isEmpty() && division.getInfo().isLeaderReady();
     }

@@ -26,6 +26,9 @@ public final class RatisSettings {
     private static final int LEAST_TIMEOUT_MS = 800;
     private static final int MOST_TIMEOUT_MS = 1300;
 
+    /** A leader steps down after a longer pause. Its followers may wait this long for it, if they have stood still too. */
+    private static final int STALL_BORNE_MS = 5000;
+
     /** A leader's calls to other replicas can queue behind a packet for every node, and those packets grow with the nodes. */
     private static final int MOST_EXTRA_MS = 2000;
 
@@ -56,11 +59,6 @@ public final class RatisSettings {
         return properties;
     }
 
-    /** Returns how long a leader that has lost its majority leaves the election to others. */
-    static TimeDuration restAfterLeading(RaftProperties properties) {
-        return RaftServerConfigKeys.Rpc.timeoutMin(properties).add(millis(1200));
-    }
-
     private static int extraMs(int nodes) {
         return (int) Math.min((long) nodes * nodes / 500, MOST_EXTRA_MS);
     }
@@ -78,7 +76,7 @@ public final class RatisSettings {
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, millis(100 + allowanceMs / 2));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, millis(400 + allowanceMs));
         RaftServerConfigKeys.Rpc.setSleepTime(properties, millis(100));
-        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, PatientLeader.PATIENCE);
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(STALL_BORNE_MS + extraMs + pauseMs + allowanceMs / 2));
         RaftServerConfigKeys.LeaderElection.setMemberMajorityAdd(properties, true);
         RaftServerConfigKeys.setStagingTimeout(properties, millis(3000 + 10L * extraMs + 2 * allowanceMs));
         // By default a server shuts itself down after a pause of a minute.

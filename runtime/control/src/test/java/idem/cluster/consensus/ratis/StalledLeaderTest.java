@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** What {@link PatientLeader} makes of Ratis. */
+/** What {@link PatientSender} makes of Ratis. */
 class StalledLeaderTest extends RatisGroup {
     /** To Ratis, that is how it looks to wake from a stall. The voters' nodes still answer {@code CheckQuorum}. */
     @Test
