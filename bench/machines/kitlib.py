@@ -51,6 +51,7 @@ def usage_between(samples: list[dict[str, Any]], start: float, end: float) -> Co
         used.update(seconds=after["time"] - before["time"], ticks=sum(ticks), idle=ticks[3] + ticks[4], stolen=ticks[7],
                     packets=after["packets"] - before["packets"], bytes=after["bytes"] - before["bytes"])
         used.update({"tcp " + name: count - before["tcp"][name] for name, count in after.get("tcp", {}).items()})
+        used.update({"stalled " + name: ms - before["stalled_ms"][name] for name, ms in after.get("stalled_ms", {}).items()})
         if "pid" in after and after["pid"] == before.get("pid"):
             used["disk"] += after["disk"] - before["disk"]
             used.update({"thread " + name: max(0, count - before["threads"].get(name, 0)) for name, count in after["threads"].items()})

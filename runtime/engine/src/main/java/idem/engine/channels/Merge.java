@@ -1,6 +1,7 @@
 package idem.engine.channels;
 
 import idem.engine.calls.Protocol;
+import idem.engine.trace.Timeline;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,8 @@ public final class Merge {
 
     /** Null if there is only one sender. */
     private final @Nullable Inbox sorted;
+
+    private long begunKey = Timeline.NO_KEY;
 
     /** Takes the receiver's inboxes in wiring order. There must be one at least. */
     public Merge(ChannelTable channelTable, long receiver, Inbox[] inboxes, Protocol protocol) {
@@ -34,11 +37,17 @@ public final class Merge {
             return sorted;
         }
         Inbox first = tree.first();
+        begunKey = first.isEmpty() ? begunKey : tree.winningKey();
         if (sorted == null || !first.startsWithRun()) {
             return first;
         }
         round.sort(tree, first, sorted);
         return sorted;
+    }
+
+    /** Returns the key at which its latest request or round began. */
+    public long begunKey() {
+        return begunKey;
     }
 
     /** Names the sender that holds up the rest, once all that was sorted has been served. */

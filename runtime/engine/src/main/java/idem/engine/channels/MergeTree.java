@@ -79,6 +79,11 @@ final class MergeTree {
         return first.quietAmong == null ? first : inboxes[first.quietAmong.first()];
     }
 
+    /** Returns the key of the request that {@link #first} has just found. */
+    long winningKey() {
+        return keyOf(nodes[1]);
+    }
+
     /** Returns the highest entrant that may be served, once {@link #first} has found a request. */
     long bound() {
         return quiet == null ? farthest() : Math.min(farthest(), quiet.floor());

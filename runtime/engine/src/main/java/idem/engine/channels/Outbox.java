@@ -218,6 +218,7 @@ public final class Outbox extends BlockChain implements Outlet {
             prepareToSend();
             admit(key);
         }
+        sends.markedKey = key;
         if (taken == Route.OWN_CHANNEL) {
             markHere();
         } else {

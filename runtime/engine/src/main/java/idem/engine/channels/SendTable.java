@@ -9,6 +9,7 @@ import idem.engine.links.Links;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
 import idem.verifier.program.ObjectIds;
+import idem.engine.trace.Timeline;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -54,6 +55,7 @@ public final class SendTable extends CursorPages implements Senders {
 
     private @Nullable Caller caller;
     private long callerId;
+    long markedKey;
     private @Nullable ChannelTap tap;
     private final List<Outbox> writtenLocally = new ArrayList<>();
     private final List<Outbox> writtenRemotely = new ArrayList<>();
@@ -88,7 +90,13 @@ public final class SendTable extends CursorPages implements Senders {
     public void beginTurn(Caller object, long id) {
         caller = object;
         callerId = id;
+        markedKey = Timeline.NO_KEY;
         writerId = Thread.currentThread().threadId();
+    }
+
+    /** Returns the last key that the turn has marked, if any. */
+    public long markedKey() {
+        return markedKey;
     }
 
     /** Has what is written from now on shown to a tap, or to none. Nothing may have been written in this turn. */
@@ -305,6 +313,7 @@ public final class SendTable extends CursorPages implements Senders {
         if (!isRunningHere(marks.sender)) {
             return false;
         }
+        markedKey = key;
         MarkChannels.putMark(marks, receiver, key);
         return true;
     }

@@ -27,6 +27,7 @@ import idem.engine.shard.ShardEnvironment;
 import idem.engine.tasks.TaskLoan;
 import idem.engine.trace.NodeTrace;
 import idem.engine.trace.RunClock;
+import idem.engine.trace.Timeline;
 import idem.engine.wire.PacketKind;
 import java.util.HashMap;
 import java.util.List;
@@ -78,6 +79,7 @@ public final class RunHost implements AutoCloseable {
     private final ViewAdopter adopter;
     private final ViewForwarder forwarder;
     private final Reporter reporter;
+    private final @Nullable Timeline timeline;
     private final Inspector inspector;
     private final SpotChecker spotChecker;
     private final @Nullable TaskCache cache;
@@ -136,7 +138,8 @@ public final class RunHost implements AutoCloseable {
         this.workers = workers;
         var pages = new Pages();
         var runClock = new RunClock(traceClock);
-        var trace = new NodeTrace(node, runClock);
+        timeline = Timeline.ifLogged(settings.cores(), traceClock);
+        var trace = new NodeTrace(node, runClock, timeline);
         var scheduler = new ShardScheduler(workers, settings.cores(), nanoClock);
         cores = settings.cores();
         heapBytes = settings.heapBytes();
@@ -148,7 +151,7 @@ public final class RunHost implements AutoCloseable {
         packetRouter = new PacketRouter(node, network, unreachablePeers, runClock, runners);
         coalescer = new WriteCoalescer(node, packetRouter, runners::awaitsTurn, nanoClock);
         backlog = new UncommittedBytes(settings.backlogBytes(), pages, blobs::trailingBytes);
-        relay = new Relay(node, network, new RelayEnvironment(this::program, ownership, runners, runClock));
+        relay = new Relay(node, network, new RelayEnvironment(this::program, ownership, runners, runClock, timeline));
         reporter = new Reporter(network, nanoClock, settings.backlogBytes());
         forwarder = new ViewForwarder(network);
         inspector = new Inspector(nanoClock);
@@ -270,6 +273,9 @@ public final class RunHost implements AutoCloseable {
             cutShort = null;
         }
         stateFetcher.lackOfMemory().ifPresent(thrown -> outOfMemory(MachineErrors.describe(thrown, "")));
+        if (timeline != null) {
+            timeline.tick();
+        }
         coalescer.tick();
         spotChecker.tick();
         if (cache != null) {
@@ -356,6 +362,9 @@ public final class RunHost implements AutoCloseable {
         lifecycle.close();
         backlog.leave();
         planFetch.cancel(false);
+        if (timeline != null) {
+            timeline.write();
+        }
         dismissAll();
         if (cache != null) {
             cache.flush();

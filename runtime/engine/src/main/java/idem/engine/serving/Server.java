@@ -126,6 +126,7 @@ public final class Server {
                 long lookedNs = population.tracer().lookedNs();
                 turn(object);
                 passOn();
+                population.tracer().reached(object, object.merge == null ? sends.markedKey() : object.merge.begunKey());
                 if (object.profiler != null) {
                     object.profiler.spent(population.tracer().lookedNs() - lookedNs);
                 }

@@ -3,12 +3,14 @@ package idem.engine.trace;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** What the tracers of one node's shards share. It is thread-safe. */
 public final class NodeTrace {
     private static final int CHECKPOINTS_KEPT = 64;
 
     final int node;
+    final @Nullable Timeline timeline;
     private final RunClock clock;
 
     /** The latest that its shards took, which tell why another had to wait for a core. */
@@ -18,7 +20,8 @@ public final class NodeTrace {
 
     private record Interval(long fromNs, long toNs) {}
 
-    public NodeTrace(int node, RunClock clock) {
+    public NodeTrace(int node, RunClock clock, @Nullable Timeline timeline) {
+        this.timeline = timeline;
         this.node = node;
         this.clock = clock;
     }

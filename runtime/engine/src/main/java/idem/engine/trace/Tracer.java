@@ -20,6 +20,7 @@ public final class Tracer {
     private final Supplier<@Nullable Traced> latest;
     private final TimeSheet sheet;
     private final Cause born;
+    private final @Nullable ShardTimeline timeline;
 
     /**
      * By slot, what last woke each object, or null if it has not had to wait since the shard was born. In a field of the object, each
@@ -42,11 +43,22 @@ public final class Tracer {
         clock = node.clock();
         sheet = new TimeSheet(node, naming, clock.localNs());
         born = new Cause(sheet, null);
+        timeline = node.timeline == null ? null : new ShardTimeline(node.timeline);
     }
 
     /** Hears what the shard's time goes on from now. One that has nothing to do is said to wait for a future. */
     public void begin(WaitKind next, long nowNs) {
+        if (timeline != null) {
+            timeline.did(sheet.doing(), nowNs - sheet.lookedNs(), latest.get(), next, nowNs);
+        }
         sheet.look(nowNs, latest.get(), next);
+    }
+
+    /** Hears, as an object's turn ends, of the last key that it marked or merged. */
+    public void reached(Traced object, long key) {
+        if (timeline != null) {
+            timeline.reached(object, key);
+        }
     }
 
     public void begin(WaitKind next) {
@@ -86,6 +98,9 @@ public final class Tracer {
     public void woke(Traced object) {
         Cause now = current();
         if (now != null) {
+            if (timeline != null && now.waiter == null && now.arrival != null) {
+                timeline.woke(object, now.arrival, now.sinceNs);
+            }
             setCause(object, now);
             now.waiter = now.waiter == null ? object : now.waiter;
         }

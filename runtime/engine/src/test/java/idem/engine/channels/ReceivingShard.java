@@ -77,7 +77,7 @@ final class ReceivingShard {
         this.queueBytes = queueBytes;
         var futures = new FutureTable(VALUES, new SharedParts(), _ -> true, deaf(FutureTable.Listener.class), _ -> {});
         var tracer = new Tracer(
-                new NodeTrace(0, new RunClock(() -> 0)), null, new ShardOrigin(WaitKind.CORE, 0, 0), () -> null);
+                new NodeTrace(0, new RunClock(() -> 0), null), null, new ShardOrigin(WaitKind.CORE, 0, 0), () -> null);
         var assembler = new BatchAssembler(0, null, tracer);
         table = new ChannelTable(
                 0,
