@@ -11,6 +11,7 @@ from typing import Any
 # Stages are told apart by class. The keys that these mark are the ends of periods, where a merge also stops in between.
 MARKERS = ("Policy", "Peril")
 NAMES_KEPT = 3
+TIME = r"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{3}Z"
 
 
 def time_of(line: str) -> float:
@@ -65,13 +66,15 @@ def shorten(line: str) -> str:
     return f"{head}{found}{' '.join(listed[:NAMES_KEPT])} of {len(listed)}" if "starts shard" in head and len(listed) > NAMES_KEPT else line
 
 
-def condense(folder: Path, start: float) -> None:
-    """Rewrites the log in a folder of records, and adds timeline.jsonl. The run was submitted at `start`."""
+def condense(folder: Path, submitted: float) -> None:
+    """Rewrites the log in a folder of records, and adds timeline.jsonl."""
     log = folder / "node.log"
     lines = log.read_text(errors="replace").splitlines()
+    # The node's warm-up logs as a run does, and may have lasted until this one came.
+    start = next((time_of(line) for line in lines if re.match(TIME + r" FINE starts shard \d+, with (?!warm-up)\S", line)), submitted)
     # A kill may have cut a line short.
-    timeline = [line for line in lines if re.fullmatch(r"\S+ FINER timeline(, (keys \S+ -?\d+|value -?\d+|spent) \S+ -?\d+)*", line)]
+    timeline = [line for line in lines if re.fullmatch(TIME + r" FINER timeline(, (keys \S+ -?\d+|value -?\d+|spent) \S+ -?\d+)*", line)]
     (folder / "timeline.jsonl").write_text(json.dumps(summarize(timeline, start), separators=(",", ":")) + "\n")
     kept = [line for line in lines if " FINER timeline" not in line
-            and not (re.match(r"\S+Z FINE ", line) and time_of(line) < start)]
+            and not (re.match(TIME + " FINE ", line) and time_of(line) < submitted)]
     log.write_text("".join(shorten(line) + "\n" for line in kept))

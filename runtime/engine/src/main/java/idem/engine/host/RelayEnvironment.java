@@ -20,7 +20,12 @@ final class RelayEnvironment implements Relay.Surroundings {
     private final @Nullable Timeline timeline;
 
     /** Takes a supplier, since the {@code program} is loaded after the relay has been made. */
-    RelayEnvironment(Supplier<LoadedProgram> program, Ownership ownership, Runners runners, RunClock runClock, @Nullable Timeline timeline) {
+    RelayEnvironment(
+            Supplier<LoadedProgram> program,
+            Ownership ownership,
+            Runners runners,
+            RunClock runClock,
+            @Nullable Timeline timeline) {
         this.timeline = timeline;
         this.program = program;
         this.ownership = ownership;

@@ -2,7 +2,7 @@ package idem.engine.trace;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -16,7 +16,7 @@ final class ShardTimeline {
             .toList();
 
     private final Timeline timeline;
-    private final Map<Class<?>, Labels> labels = new IdentityHashMap<>();
+    private final Map<Class<?>, Labels> labels = new HashMap<>();
     private final long[] choresNs = new long[CHORES.length];
     private final List<Timeline.Event> events = new ArrayList<>();
     private @Nullable Labels latest;

@@ -79,8 +79,8 @@ public final class Timeline {
                 .append(event.second)
                 .append(' ')
                 .append((writtenNs - ns) / NS_PER_US));
-        spentNs.forEach((what, ns) ->
-                line.append(", spent ").append(what).append(' ').append(ns / NS_PER_US));
+        spentNs.forEach(
+                (what, ns) -> line.append(", spent ").append(what).append(' ').append(ns / NS_PER_US));
         eventsNs.clear();
         spentNs.clear();
         lines.accept(line.toString());
