@@ -21,8 +21,8 @@ final class ModelDisk {
     final Set<String> repairedLayers = new HashSet<>();
     final Set<String> spoilt = new HashSet<>();
     long history;
-    CommitWatermark mark = CommitWatermark.NONE;
-    Set<Long> draws = Set.of();
+    CommitWatermark watermark = CommitWatermark.NONE;
+    Set<Long> nonces = Set.of();
     Set<String> unused = Set.of();
 
     /** Whether it takes blobs, and then can't read them back. */
@@ -51,8 +51,8 @@ final class ModelDisk {
         copy.index.records().addAll(index.records());
         copy.changes.records().addAll(changes.records());
         copy.history = history;
-        copy.mark = mark;
-        copy.draws = draws;
+        copy.watermark = watermark;
+        copy.nonces = nonces;
         copy.unused = unused;
         copy.remade.addAll(remade);
         copy.repairedLayers.addAll(repairedLayers);

@@ -166,9 +166,9 @@ final class ModelReplica implements Replica {
     }
 
     @Override
-    public Set<Long> draws() {
+    public Set<Long> nonces() {
         LogEntry last = state().last();
-        return last == null ? Set.of() : last.ledger.roster().lineage().draws();
+        return last == null ? Set.of() : last.ledger.roster().leaderHistory().nonces();
     }
 
     @Override
@@ -300,7 +300,7 @@ final class ModelReplica implements Replica {
                 to.id(),
                 Request.Raft.Kind.APPEND,
                 RaftCall.CALLS.encode(call),
-                call instanceof RaftCall.Vote || call instanceof RaftCall.Relay ? draws() : Set.of());
+                call instanceof RaftCall.Vote || call instanceof RaftCall.Relay ? nonces() : Set.of());
         return calls.send(to.address(), request, Timeouts.ANSWER)
                 .handleAsync(
                         (reply, _) -> {

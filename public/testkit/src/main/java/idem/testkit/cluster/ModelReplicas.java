@@ -95,23 +95,23 @@ final class ModelReplicas implements VoterDisk {
     }
 
     @Override
-    public CommitWatermark mark() {
-        return disk.mark;
+    public CommitWatermark watermark() {
+        return disk.watermark;
     }
 
     @Override
-    public void keepMark(CommitWatermark mark) {
-        disk.mark = mark;
+    public void keepWatermark(CommitWatermark watermark) {
+        disk.watermark = watermark;
     }
 
     @Override
-    public Set<Long> draws() {
-        return disk.draws;
+    public Set<Long> nonces() {
+        return disk.nonces;
     }
 
     @Override
-    public void keepDraws(Set<Long> draws) {
-        disk.draws = draws;
+    public void keepNonces(Set<Long> nonces) {
+        disk.nonces = nonces;
     }
 
     @Override
@@ -125,13 +125,13 @@ final class ModelReplicas implements VoterDisk {
     }
 
     @Override
-    public ReconfigurationMarker growth() {
-        return server.growth;
+    public ReconfigurationMarker reconfigurationMarker() {
+        return server.reconfigurationMarker;
     }
 
     @Override
-    public void keepGrowth(ReconfigurationMarker growth) {
-        server.growth = growth;
+    public void keepReconfigurationMarker(ReconfigurationMarker reconfigurationMarker) {
+        server.reconfigurationMarker = reconfigurationMarker;
     }
 
     @Override
@@ -145,23 +145,23 @@ final class ModelReplicas implements VoterDisk {
     }
 
     @Override
-    public RestartMarker memo() {
-        return server.memo;
+    public RestartMarker restartMarker() {
+        return server.restartMarker;
     }
 
     @Override
-    public void keepMemo(RestartMarker memo) {
-        server.memo = memo;
+    public void keepRestartMarker(RestartMarker restartMarker) {
+        server.restartMarker = restartMarker;
     }
 
     @Override
-    public CachedHardState lease() {
-        return server.lease;
+    public CachedHardState cachedHardState() {
+        return server.cachedHardState;
     }
 
     @Override
-    public void keepLease(CachedHardState lease) {
-        server.lease = lease;
+    public void keepCachedHardState(CachedHardState cachedHardState) {
+        server.cachedHardState = cachedHardState;
     }
 
     @Override

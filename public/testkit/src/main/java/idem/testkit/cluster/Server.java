@@ -23,13 +23,13 @@ final class Server {
     @Nullable
     Address partner;
 
-    ReconfigurationMarker growth = ReconfigurationMarker.NONE;
+    ReconfigurationMarker reconfigurationMarker = ReconfigurationMarker.NONE;
     NotedProgress progress = NotedProgress.NONE;
 
     /** Outlives the disk and the process, but not a loss of power. */
-    RestartMarker memo = RestartMarker.NONE;
+    RestartMarker restartMarker = RestartMarker.NONE;
 
-    CachedHardState lease = CachedHardState.NONE;
+    CachedHardState cachedHardState = CachedHardState.NONE;
 
     /** Whether its nodes are started as workers. */
     boolean worker;

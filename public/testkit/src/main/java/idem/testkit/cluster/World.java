@@ -142,8 +142,8 @@ final class World {
     /** Ends a server's process, and loses what it had not synced. */
     void kill(Server server, boolean powerStaysOn) {
         if (!powerStaysOn) {
-            server.memo = RestartMarker.NONE;
-            server.lease = CachedHardState.NONE;
+            server.restartMarker = RestartMarker.NONE;
+            server.cachedHardState = CachedHardState.NONE;
         }
         SimulatedNode node = server.node;
         if (node != null) {

@@ -215,7 +215,7 @@ final class GroupFaults {
         Predicate<Address> stale = node -> node.equals(victim.address)
                 || (harsh && lacksItsReplica(node))
                 || spoiltAt.getOrDefault(node, LogPosition.EMPTY)
-                                .compareTo(world.serverAt(node).disk.mark.log())
+                                .compareTo(world.serverAt(node).disk.watermark.log())
                         >= 0;
         return !committed.equals(LogPosition.EMPTY)
                 && !removing

@@ -185,7 +185,7 @@ class OpenGroupBugsTest {
     }
 
     private static void takeBackTheClustersFolder(Server server) {
-        server.growth = ReconfigurationMarker.NONE;
+        server.reconfigurationMarker = ReconfigurationMarker.NONE;
         server.progress = NotedProgress.NONE;
     }
 
@@ -518,8 +518,11 @@ class OpenGroupBugsTest {
 
         restartOnADiskFromBeforeAnElection(
                 scene,
-                disk -> disk.mark = new CommitWatermark(
-                        disk.mark.log(), disk.mark.draw(), disk.mark.version() + 1000, disk.mark.recovered()));
+                disk -> disk.watermark = new CommitWatermark(
+                        disk.watermark.log(),
+                        disk.watermark.nonce(),
+                        disk.watermark.version() + 1000,
+                        disk.watermark.recovered()));
 
         var committed = scene.simulation.client.ask(new Request.SkipRuns(0), Reply.Done.class);
         scene.pass(30);
@@ -714,7 +717,7 @@ class OpenGroupBugsTest {
         world.kill(first, false);
         first.disk = world.newDisk();
         world.boot(first);
-        stepUntil(world, () -> !first.disk.mark.equals(CommitWatermark.NONE));
+        stepUntil(world, () -> !first.disk.watermark.equals(CommitWatermark.NONE));
 
         scene.cutPower();
         wiped.subList(1, 3).forEach(server -> server.disk = world.newDisk());
@@ -741,7 +744,8 @@ class OpenGroupBugsTest {
         Scene scene = idle(3);
         World world = scene.world;
         Server added = world.addServer();
-        added.memo = new RestartMarker(new ReconfigurationMarker(List.of(added.address), new LogPosition(99, 999)));
+        added.restartMarker =
+                new RestartMarker(new ReconfigurationMarker(List.of(added.address), new LogPosition(99, 999)));
         world.boot(added);
         scene.await("its replica", 30, () -> scene.voters().contains(added));
         scene.pass(2);

@@ -17,13 +17,13 @@ import java.util.concurrent.TimeUnit;
  * A record of the {@link ChangeLog}. A change has one from before it is made, with an even number, and then one with its outcome and the
  * next number.
  *
- * @param draw that of the leader which numbered it; see {@link idem.cluster.ledger.LeaderHistory}
+ * @param nonce that of the leader which numbered it; see {@link idem.cluster.ledger.LeaderHistory}
  * @param atMs by that leader's wall clock
  * @param name of whoever asked for it, as {@code role} and {@code serial} are
  * @param outcome is empty in the first record
  */
 public record Change(
-        @Tag(1) long draw,
+        @Tag(1) long nonce,
         @Tag(2) long number,
         @Tag(3) long atMs,
         @Tag(4) String name,
@@ -34,8 +34,8 @@ public record Change(
     /** A client chooses some of the text, and every server keeps it for good. */
     private static final int MOST_CHARS = 400;
 
-    public static Change asked(long draw, long ordinal, long atMs, Principal who, String action) {
-        return new Change(draw, 2 * ordinal, atMs, who.name(), who.role().word(), who.serial(), action, "");
+    public static Change asked(long nonce, long ordinal, long atMs, Principal who, String action) {
+        return new Change(nonce, 2 * ordinal, atMs, who.name(), who.role().word(), who.serial(), action, "");
     }
 
     /** Puts a request into words, if a person makes it to change something. */
@@ -104,7 +104,7 @@ public record Change(
     public static List<Change> latestOfEach(Collection<Change> records) {
         ChangeIds all = ChangeIds.NONE.plus(records);
         return records.stream()
-                .filter(one -> !one.outcome.isEmpty() || !all.contains(one.draw, one.number + 1))
+                .filter(one -> !one.outcome.isEmpty() || !all.contains(one.nonce, one.number + 1))
                 .distinct()
                 .sorted(Comparator.comparingLong(Change::atMs).thenComparingLong(Change::number))
                 .toList();
@@ -112,7 +112,7 @@ public record Change(
 
     /** Keeps the time at which it was asked for, so that its line stays where it was in the listing. */
     public Change ended(String how) {
-        return new Change(draw, number + 1, atMs, name, role, serial, action, shortened(how));
+        return new Change(nonce, number + 1, atMs, name, role, serial, action, shortened(how));
     }
 
     private static String shortened(String text) {

@@ -75,7 +75,7 @@ public final class ChangeLog implements AutoCloseable {
         List<Change> all = read();
         held = ChangeIds.NONE.plus(all);
         return all.stream()
-                .filter(one -> !known.contains(one.draw(), one.number()))
+                .filter(one -> !known.contains(one.nonce(), one.number()))
                 .limit(PAGE_RECORDS)
                 .toList();
     }
@@ -110,7 +110,7 @@ public final class ChangeLog implements AutoCloseable {
 
     private synchronized void add(List<Change> records) {
         List<Change> news = records.stream()
-                .filter(one -> !ids().contains(one.draw(), one.number()))
+                .filter(one -> !ids().contains(one.nonce(), one.number()))
                 .toList();
         held = ids().plus(news);
         unwritten.addAll(news);

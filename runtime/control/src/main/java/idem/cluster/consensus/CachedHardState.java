@@ -9,10 +9,10 @@ import java.util.Map;
  * One that has lapsed counts only beside a voter that has kept running.
  *
  * @param floors for each replica, by its id, one that covers all that it has promised
- * @param draw that of the disk's mark, which tells the history that the floors are of
+ * @param nonce that of the disk's watermark, which tells the history that the floors are of
  * @param renewedNs see {@link VoterDisk#uptimeNs}
  */
-public record CachedHardState(Map<String, Fence.Floor> floors, long draw, long renewedNs) {
+public record CachedHardState(Map<String, Fence.Floor> floors, long nonce, long renewedNs) {
     /** How soon after its last renewal the next process must start. Every recovery takes longer than this. */
     public static final Duration LENGTH = Duration.ofSeconds(15);
 

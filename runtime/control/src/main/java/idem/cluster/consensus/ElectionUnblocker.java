@@ -45,7 +45,7 @@ final class ElectionUnblocker {
     }
 
     /** Takes one step, if the survey calls for any. If that fails, the next survey calls for it again. */
-    CompletableFuture<?> resolve(Replica voter, HandshakeReplies survey) {
+    CompletableFuture<?> resolve(Replica voter, SurveyReplies survey) {
         List<CompletableFuture<?>> steps = new ArrayList<>();
         if (!survey.isContradicted() && !voter.isElected()) {
             // A change to a pair of which one is silent could never be finished, so it had better be forgotten.

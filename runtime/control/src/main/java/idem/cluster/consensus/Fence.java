@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides what a replica may say to its peers. A replica that was made in this process may say anything. One that was found
  * on disk may have forgotten votes and entries, so it is silent until a survey or a {@link CachedHardState} gives it a floor: a term and a log
- * position that are at least as high as anything it could have promised. A fence closes for good when the lease lapses in a pause.
+ * position that are at least as high as anything it could have promised. A fence closes for good when the cached hard state lapses in a pause.
  */
 public final class Fence {
     /**

@@ -29,12 +29,12 @@ final class LocalVoter {
 
     /** Comes before each promise, and prevents it by failing. */
     interface PromiseHook {
-        void run(Replica voter) throws IOException;
+        void run(Replica replica) throws IOException;
     }
 
-    private final VoterId replica;
+    private final VoterId voterId;
     private final VoterDisk disk;
-    private final HardStateCache lease;
+    private final HardStateCache hardStateCache;
     private final UnusedReplicas unused;
     private final PromiseHook beforePromise;
     private final ClusterConfig config;
@@ -43,7 +43,7 @@ final class LocalVoter {
     private final Runnable onChange;
     private final DistinctLog log = new DistinctLog();
 
-    private volatile @Nullable Replica voter;
+    private volatile @Nullable Replica replica;
     /** What the disk holds of a replica that is given no server yet, since Ratis would elect it whatever its fence says. */
     private volatile @Nullable VoterReport dormant;
 
@@ -59,18 +59,18 @@ final class LocalVoter {
     private boolean closed;
 
     LocalVoter(
-            VoterId replica,
+            VoterId voterId,
             VoterDisk disk,
-            HardStateCache lease,
+            HardStateCache hardStateCache,
             UnusedReplicas unused,
             PromiseHook beforePromise,
             ClusterConfig config,
             Calls calls,
             Loop loop,
             Runnable onChange) {
-        this.replica = replica;
+        this.voterId = voterId;
         this.disk = disk;
-        this.lease = lease;
+        this.hardStateCache = hardStateCache;
         this.unused = unused;
         this.beforePromise = beforePromise;
         this.config = config;
@@ -81,11 +81,11 @@ final class LocalVoter {
     }
 
     String id() {
-        return replica.id();
+        return voterId.id();
     }
 
-    Optional<Replica> voter() {
-        return Optional.ofNullable(voter);
+    Optional<Replica> replica() {
+        return Optional.ofNullable(replica);
     }
 
     boolean isUnreadable() {
@@ -109,7 +109,7 @@ final class LocalVoter {
     /** Says whether the replica has been loaded, and may have forgotten something. */
     boolean needsFloor() {
         return dormant != null
-                || voter().filter(open -> !open.report().current()).isPresent();
+                || replica().filter(open -> !open.report().current()).isPresent();
     }
 
     /** Says whether the replica has neither logged nor voted, and can do neither yet. */
@@ -120,7 +120,7 @@ final class LocalVoter {
     /** Says whether the replica has neither logged nor voted. */
     boolean isEmpty() {
         return Optional.ofNullable(dormant)
-                .or(() -> voter().map(Replica::report))
+                .or(() -> replica().map(Replica::report))
                 .map(report -> report.term() == 0 && report.log().equals(LogPosition.EMPTY))
                 .orElseGet(() -> disk.isBlank(id()));
     }
@@ -131,10 +131,10 @@ final class LocalVoter {
         if (found != null) {
             return Optional.of(new NodeReport.Held(id(), found, false, remade));
         }
-        Replica open = voter;
+        Replica open = replica;
         if (open != null) {
-            // The draws are read last, so that they cover the log that is reported.
-            var held = new NodeReport.Held(id(), open.report(), open.isElected(), remade, open.draws());
+            // The nonces are read last, so that they cover the log that is reported.
+            var held = new NodeReport.Held(id(), open.report(), open.isElected(), remade, open.nonces());
             if (open.diskFailure().isEmpty()) {
                 return Optional.of(held);
             }
@@ -155,21 +155,21 @@ final class LocalVoter {
         }
         fence = newFence(Fence.NONE);
         try {
-            voter = disk.create(replica, first, fence, onChange);
+            replica = disk.create(voterId, first, fence, onChange);
         } finally {
-            fence = voter == null ? newFence(null) : fence;
+            fence = replica == null ? newFence(null) : fence;
         }
     }
 
     /** Loads the replica if need be. */
     void reopen() {
         load();
-        voter().filter(open -> open.report().current()).ifPresent(this::makeKnown);
+        replica().filter(open -> open.report().current()).ifPresent(this::makeKnown);
     }
 
     /** Takes the floor from a survey that began when the replica had the fence {@code surveyed}. */
     synchronized void lower(Fence surveyed, Fence.Floor floor, List<VoterId> electorate) {
-        VoterReport own = voter().map(Replica::report).orElse(dormant);
+        VoterReport own = replica().map(Replica::report).orElse(dormant);
         if (own == null
                 || !fence.equals(surveyed)
                 || isAwayFrom(own.configuration().all())
@@ -178,15 +178,16 @@ final class LocalVoter {
         }
         // Nobody else can have led a group of one, so it has no term to sit out.
         boolean alone =
-                own.configuration().all().equals(List.of(replica)) && !own.log().isBefore(floor.log());
+                own.configuration().all().equals(List.of(voterId)) && !own.log().isBefore(floor.log());
         fence.lowerTo(alone ? Fence.NONE : floor);
         load();
     }
 
     /** Takes the floor that an earlier process left, if any. A replica that is elected unasked commits without raising that. */
-    synchronized void recall(Fence surveyed, HandshakeReplies survey) {
-        if (voter != null) {
-            lease.floorOf(id(), survey.showsARunningVoter())
+    synchronized void recall(Fence surveyed, SurveyReplies survey) {
+        if (replica != null) {
+            hardStateCache
+                    .floorOf(id(), survey.showsARunningVoter())
                     .ifPresent(floor -> lower(surveyed, floor, survey.electorate()));
         }
     }
@@ -199,11 +200,11 @@ final class LocalVoter {
 
     /** Makes a lost replica again, empty and behind a floor. An empty disk is only the oldest of copies. */
     synchronized void remake(Fence.Floor floor) throws IOException {
-        if (voter == null && !closed && !retired) {
+        if (replica == null && !closed && !retired) {
             disk.remake(id());
             LOG.info(
                     "{}: replica {} was lost, and is made again so that the others can elect a leader",
-                    replica.address(),
+                    voterId.address(),
                     id());
             promised = null;
             dormant = null;
@@ -216,9 +217,10 @@ final class LocalVoter {
 
     /** A server that has stopped may have more in memory than on its disk, so it is loaded again before it is of use. */
     synchronized void closeIfStopped() {
-        if (voter().filter(open -> !open.isAlive()).isPresent()) {
-            voter().flatMap(Replica::diskFailure)
-                    .ifPresent(cause -> log.report(replica.address() + ": replica " + id()
+        if (replica().filter(open -> !open.isAlive()).isPresent()) {
+            replica()
+                    .flatMap(Replica::diskFailure)
+                    .ifPresent(cause -> log.report(voterId.address() + ": replica " + id()
                             + " closes, since its disk can't be written; check that it has space: " + cause));
             stop();
         }
@@ -229,7 +231,7 @@ final class LocalVoter {
         if (fence.hasLapsed()) {
             LOG.info(
                     "{}: replica {} closes as for a restart, since this node has stood still for {} s or more",
-                    replica.address(),
+                    voterId.address(),
                     id(),
                     CachedHardState.LENGTH.toSeconds());
             stop();
@@ -239,7 +241,7 @@ final class LocalVoter {
 
     /** Ratis reads its timeouts once. The new server takes over the old one's fence, as after any stop in this process. */
     synchronized void restartIfMistimed() {
-        Replica open = voter;
+        Replica open = replica;
         if (open == null) {
             return;
         }
@@ -251,7 +253,7 @@ final class LocalVoter {
         if (isMistimed && !open.hasLeader()) {
             LOG.info(
                     "{}: replica {} starts again, with timeouts that suit the network's delay",
-                    replica.address(),
+                    voterId.address(),
                     id());
             stop();
             load();
@@ -272,13 +274,13 @@ final class LocalVoter {
 
     /** The folder may be a copy. If the original runs too, one vote for their common name could elect them both. */
     private boolean isAwayFrom(List<VoterId> replicas) {
-        return replicas.stream().anyMatch(other -> other.id().equals(id()) && !other.equals(replica));
+        return replicas.stream().anyMatch(other -> other.id().equals(id()) && !other.equals(voterId));
     }
 
     private Fence newFence(Fence.@Nullable Floor floor) {
-        int lapses = lease.lapses();
+        int lapses = hardStateCache.lapses();
         Fence.Keeper keeper = (term, covering) -> {
-            Replica open = voter;
+            Replica open = replica;
             if (open != null) {
                 beforePromise.run(open);
             }
@@ -286,19 +288,19 @@ final class LocalVoter {
             if (term > 0) {
                 unused.use(id());
             }
-            lease.promised(id(), covering, lapses);
+            hardStateCache.promised(id(), covering, lapses);
         };
-        return new Fence(floor, loop::nanoTime, keeper, () -> lease.lapses() != lapses);
+        return new Fence(floor, loop::nanoTime, keeper, () -> hardStateCache.lapses() != lapses);
     }
 
     private synchronized void load() {
-        if (voter == null && !closed && (!unreadable || loop.nanoTime() - failedAtNs > RELOAD_GAP.toNanos())) {
+        if (replica == null && !closed && (!unreadable || loop.nanoTime() - failedAtNs > RELOAD_GAP.toNanos())) {
             try {
                 VoterReport found = dormant != null ? dormant : read();
                 if (found.configuration().electsUnasked(id()) && !fence.admitsLog(found.log())) {
                     dormant = found;
                 } else {
-                    voter = disk.open(replica, foundingReplicas(), fence, onChange);
+                    replica = disk.open(voterId, foundingReplicas(), fence, onChange);
                     dormant = null;
                 }
                 unreadable = false;
@@ -306,7 +308,7 @@ final class LocalVoter {
                 if (!unreadable) {
                     LOG.warn(
                             "{}: replica {} counts as lost until it can be opened: {}",
-                            replica.address(),
+                            voterId.address(),
                             id(),
                             e.toString());
                 }
@@ -321,7 +323,7 @@ final class LocalVoter {
 
     private VoterReport read() throws IOException {
         remade = disk.isRemade(id());
-        VoterReport found = disk.read(replica, foundingReplicas());
+        VoterReport found = disk.read(voterId, foundingReplicas());
         if (promised != null) {
             if (!promised.areKeptBy(found)) {
                 throw new IOException("its disk has lost what it had synced");
@@ -334,12 +336,12 @@ final class LocalVoter {
     /** Once the log has been trimmed or lost, the first configuration must not stand in for a later one that was lost. */
     private List<VoterId> foundingReplicas() {
         List<VoterId> founders = VoterId.founding(config);
-        return founders.contains(replica) && !remade && !disk.isTrimmed(id()) ? founders : List.of();
+        return founders.contains(voterId) && !remade && !disk.isTrimmed(id()) ? founders : List.of();
     }
 
     private void stop() {
-        Replica open = voter;
-        voter = null;
+        Replica open = replica;
+        replica = null;
         dormant = null;
         timing = null;
         if (open != null) {
@@ -349,7 +351,7 @@ final class LocalVoter {
                 open.close();
                 promised = open.promises();
             } catch (IOException e) {
-                LOG.warn("{}: replica {} did not close cleanly", replica.address(), id(), e);
+                LOG.warn("{}: replica {} did not close cleanly", voterId.address(), id(), e);
             }
         }
     }

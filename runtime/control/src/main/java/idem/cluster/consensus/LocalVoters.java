@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The replicas on one node's disk: usually none, often one, and two while a new one replaces the one that a restart closed.
- * A replica's folder is deleted only when a leader says that the group has let it go, and once the disk's mark says so too.
+ * A replica's folder is deleted only when a leader says that the group has let it go, and once the disk's watermark says so too.
  */
 public final class LocalVoters implements AutoCloseable {
     /** How long a node looks for a leader before it concludes that its closed replicas are needed. */
@@ -64,10 +64,10 @@ public final class LocalVoters implements AutoCloseable {
     private final Map<Address, NodeReport> foreignDisks =
             new ConcurrentSkipListMap<>(Comparator.comparing(Address::toString));
     private final List<Address> firstVoters;
-    private final HardStateCache lease;
-    private final WatermarkStore mark;
+    private final HardStateCache hardStateCache;
+    private final WatermarkStore watermark;
     private final UnusedReplicas unused;
-    private final RecoveryHandshake handshake;
+    private final Surveyor surveyor;
     private final NoLeaderReporter noLeaderReporter;
     private final ElectionUnblocker unblocker;
     private final PairLink pairLink;
@@ -91,10 +91,10 @@ public final class LocalVoters implements AutoCloseable {
         this.loop = loop;
         this.onChange = onChange;
         firstVoters = VoterId.founding(config).stream().map(VoterId::address).toList();
-        mark = new WatermarkStore(disk, loop);
-        lease = new HardStateCache(disk, mark);
+        watermark = new WatermarkStore(disk, loop);
+        hardStateCache = new HardStateCache(disk, watermark);
         unused = new UnusedReplicas(disk);
-        handshake = new RecoveryHandshake(address, calls, loop);
+        surveyor = new Surveyor(address, calls, loop);
         noLeaderReporter = new NoLeaderReporter(address, PATIENCE, loop);
         unblocker = new ElectionUnblocker(calls, loop, disk.io());
         pairLink = new PairLink(address, firstVoters, calls, loop);
@@ -104,8 +104,8 @@ public final class LocalVoters implements AutoCloseable {
 
     public void start() {
         held.values()
-                .forEach(replica -> disk.io()
-                        .execute(() -> tend(replica, disk.isBlank(replica.id()), new CheckQuorum(calls, loop))));
+                .forEach(local ->
+                        disk.io().execute(() -> tend(local, disk.isBlank(local.id()), new CheckQuorum(calls, loop))));
     }
 
     public List<String> held() {
@@ -114,15 +114,15 @@ public final class LocalVoters implements AutoCloseable {
 
     /** Lists the other nodes that the replicas name, as far as those have been loaded. */
     public List<Address> fellows() {
-        return voters().flatMap(voter -> voter.configuration().all().stream())
+        return loaded().flatMap(voter -> voter.configuration().all().stream())
                 .map(VoterId::address)
                 .filter(node -> !node.equals(address))
                 .distinct()
                 .toList();
     }
 
-    public WatermarkStore mark() {
-        return mark;
+    public WatermarkStore watermark() {
+        return watermark;
     }
 
     /** Returns the answers of the disks of other histories that surveys have met since there was last a leader. */
@@ -137,7 +137,7 @@ public final class LocalVoters implements AutoCloseable {
 
     /** Must be called every few seconds, or the replicas take the process to have been paused. */
     public void stayAwake() {
-        var _ = lease.lapses();
+        var _ = hardStateCache.lapses();
     }
 
     /** See {@link Request.WhoIsAwaited}. */
@@ -162,36 +162,36 @@ public final class LocalVoters implements AutoCloseable {
 
     /** Returns the most that the timeouts of this node's replicas allow for a delay, or for a starved machine. */
     public Duration allowance() {
-        return voters().map(Replica::allowance).max(Comparator.naturalOrder()).orElse(Duration.ZERO);
+        return loaded().map(Replica::allowance).max(Comparator.naturalOrder()).orElse(Duration.ZERO);
     }
 
     /** Lists the replicas that would follow the leader of {@code term}, and have its history. It replaces the others. */
     public List<String> serving(long term) {
-        return voters().filter(voter -> voter.fence().admitsLeader(term))
-                .filter(voter -> !mark.contradicts(voter.ledger().roster().lineage()))
+        return loaded().filter(voter -> voter.fence().admitsLeader(term))
+                .filter(voter -> !watermark.contradicts(voter.ledger().roster().leaderHistory()))
                 .map(voter -> voter.replica().id())
                 .toList();
     }
 
     public Optional<Replica> leading() {
-        return voters().filter(voter -> voter.leadingTerm() >= 0).findAny();
+        return loaded().filter(voter -> voter.leadingTerm() >= 0).findAny();
     }
 
     /** Says which replica can't be opened until this process has ended. */
     public Optional<String> lostLock() {
         return held.values().stream()
                 .filter(LocalVoter::isLockedOut)
-                .map(replica -> "a server that failed has kept the lock of replica " + replica.id())
+                .map(local -> "a server that failed has kept the lock of replica " + local.id())
                 .findAny();
     }
 
     /** Takes what the leader told this node when it joined, and blocks until that is on the disk. */
     public void joined(Reply.Joined answer) throws IOException {
-        mark.learn(answer.draws());
-        mark.raiseAndSync(answer.mark());
+        watermark.learn(answer.nonces());
+        watermark.raiseAndSync(answer.watermark());
         // A disk from the time of the founding has lost its replica just as an empty one has.
         Set<String> lost = held.values().stream()
-                .filter(replica -> replica.isEmptyAndClosed() && !unused.ids().contains(replica.id()))
+                .filter(local -> local.isEmptyAndClosed() && !unused.ids().contains(local.id()))
                 .map(LocalVoter::id)
                 .collect(Collectors.toSet());
         unused.are(
@@ -202,20 +202,20 @@ public final class LocalVoters implements AutoCloseable {
                         .collect(Collectors.toSet()),
                 ownAmong(answer.replicas())
                         .filter(id -> Optional.ofNullable(held.get(id))
-                                .filter(replica -> replica.fence().isOpen() && replica.isEmpty())
+                                .filter(local -> local.fence().isOpen() && local.isEmpty())
                                 .isPresent())
                         .collect(Collectors.toSet()));
-        for (LocalVoter replica : held.values()) {
+        for (LocalVoter local : held.values()) {
             // One that has opened meanwhile may have promised something before there was a note to take back.
-            if (lost.contains(replica.id()) && !replica.isEmptyAndClosed()) {
-                unused.use(replica.id());
+            if (lost.contains(local.id()) && !local.isEmptyAndClosed()) {
+                unused.use(local.id());
             }
         }
     }
 
     /** Takes note that a leader is at work, and that it no longer needs some of this node's replicas. */
     public void heardFromLeader(List<String> retired, CommitWatermark committed) {
-        mark.raise(committed);
+        watermark.raise(committed);
         noLeaderReporter.end();
         foreignDisks.clear();
         awaited = List.of();
@@ -226,14 +226,14 @@ public final class LocalVoters implements AutoCloseable {
         retired.stream().map(held::get).filter(Objects::nonNull).forEach(LocalVoter::retire);
     }
 
-    /** Takes note of the mark of a node that is looking for the leader, and may be too newly started to answer a survey. */
+    /** Takes note of the watermark of a node that is looking for the leader, and may be too newly started to answer a survey. */
     public void heardOf(Address voting, LogPosition committed) {
-        handshake.heardOf(voting, committed);
+        surveyor.heardOf(voting, committed);
     }
 
     /** Takes note that a node has failed. If it led, the voters stand for election in turn. */
     public void died(Address peer) {
-        voters().forEach(voter -> voter.followed()
+        loaded().forEach(voter -> voter.followed()
                 .filter(leader -> leader.address().equals(peer))
                 .ifPresent(leader -> succeed(voter, leader)));
     }
@@ -241,11 +241,11 @@ public final class LocalVoters implements AutoCloseable {
     public CompletableFuture<Reply> deliver(Request.Raft call) {
         return later(() -> {
             // Raft would compare only the logs' lengths, which says nothing once they are of two histories.
-            if (mark.knowsLeaderMissingFrom(call.draws())) {
+            if (watermark.knowsLeaderMissingFrom(call.nonces())) {
                 throw new IOException("the candidate lacks entries that " + address + " knows to be committed");
             }
             Replica voter = Optional.ofNullable(held.get(call.replica()))
-                    .flatMap(LocalVoter::voter)
+                    .flatMap(LocalVoter::replica)
                     .orElseThrow(() -> new IOException("replica " + call.replica() + " is not open at " + address));
             return new Reply.Raft(voter.deliver(call));
         });
@@ -255,21 +255,21 @@ public final class LocalVoters implements AutoCloseable {
         String id = survey.replica();
         Optional.ofNullable(survey.asker()).map(VoterId::address).ifPresent(this::askedBy);
         return later(() -> {
-            LocalVoter replica = held.get(id);
-            if (replica == null || replica.isUnreadable()) {
-                return new Reply.Surveyed(null, mark.get());
+            LocalVoter local = held.get(id);
+            if (local == null || local.isUnreadable()) {
+                return new Reply.Surveyed(null, watermark.get());
             }
             return new Reply.Surveyed(
-                    replica.voter()
+                    local.replica()
                             .orElseThrow(() -> new IOException("replica " + id + " is not open yet"))
                             .report(),
-                    mark.get());
+                    watermark.get());
         });
     }
 
     public CompletableFuture<Reply> survey(Request.SurveyNode survey) {
         if (!survey.node().equals(address)) {
-            return handshake.passOn(survey);
+            return surveyor.passOn(survey);
         }
         askedBy(survey.asker());
         return later(() -> new Reply.NodeSurveyed(report()));
@@ -294,12 +294,12 @@ public final class LocalVoters implements AutoCloseable {
 
     private CompletableFuture<Reply> open(VoterId fresh, List<VoterId> first) {
         return later(() -> {
-            LocalVoter replica = heldReplica(fresh.id());
-            if (held.putIfAbsent(fresh.id(), replica) == null) {
+            LocalVoter local = heldReplica(fresh.id());
+            if (held.putIfAbsent(fresh.id(), local) == null) {
                 try {
-                    replica.openNew(first);
+                    local.openNew(first);
                 } finally {
-                    tend(replica, false, new CheckQuorum(calls, loop));
+                    tend(local, false, new CheckQuorum(calls, loop));
                 }
             }
             return new Reply.Done();
@@ -307,14 +307,14 @@ public final class LocalVoters implements AutoCloseable {
     }
 
     /** Looks after one replica, a round at a time, for as long as the node has it. */
-    private void tend(LocalVoter replica, boolean founding, CheckQuorum checkQuorum) {
+    private void tend(LocalVoter local, boolean founding, CheckQuorum checkQuorum) {
         if (closed) {
             return;
         }
-        if (replica.isRetired()) {
-            var _ = later(() -> forget(replica)).whenComplete((_, failure) -> {
+        if (local.isRetired()) {
+            var _ = later(() -> forget(local)).whenComplete((_, failure) -> {
                 if (failure != null) {
-                    loop.after(SLOW_ROUND, () -> tend(replica, founding, checkQuorum));
+                    loop.after(SLOW_ROUND, () -> tend(local, founding, checkQuorum));
                 }
             });
             return;
@@ -322,46 +322,46 @@ public final class LocalVoters implements AutoCloseable {
         long dueNs = loop.nanoTime() + ROUND.toNanos();
         var _ = loop.pause(ROUND)
                 .thenRun(() -> calls.woke(Duration.ofNanos(loop.nanoTime() - dueNs)))
-                .thenComposeAsync(_ -> review(replica, checkQuorum), disk.io())
-                .thenRunAsync(() -> reopenIfNeeded(replica, founding), disk.io())
+                .thenComposeAsync(_ -> review(local, checkQuorum), disk.io())
+                .thenRunAsync(() -> reopenIfNeeded(local, founding), disk.io())
                 .whenComplete((_, failure) -> {
                     if (failure != null && !closed) {
                         LOG.warn(
                                 "{}: could not look after replica {}, and will try again",
                                 address,
-                                replica.id(),
+                                local.id(),
                                 failure);
                     }
-                    tend(replica, founding, checkQuorum);
+                    tend(local, founding, checkQuorum);
                 });
     }
 
-    private CompletableFuture<?> review(LocalVoter replica, CheckQuorum checkQuorum) {
-        replica.closeIfPaused();
-        replica.closeIfStopped();
-        replica.voter().ifPresent(this::noteGrowth);
-        replica.restartIfMistimed();
-        return replica.voter()
+    private CompletableFuture<?> review(LocalVoter local, CheckQuorum checkQuorum) {
+        local.closeIfPaused();
+        local.closeIfStopped();
+        local.replica().ifPresent(this::noteReconfiguration);
+        local.restartIfMistimed();
+        return local.replica()
                 .<CompletableFuture<?>>map(checkQuorum::renewOrResign)
                 .orElse(CompletableFuture.completedFuture(null));
     }
 
-    private void expectGrowth(Replica voter) throws IOException {
+    private void expectReconfiguration(Replica voter) throws IOException {
         VoterConfiguration logged = voter.configuration();
         if (logged.replicas().contains(voter.replica())) {
-            mark.expectVoters(firstVoters, logged, voter::committed);
+            watermark.expectVoters(firstVoters, logged, voter::committed);
         }
     }
 
-    private void noteGrowth(Replica voter) {
+    private void noteReconfiguration(Replica voter) {
         List<Address> voters = voter.committedConfiguration().stream()
                 .flatMap(configuration -> configuration.replicas().stream().map(VoterId::address))
                 .toList();
         try {
             // A replica that is being filled passes through the voters of the past.
             if (voters.contains(address) && voter.configuration().replicas().contains(voter.replica())) {
-                mark.noteVoters(firstVoters, voters, voter.applied());
-                mark.noteLeaders(voter.ledger().roster().lineage());
+                watermark.noteVoters(firstVoters, voters, voter.applied());
+                watermark.noteLeaders(voter.ledger().roster().leaderHistory());
             }
         } catch (IOException e) {
             log.report(address
@@ -369,17 +369,17 @@ public final class LocalVoters implements AutoCloseable {
         }
     }
 
-    private void reopenIfNeeded(LocalVoter replica, boolean founding) {
+    private void reopenIfNeeded(LocalVoter local, boolean founding) {
         if ((founding && !everLed) || isLeaderlessFor(LEADERLESS)) {
-            replica.reopen();
-            surveyIfNeeded(replica.needsFloor());
+            local.reopen();
+            surveyIfNeeded(local.needsFloor());
         }
         reviewPairLink();
         disk.keepRoom();
     }
 
     private void reviewPairLink() {
-        pairLink.review(voters().map(Replica::configuration).toList(), isLeaderlessFor(PATIENCE));
+        pairLink.review(loaded().map(Replica::configuration).toList(), isLeaderlessFor(PATIENCE));
     }
 
     private boolean isLeaderlessFor(Duration time) {
@@ -388,7 +388,7 @@ public final class LocalVoters implements AutoCloseable {
 
     /** A node that has lost its replica learns that it had one only from those who ask. */
     private void askedBy(Address node) {
-        handshake.askedBy(node);
+        surveyor.askedBy(node);
         surveyIfNeeded(false);
     }
 
@@ -396,36 +396,36 @@ public final class LocalVoters implements AutoCloseable {
     private void surveyIfNeeded(boolean forClosedReplica) {
         if ((forClosedReplica || isLeaderlessFor(PATIENCE)) && !closed && surveying.compareAndSet(false, true)) {
             Map<LocalVoter, Fence> fences = new LinkedHashMap<>();
-            held.values().forEach(replica -> fences.put(replica, replica.fence()));
+            held.values().forEach(local -> fences.put(local, local.fence()));
             var _ = Tasks.call(this::report, disk.io())
                     .thenCompose(
-                            own -> handshake.survey(own, disk.partner().orElse(null), gone, isLeaderlessFor(PATIENCE)))
+                            own -> surveyor.survey(own, disk.partner().orElse(null), gone, isLeaderlessFor(PATIENCE)))
                     .thenComposeAsync(survey -> conclude(survey, fences), disk.io())
                     .whenComplete((_, _) ->
                             loop.after(forClosedReplica ? Duration.ZERO : SLOW_ROUND, () -> surveying.set(false)));
         }
     }
 
-    /** The mark is read last, since it is raised before a replica is retired. */
+    /** The watermark is read last, since it is raised before a replica is retired. */
     private NodeReport report() throws IOException {
         List<NodeReport.Held> replicas = new ArrayList<>();
-        for (LocalVoter replica : held.values()) {
-            if (!replica.isRetired()) {
-                replica.report().ifPresent(replicas::add);
+        for (LocalVoter local : held.values()) {
+            if (!local.isRetired()) {
+                local.report().ifPresent(replicas::add);
             }
         }
         Set<String> unusedIds = unused.ids();
-        CommitWatermark now = mark.get();
+        CommitWatermark now = watermark.get();
         return new NodeReport(
                 replicas,
                 now,
-                mark.position(),
-                mark.drawsUpTo(now),
+                watermark.position(),
+                watermark.noncesUpTo(now),
                 unusedIds,
-                mark.progress().required());
+                watermark.progress().required());
     }
 
-    private CompletableFuture<Void> conclude(HandshakeReplies survey, Map<LocalVoter, Fence> fences) {
+    private CompletableFuture<Void> conclude(SurveyReplies survey, Map<LocalVoter, Fence> fences) {
         foreignDisks.putAll(survey.foreignDisks());
         awaited = survey.awaited();
         if (!fences.values().stream().allMatch(Fence::isOpen)) {
@@ -436,11 +436,11 @@ public final class LocalVoters implements AutoCloseable {
             unused.are(ownAmong(survey.electorate()).collect(Collectors.toSet()));
             return CompletableFuture.completedFuture(null);
         }
-        found.ifPresent(floor -> fences.forEach((replica, fence) -> replica.lower(fence, floor, survey.electorate())));
+        found.ifPresent(floor -> fences.forEach((local, fence) -> local.lower(fence, floor, survey.electorate())));
         boolean overdue = isLeaderlessFor(PATIENCE);
         if (found.isEmpty() && overdue && survey.showsHistory() && !survey.isContradicted()) {
-            lease.restoreMark(survey.floorLog(), survey.showsARunningVoter());
-            fences.forEach((replica, fence) -> replica.recall(fence, survey));
+            hardStateCache.restoreWatermark(survey.floorLog(), survey.showsARunningVoter());
+            fences.forEach((local, fence) -> local.recall(fence, survey));
         }
         if (!held.isEmpty()) {
             noLeaderReporter.review(survey, overdue);
@@ -448,7 +448,7 @@ public final class LocalVoters implements AutoCloseable {
         if (found.isPresent() && overdue && survey.showsHistory()) {
             ownAmong(survey.electorate()).forEach(id -> remakeIfLost(id, found.get(), fences.keySet()));
         }
-        return CompletableFuture.allOf(voters().filter(_ -> overdue)
+        return CompletableFuture.allOf(loaded().filter(_ -> overdue)
                 .map(voter -> unblocker.resolve(voter, survey))
                 .toArray(CompletableFuture<?>[]::new));
     }
@@ -461,36 +461,35 @@ public final class LocalVoters implements AutoCloseable {
 
     /** A replica that was made or retired during the survey is not one that the survey counted as lost. */
     private void remakeIfLost(String id, Fence.Floor floor, Set<LocalVoter> surveyed) {
-        LocalVoter replica =
+        LocalVoter local =
                 surveyed.stream().filter(old -> old.id().equals(id)).findAny().orElse(null);
-        if (floor.log().isBefore(mark.position())) {
+        if (floor.log().isBefore(watermark.position())) {
             return;
         }
-        if (replica == null) {
+        if (local == null) {
             LocalVoter fresh = heldReplica(id);
             if (held.putIfAbsent(id, fresh) == null) {
                 remake(fresh, floor);
                 tend(fresh, false, new CheckQuorum(calls, loop));
             }
-        } else if (replica.isLost(floor)) {
-            remake(replica, floor);
+        } else if (local.isLost(floor)) {
+            remake(local, floor);
         }
     }
 
-    private void remake(LocalVoter replica, Fence.Floor floor) {
+    private void remake(LocalVoter local, Fence.Floor floor) {
         try {
-            replica.remake(floor);
+            local.remake(floor);
         } catch (IOException e) {
-            log.report(
-                    address + ": replica " + replica.id() + " is lost, and can't be made again; check the disk: " + e);
+            log.report(address + ": replica " + local.id() + " is lost, and can't be made again; check the disk: " + e);
         }
     }
 
     private Reply forget(LocalVoter retired) throws IOException {
         retired.close();
-        var _ = mark.sync();
+        var _ = watermark.sync();
         disk.delete(retired.id());
-        lease.forget(retired.id());
+        hardStateCache.forget(retired.id());
         held.remove(retired.id());
         reviewPairLink();
         if (held.isEmpty()) {
@@ -502,7 +501,7 @@ public final class LocalVoters implements AutoCloseable {
     /** A bid that failed would begin a term without a leader, and leave the next to Raft's own timeouts. */
     private void succeed(Replica voter, Leader failed) {
         int turn = voter.configuration().replicas().stream()
-                .filter(replica -> !replica.address().equals(failed.address()))
+                .filter(local -> !local.address().equals(failed.address()))
                 .toList()
                 .indexOf(voter.replica());
         if (turn >= 0) {
@@ -515,13 +514,21 @@ public final class LocalVoters implements AutoCloseable {
         }
     }
 
-    public Stream<Replica> voters() {
-        return held.values().stream().flatMap(replica -> replica.voter().stream());
+    public Stream<Replica> loaded() {
+        return held.values().stream().flatMap(local -> local.replica().stream());
     }
 
     private LocalVoter heldReplica(String id) {
         return new LocalVoter(
-                new VoterId(id, address), disk, lease, unused, this::expectGrowth, config, calls, loop, onChange);
+                new VoterId(id, address),
+                disk,
+                hardStateCache,
+                unused,
+                this::expectReconfiguration,
+                config,
+                calls,
+                loop,
+                onChange);
     }
 
     private CompletableFuture<Reply> later(Callable<Reply> work) {

@@ -45,7 +45,7 @@ final class NoLeaderReporter {
     }
 
     /** @param overdue whether the group has had its time to elect a leader */
-    synchronized void review(HandshakeReplies survey, boolean overdue) {
+    synchronized void review(SurveyReplies survey, boolean overdue) {
         List<Address> silent = survey.silent();
         if (survey.isOfNewGroup()) {
             seemedNewNs = loop.nanoTime();
@@ -73,7 +73,7 @@ final class NoLeaderReporter {
         return news;
     }
 
-    private static String complaint(HandshakeReplies survey) {
+    private static String complaint(SurveyReplies survey) {
         String remedy;
         if (!survey.silent().isEmpty()) {
             remedy = "start the nodes at " + survey.silent();

@@ -2,7 +2,7 @@ package idem.cluster.consensus;
 
 import java.util.concurrent.TimeUnit;
 
-/** Notices that the process has stood still for as long as a lease lasts. It must be asked far more often than that. */
+/** Notices that the process has stood still for as long as a cached hard state lasts. It must be asked far more often than that. */
 final class PauseDetector {
     enum Pause {
         NONE,

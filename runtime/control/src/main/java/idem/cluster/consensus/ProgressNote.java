@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProgressNote {
     private final VoterDisk disk;
-    private final Function<CommitWatermark, Set<Long>> draws;
+    private final Function<CommitWatermark, Set<Long>> nonces;
     private final Copy copy;
     private final RoundBatcher writes;
     private final DistinctLog log = new DistinctLog();
@@ -34,22 +34,22 @@ public final class ProgressNote {
     private CommitWatermark wanted = CommitWatermark.NONE;
     private volatile NotedProgress written = NotedProgress.NONE;
 
-    /** Keeps the note's mark in the machine's memory. */
+    /** Keeps the note's watermark in the machine's memory. */
     interface Copy {
-        void keep(CommitWatermark mark) throws IOException;
+        void keep(CommitWatermark watermark) throws IOException;
     }
 
     /**
-     * @param draws gives those of all the leaders up to a mark, or none
+     * @param nonces gives those of all the leaders up to a watermark, or none
      * @param remembered what an earlier process gave to its {@code copy}
      */
-    ProgressNote(VoterDisk disk, Function<CommitWatermark, Set<Long>> draws, NotedProgress remembered, Copy copy) {
+    ProgressNote(VoterDisk disk, Function<CommitWatermark, Set<Long>> nonces, NotedProgress remembered, Copy copy) {
         this.copy = copy;
         this.disk = disk;
-        this.draws = draws;
+        this.nonces = nonces;
         writes = new RoundBatcher(() -> Tasks.call(this::write, disk.io()));
         NotedProgress onDisk = disk.progress();
-        inherited = onDisk.mark().log().isBefore(remembered.mark().log()) ? remembered : onDisk;
+        inherited = onDisk.watermark().log().isBefore(remembered.watermark().log()) ? remembered : onDisk;
         hasVoted = !inherited.equals(NotedProgress.NONE);
     }
 
@@ -63,7 +63,7 @@ public final class ProgressNote {
     synchronized LogPosition required() {
         return inherited == null || accepted
                 ? LogPosition.EMPTY
-                : inherited.mark().log();
+                : inherited.watermark().log();
     }
 
     /** Lets the group elect a leader on data folders that have gone back. That one serves only the recovery. */
@@ -71,19 +71,19 @@ public final class ProgressNote {
         accepted = true;
     }
 
-    /** Completes once the note is at a leader's mark, or past it. */
-    public synchronized CompletableFuture<?> raiseTo(CommitWatermark mark) {
-        if (inherited != null && mark.log().isBefore(inherited.mark().log())) {
+    /** Completes once the note is at a leader's watermark, or past it. */
+    public synchronized CompletableFuture<?> raiseTo(CommitWatermark watermark) {
+        if (inherited != null && watermark.log().isBefore(inherited.watermark().log())) {
             return CompletableFuture.failedFuture(new IOException("this node has noted more, and has yet to join"));
         }
         inherited = null;
-        wanted = wanted.max(mark);
+        wanted = wanted.max(watermark);
         return due().equals(written) ? CompletableFuture.completedFuture(null) : writes.next();
     }
 
-    synchronized void joined(CommitWatermark mark) {
+    synchronized void joined(CommitWatermark watermark) {
         inherited = null;
-        follow(mark);
+        follow(watermark);
     }
 
     /** Hears that the node votes. A thousand others may share the folder, and write nothing there. */
@@ -91,7 +91,7 @@ public final class ProgressNote {
         hasVoted = true;
     }
 
-    /** Takes a mark that the data folder has just synced. */
+    /** Takes a watermark that the data folder has just synced. */
     synchronized void follow(CommitWatermark synced) {
         if (hasVoted && inherited == null) {
             var _ = raiseTo(synced);
@@ -99,14 +99,14 @@ public final class ProgressNote {
     }
 
     private synchronized NotedProgress due() {
-        return new NotedProgress(wanted, draws.apply(wanted));
+        return new NotedProgress(wanted, nonces.apply(wanted));
     }
 
     private NotedProgress write() throws IOException {
         NotedProgress note = due();
         if (!note.equals(written)) {
             try {
-                copy.keep(note.mark());
+                copy.keep(note.watermark());
                 disk.keepProgress(note);
             } catch (IOException e) {
                 log.report("could not note this voter's progress outside its data folder, and clients are answered"

@@ -47,7 +47,7 @@ public final class Quorum {
                         leader.replica(),
                         leader.configuration(),
                         calls,
-                        (report, mark) -> report.term() <= term && mark.isIn(leader.ledger()))
+                        (report, watermark) -> report.term() <= term && watermark.isIn(leader.ledger()))
                 : CompletableFuture.failedFuture(new IOException("term " + term + " is over"));
     }
 
@@ -79,10 +79,10 @@ public final class Quorum {
                         ? CompletableFuture.completedFuture(true)
                         : calls.send(replica.address(), new Request.Survey(replica.id(), own), Timeouts.ANSWER)
                                 .thenApply(reply ->
-                                        reply instanceof Reply.Surveyed(VoterReport report, CommitWatermark mark)
+                                        reply instanceof Reply.Surveyed(VoterReport report, CommitWatermark watermark)
                                                 && report != null
                                                 && report.current()
-                                                && agrees.test(report, mark)));
+                                                && agrees.test(report, watermark)));
     }
 
     /** Asks something of every replica's node, and completes as soon as a majority has agreed. */

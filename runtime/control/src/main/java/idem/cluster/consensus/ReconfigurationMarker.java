@@ -6,7 +6,7 @@ import idem.verifier.stored.Tag;
 import java.util.List;
 
 /**
- * A mark that is kept apart from a voter's data, so that it does not go back with them. It moves whenever a node joins the
+ * A log position that is kept apart from a voter's data, so that it does not go back with them. It moves whenever a node joins the
  * voters, since the earlier ones would not think to ask that one.
  *
  * @param voters the nodes that were last seen to vote, or none if those are the first voters

@@ -59,8 +59,8 @@ public interface Replica extends AutoCloseable {
 
     VoterReport report();
 
-    /** Returns the draws of the leaders in its whole log, committed or not, or none if it can't tell. It may block. */
-    Set<Long> draws();
+    /** Returns the nonces of the leaders in its whole log, committed or not, or none if it can't tell. It may block. */
+    Set<Long> nonces();
 
     /** Returns the leader that this replica follows, if any. */
     Optional<Leader> followed();

@@ -8,11 +8,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The replicas of which a disk knows that they have promised nothing beyond its mark. Such a replica is a witness in a survey, though it
+ * The replicas of which a disk knows that they have promised nothing beyond its watermark. Such a replica counts as intact in a survey, though it
  * is empty or missing. It is thread-safe, and what changes it blocks on the disk.
  *
  * <p>One kind is a founder's, once it has seen that all the founders' logs are empty. One that was formatted again never sees that. The other
- * is a replica that was missing or empty when its node joined, since the mark of that join is past all that it helped to commit.
+ * is a replica that was missing or empty when its node joined, since the watermark of that join is past all that it helped to commit.
  */
 final class UnusedReplicas {
     private final VoterDisk disk;

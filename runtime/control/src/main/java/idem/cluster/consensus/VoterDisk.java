@@ -51,15 +51,15 @@ public interface VoterDisk extends AutoCloseable {
      */
     Replica open(VoterId replica, List<VoterId> first, Fence fence, Runnable onChange) throws IOException;
 
-    /** Returns the mark that was last synced. */
-    CommitWatermark mark();
+    /** Returns the watermark that was last synced. */
+    CommitWatermark watermark();
 
-    void keepMark(CommitWatermark mark) throws IOException;
+    void keepWatermark(CommitWatermark watermark) throws IOException;
 
-    /** Returns the draws of the leaders that were last synced, or none. */
-    Set<Long> draws();
+    /** Returns the nonces of the leaders that were last synced, or none. */
+    Set<Long> nonces();
 
-    void keepDraws(Set<Long> draws) throws IOException;
+    void keepNonces(Set<Long> nonces) throws IOException;
 
     /**
      * Names the node that was offered the second replica when this one last voted alone. That is kept apart from the node's
@@ -70,9 +70,9 @@ public interface VoterDisk extends AutoCloseable {
     /** Syncs the partner's address, or that there is none. */
     void keepPartner(@Nullable Address partner) throws IOException;
 
-    ReconfigurationMarker growth();
+    ReconfigurationMarker reconfigurationMarker();
 
-    void keepGrowth(ReconfigurationMarker growth) throws IOException;
+    void keepReconfigurationMarker(ReconfigurationMarker reconfigurationMarker) throws IOException;
 
     /** See {@link ProgressNote}. */
     NotedProgress progress();
@@ -81,16 +81,16 @@ public interface VoterDisk extends AutoCloseable {
     void keepProgress(NotedProgress note) throws IOException;
 
     /** Returns what an earlier process left, if the machine has stayed up since. */
-    RestartMarker memo();
+    RestartMarker restartMarker();
 
-    /** Replaces the memo, or else deletes it. It does not wait for any disk. */
-    void keepMemo(RestartMarker memo) throws IOException;
+    /** Replaces the restart marker, or else deletes it. It does not wait for any disk. */
+    void keepRestartMarker(RestartMarker restartMarker) throws IOException;
 
-    /** Returns the lease that was last kept on this machine, however long ago. */
-    CachedHardState lease();
+    /** Returns the cached hard state that was last kept on this machine, however long ago. */
+    CachedHardState cachedHardState();
 
-    /** Replaces the lease, or else deletes it. It does not wait for any disk. */
-    void keepLease(CachedHardState lease) throws IOException;
+    /** Replaces the cached hard state, or else deletes it. It does not wait for any disk. */
+    void keepCachedHardState(CachedHardState cachedHardState) throws IOException;
 
     /** Reads a clock that all of the machine's processes share, and that nobody sets. */
     long uptimeNs();

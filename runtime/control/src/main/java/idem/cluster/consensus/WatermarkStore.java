@@ -26,8 +26,8 @@ import java.util.stream.Stream;
 public final class WatermarkStore {
     private static final Duration SYNC_GAP = Duration.ofSeconds(1);
 
-    /** A memo lapses unless it is written again. */
-    private static final Duration MEMO_GAP = Duration.ofHours(1);
+    /** A restart marker lapses unless it is written again. */
+    private static final Duration RESTART_MARKER_GAP = Duration.ofHours(1);
 
     private final VoterDisk disk;
     private final Loop loop;
@@ -39,36 +39,36 @@ public final class WatermarkStore {
     private volatile CommitWatermark synced;
     private volatile Runnable afterSync = () -> {};
 
-    /** With each leader's draw, it has those of all that came before. */
-    private final AtomicReference<Set<Long>> draws;
+    /** With each leader's nonce, it has those of all that came before. */
+    private final AtomicReference<Set<Long>> nonces;
 
-    private volatile Set<Long> syncedDraws;
-    private volatile ReconfigurationMarker growth;
-    private ReconfigurationMarker keptGrowth;
-    private volatile RestartMarker memo;
+    private volatile Set<Long> syncedNonces;
+    private volatile ReconfigurationMarker reconfigurationMarker;
+    private ReconfigurationMarker keptMarker;
+    private volatile RestartMarker restartMarker;
     private long retryAtNs;
-    private long memoDueNs;
+    private long restartMarkerDueNs;
 
     WatermarkStore(VoterDisk disk, Loop loop) {
-        memo = disk.memo();
-        ReconfigurationMarker remembered = memo.growth();
+        restartMarker = disk.restartMarker();
+        ReconfigurationMarker remembered = restartMarker.reconfigurationMarker();
         this.disk = disk;
         this.loop = loop;
 
-        synced = disk.mark();
-        syncedDraws = disk.draws();
-        draws = new AtomicReference<>(syncedDraws);
-        keptGrowth = disk.growth();
-        growth = keptGrowth.at().isBefore(remembered.at()) ? remembered : keptGrowth;
+        synced = disk.watermark();
+        syncedNonces = disk.nonces();
+        nonces = new AtomicReference<>(syncedNonces);
+        keptMarker = disk.reconfigurationMarker();
+        reconfigurationMarker = keptMarker.at().isBefore(remembered.at()) ? remembered : keptMarker;
         retryAtNs = loop.nanoTime();
-        memoDueNs = retryAtNs;
+        restartMarkerDueNs = retryAtNs;
         latest = new AtomicReference<>(synced);
-        progress = new ProgressNote(disk, this::drawsUpTo, memo.progress(), this::remember);
+        progress = new ProgressNote(disk, this::noncesUpTo, restartMarker.progress(), this::remember);
         NotedProgress noted = progress.inherited().note();
-        if (drawsUpTo(synced).isEmpty()
-                && noted.mark().draw() == synced.draw()
-                && !noted.draws().isEmpty()) {
-            learn(noted.draws());
+        if (noncesUpTo(synced).isEmpty()
+                && noted.watermark().nonce() == synced.nonce()
+                && !noted.nonces().isEmpty()) {
+            learn(noted.nonces());
         }
     }
 
@@ -88,37 +88,37 @@ public final class WatermarkStore {
         afterSync = task;
     }
 
-    /** Returns the draws of all the leaders up to one of this disk's marks, or none if they are not known. */
-    public Set<Long> drawsUpTo(CommitWatermark mark) {
-        Set<Long> known = Objects.requireNonNull(draws.get());
-        return known.contains(mark.draw()) ? known : Set.of();
+    /** Returns the nonces of all the leaders up to one of this disk's watermarks, or none if they are not known. */
+    public Set<Long> noncesUpTo(CommitWatermark watermark) {
+        Set<Long> known = Objects.requireNonNull(nonces.get());
+        return known.contains(watermark.nonce()) ? known : Set.of();
     }
 
-    /** Says whether a log lacks any leader up to this disk's mark, given its leaders' draws, or none if they are not known. */
+    /** Says whether a log lacks any leader up to this disk's watermark, given its leaders' nonces, or none if they are not known. */
     boolean knowsLeaderMissingFrom(Set<Long> logged) {
         CommitWatermark now = get();
-        return Stream.concat(Stream.of(now.draw()), drawsUpTo(now).stream())
-                .anyMatch(draw -> CommitWatermark.isLacking(draw, logged));
+        return Stream.concat(Stream.of(now.nonce()), noncesUpTo(now).stream())
+                .anyMatch(nonce -> CommitWatermark.isLacking(nonce, logged));
     }
 
     /**
-     * Says whether a ledger has come to the leader of this disk's mark by way of other leaders. Raft matches entries by term and
+     * Says whether a ledger has come to the leader of this disk's watermark by way of other leaders. Raft matches entries by term and
      * index, so it appends to a log that ends in another history's entries of the same term.
      */
     boolean contradicts(LeaderHistory applied) {
         CommitWatermark now = get();
-        Set<Long> known = drawsUpTo(now);
-        return applied.latestDraw() == now.draw() && !known.isEmpty() && !known.equals(applied.draws());
+        Set<Long> known = noncesUpTo(now);
+        return applied.latestNonce() == now.nonce() && !known.isEmpty() && !known.equals(applied.nonces());
     }
 
-    /** Takes the draws of all the leaders so far. They are synced with the next mark, as are those that follow. */
+    /** Takes the nonces of all the leaders so far. They are synced with the next watermark, as are those that follow. */
     public void learn(Set<Long> all) {
-        draws.set(all);
+        nonces.set(all);
     }
 
-    /** Takes the draws of the latest few leaders, unless there may be a gap before them. */
+    /** Takes the nonces of the latest few leaders, unless there may be a gap before them. */
     public void learnLatest(Set<Long> few) {
-        draws.updateAndGet(known -> {
+        nonces.updateAndGet(known -> {
             if (known.containsAll(few) || Collections.disjoint(known, few)) {
                 return known;
             }
@@ -128,16 +128,16 @@ public final class WatermarkStore {
         });
     }
 
-    /** Takes a mark of a history that includes this disk's. It never blocks. */
+    /** Takes a watermark of a history that includes this disk's. It never blocks. */
     public void raise(CommitWatermark told) {
         latest.accumulateAndGet(told, CommitWatermark::max);
         syncSoon();
     }
 
-    /** Does as {@link #raise} does, for a node that has just joined, and blocks until the mark is on the disk. */
+    /** Does as {@link #raise} does, for a node that has just joined, and blocks until the watermark is on the disk. */
     public void raiseAndSync(CommitWatermark told) throws IOException {
         if (get().equals(CommitWatermark.NONE)) {
-            forgetGrowthBeyond(told.log());
+            forgetMarkerBeyond(told.log());
         }
         latest.accumulateAndGet(told, CommitWatermark::max);
         progress.joined(sync());
@@ -145,65 +145,65 @@ public final class WatermarkStore {
 
     /** Returns the latest position that this node knows to be committed, though its data folder may have forgotten it. */
     LogPosition position() {
-        return LogPosition.max(get().log(), growth.at());
+        return LogPosition.max(get().log(), reconfigurationMarker.at());
     }
 
     /** Takes note of who votes. It blocks if that has changed, or could not be written before. */
     void noteVoters(List<Address> first, List<Address> voters, LogPosition committed) throws IOException {
         synchronized (noting) {
             progress.begin();
-            ReconfigurationMarker before = growth;
-            growth = growth.with(first, voters, committed);
-            if (!growth.equals(before) || loop.nanoTime() - memoDueNs >= 0) {
-                memoDueNs = loop.nanoTime() + MEMO_GAP.toNanos();
-                keepMemo(memo.with(growth));
+            ReconfigurationMarker before = reconfigurationMarker;
+            reconfigurationMarker = reconfigurationMarker.with(first, voters, committed);
+            if (!reconfigurationMarker.equals(before) || loop.nanoTime() - restartMarkerDueNs >= 0) {
+                restartMarkerDueNs = loop.nanoTime() + RESTART_MARKER_GAP.toNanos();
+                keepRestartMarker(restartMarker.with(reconfigurationMarker));
             }
-            if (!growth.equals(keptGrowth) && loop.nanoTime() - retryAtNs >= 0) {
+            if (!reconfigurationMarker.equals(keptMarker) && loop.nanoTime() - retryAtNs >= 0) {
                 retryAtNs = loop.nanoTime() + SYNC_GAP.toNanos();
-                keepGrowth();
+                keepReconfigurationMarker();
                 retryAtNs = loop.nanoTime();
             }
         }
     }
 
-    /** Takes the leaders that a replica has applied. It adds them to the memo once for each new leader, and never moves its mark back. */
+    /** Takes the leaders that a replica has applied. It adds them to the restart marker once for each new leader, and never moves its watermark back. */
     void noteLeaders(LeaderHistory applied) throws IOException {
         synchronized (noting) {
-            CommitWatermark noted = memo.progress().mark();
+            CommitWatermark noted = restartMarker.progress().watermark();
             CommitWatermark later = noted.log().isBefore(synced.log()) ? synced : noted;
-            if (later.draw() != 0
-                    && applied.latestDraw() == later.draw()
-                    && memo.at(later).lineage() == null
+            if (later.nonce() != 0
+                    && applied.latestNonce() == later.nonce()
+                    && restartMarker.at(later).leaderHistory() == null
                     && !contradicts(applied)) {
-                keepMemo(new RestartMarker(growth, later, applied));
+                keepRestartMarker(new RestartMarker(reconfigurationMarker, later, applied));
             }
         }
     }
 
     private void remember(CommitWatermark noted) throws IOException {
         synchronized (noting) {
-            keepMemo(memo.at(noted).with(growth));
+            keepRestartMarker(restartMarker.at(noted).with(reconfigurationMarker));
         }
     }
 
     /**
-     * Gives a disk that has gone back the mark that the memo has of a later leader, and all the leaders between. It is then like one whose
-     * replica has only fallen behind. It does nothing unless the disk's mark is of that history, and some log has {@code reached} the memo's.
+     * Gives a disk that has gone back the watermark that the restart marker has of a later leader, and all the leaders between. It is then like one whose
+     * replica has only fallen behind. It does nothing unless the disk's watermark is of that history, and some log has {@code reached} the restart marker's.
      */
-    void restore(long draw, LogPosition reached) {
-        RestartMarker remembered = memo;
+    void restore(long nonce, LogPosition reached) {
+        RestartMarker remembered = restartMarker;
         remembered
-                .markAfter(get())
-                .filter(later -> later.draw() == draw && !reached.isBefore(later.log()))
+                .watermarkAfter(get())
+                .filter(later -> later.nonce() == nonce && !reached.isBefore(later.log()))
                 .ifPresent(later -> {
-                    learn(Objects.requireNonNull(remembered.lineage()).draws());
+                    learn(Objects.requireNonNull(remembered.leaderHistory()).nonces());
                     raise(later);
                 });
     }
 
     /**
-     * Moves the growth before a configuration with a new node can commit, which {@link #noteVoters} hears of only afterwards. The
-     * final one is logged once the joint one is committed, so every disk that does not name the node is then behind the growth. It blocks
+     * Moves the reconfiguration marker before a configuration with a new node can commit, which {@link #noteVoters} hears of only afterwards. The
+     * final one is logged once the joint one is committed, so every disk that does not name the node is then behind the reconfiguration marker. It blocks
      * only in a change of voters. A write that fails is left to that method, which tries again, unless a lone voter is growing.
      *
      * @param logged the latest configuration of a replica whose copy of it is about to count
@@ -213,14 +213,14 @@ public final class WatermarkStore {
         if (logged.isChanging()) {
             synchronized (noting) {
                 // A node may be coming back before any round has seen it gone.
-                growth = growth.among(first, addressesOf(logged.outgoing()));
+                reconfigurationMarker = reconfigurationMarker.among(first, addressesOf(logged.outgoing()));
             }
         }
-        if (growth.lacksAnyOf(first, addressesOf(logged.replicas()))) {
-            moveGrowthTo(committed.get());
+        if (reconfigurationMarker.lacksAnyOf(first, addressesOf(logged.replicas()))) {
+            moveMarkerTo(committed.get());
             // No other disk could stop an old one of a lone voter, so the pair must not commit without this note.
             if (logged.replicas().size() == 2 && disk.partner().isPresent()) {
-                keepGrowth();
+                keepReconfigurationMarker();
             }
         }
     }
@@ -228,38 +228,38 @@ public final class WatermarkStore {
     synchronized CommitWatermark sync() throws IOException {
         CommitWatermark now = get();
         if (!now.equals(synced)) {
-            disk.keepMark(now);
+            disk.keepWatermark(now);
             synced = now;
             afterSync.run();
             progress.follow(now);
         }
-        keepDraws();
+        keepNonces();
         return now;
     }
 
-    private void keepMemo(RestartMarker next) throws IOException {
-        memo = next;
-        disk.keepMemo(next);
+    private void keepRestartMarker(RestartMarker next) throws IOException {
+        restartMarker = next;
+        disk.keepRestartMarker(next);
     }
 
-    private void keepGrowth() throws IOException {
+    private void keepReconfigurationMarker() throws IOException {
         synchronized (noting) {
-            if (!growth.equals(keptGrowth)) {
-                disk.keepGrowth(growth);
-                keptGrowth = growth;
+            if (!reconfigurationMarker.equals(keptMarker)) {
+                disk.keepReconfigurationMarker(reconfigurationMarker);
+                keptMarker = reconfigurationMarker;
             }
         }
     }
 
-    private void moveGrowthTo(LogPosition committed) {
+    private void moveMarkerTo(LogPosition committed) {
         synchronized (noting) {
-            if (!growth.at().isBefore(committed)) {
+            if (!reconfigurationMarker.at().isBefore(committed)) {
                 return;
             }
-            growth = new ReconfigurationMarker(growth.voters(), committed);
+            reconfigurationMarker = new ReconfigurationMarker(reconfigurationMarker.voters(), committed);
             try {
-                keepMemo(memo.with(growth));
-                keepGrowth();
+                keepRestartMarker(restartMarker.with(reconfigurationMarker));
+                keepReconfigurationMarker();
             } catch (IOException e) {
                 log.report("could not note a new voter in the cluster's folder: " + e);
             }
@@ -270,23 +270,23 @@ public final class WatermarkStore {
         return replicas.stream().map(VoterId::address).toList();
     }
 
-    /** An empty disk that joins behind its node's growth has joined a cluster that was founded again. */
-    private void forgetGrowthBeyond(LogPosition committed) throws IOException {
+    /** If this disk is empty, and the leader is behind the node's reconfiguration marker, the cluster was founded again. So the marker goes. */
+    private void forgetMarkerBeyond(LogPosition committed) throws IOException {
         synchronized (noting) {
-            if (committed.isBefore(growth.at())) {
-                growth = ReconfigurationMarker.NONE;
-                keepMemo(memo.with(growth));
+            if (committed.isBefore(reconfigurationMarker.at())) {
+                reconfigurationMarker = ReconfigurationMarker.NONE;
+                keepRestartMarker(restartMarker.with(reconfigurationMarker));
             }
         }
     }
 
     /** Without them a disk is only harder to place, so a node goes on though they find no room. */
-    private void keepDraws() {
-        Set<Long> now = Objects.requireNonNull(draws.get());
-        if (!now.equals(syncedDraws)) {
+    private void keepNonces() {
+        Set<Long> now = Objects.requireNonNull(nonces.get());
+        if (!now.equals(syncedNonces)) {
             try {
-                disk.keepDraws(now);
-                syncedDraws = now;
+                disk.keepNonces(now);
+                syncedNonces = now;
             } catch (IOException e) {
                 log.report("could not note the cluster's leaders on this disk: " + e);
             }

@@ -63,7 +63,7 @@ final class CutDetector {
             this.node = node;
         }
 
-        /** A node that says that it is deaf needs no second witness. */
+        /** A node that says that it is deaf needs no second accuser. */
         int weight() {
             List<Integer> accusers = accusedMs.keySet().stream()
                     .filter(judge -> nowMs - Objects.requireNonNull(accusedMs.get(judge)) <= QUIET_GAP_MS)
@@ -167,7 +167,7 @@ final class CutDetector {
         nowMs += TICK_MS;
         refresh();
 
-        // A roll call also finds the nodes that failed along with all their judges, and so have no accuser.
+        // A baseline probe also finds the nodes that failed along with all their judges, and so have no accuser.
         boolean anyAccused = cases.values().stream().anyMatch(open -> open.weight() > 0);
         baselineProbes
                 .begin(

@@ -114,7 +114,7 @@ public final class IndexFollower implements AutoCloseable {
                 index.add(updates);
                 index.keepLastRun(news.lastRun());
                 if (updates.isEmpty() && reported) {
-                    index.settle(knowsAll);
+                    index.reconcile(knowsAll);
                 }
                 boolean rewrites = index.needsCompacting();
                 index.compact().forEach(onDeleted);

@@ -179,8 +179,8 @@ public final class ResultIndex implements ResultNames {
     }
 
     @Override
-    public boolean isSettled() {
-        return unnamed.isSettled();
+    public boolean isReconciled() {
+        return unnamed.isReconciled();
     }
 
     /** Has {@link #startsRun} name the blobs of some starts, until their runs are deleted. */
@@ -247,9 +247,9 @@ public final class ResultIndex implements ResultNames {
     }
 
     /** Hears whether the ledger knows all that the index does, once it has nothing more to send. */
-    void settle(boolean ledgerKnowsAll) {
+    void reconcile(boolean ledgerKnowsAll) {
         try {
-            if (!unreadable && unnamed.settle(ledgerKnowsAll)) {
+            if (!unreadable && unnamed.reconcile(ledgerKnowsAll)) {
                 needsCompacting = true;
             }
         } catch (IOException e) {

@@ -22,16 +22,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UnnamedBlobs {
     private final Set<String> hashes = ConcurrentHashMap.newKeySet();
-    private final @Nullable Path settled;
+    private final @Nullable Path reconciled;
     private volatile boolean hasGap;
 
     /** Takes no index in the simulator. */
     UnnamedBlobs(@Nullable Path index) {
-        settled = index == null ? null : noteBeside(index);
+        reconciled = index == null ? null : noteBeside(index);
     }
 
     /** Must be called before a disk can join a history that may lack some of its runs. */
-    public static void unsettle(Path index) throws IOException {
+    public static void forgetReconciliation(Path index) throws IOException {
         delete(noteBeside(index));
     }
 
@@ -39,8 +39,8 @@ public final class UnnamedBlobs {
         return hashes.contains(sha256);
     }
 
-    boolean isSettled() {
-        return settled != null && Files.exists(settled);
+    boolean isReconciled() {
+        return reconciled != null && Files.exists(reconciled);
     }
 
     void add(Collection<String> more) {
@@ -54,18 +54,18 @@ public final class UnnamedBlobs {
     }
 
     /** Hears whether the ledger knows all that the index does, and says whether that has ended a doubt. */
-    boolean settle(boolean ledgerKnowsAll) throws IOException {
-        if (settled == null) {
+    boolean reconcile(boolean ledgerKnowsAll) throws IOException {
+        if (reconciled == null) {
             return false;
         }
         if (!ledgerKnowsAll) {
-            delete(settled);
-        } else if (hasGap && isSettled()) {
+            delete(reconciled);
+        } else if (hasGap && isReconciled()) {
             hasGap = false;
             hashes.clear();
             return true;
-        } else if (!hasGap && Files.notExists(settled)) {
-            Files.createFile(settled);
+        } else if (!hasGap && Files.notExists(reconciled)) {
+            Files.createFile(reconciled);
         }
         return false;
     }

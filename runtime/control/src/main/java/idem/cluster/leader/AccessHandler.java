@@ -76,7 +76,7 @@ final class AccessHandler {
         Attempt earlier = undecided.remove(asked);
         Change change = earlier != null
                 ? earlier.change()
-                : Change.asked(term.draw(), changes++, wallClockMs.getAsLong(), asked.who(), asked.action());
+                : Change.asked(term.nonce(), changes++, wallClockMs.getAsLong(), asked.who(), asked.action());
         CompletableFuture<Boolean> logged =
                 earlier != null && earlier.isLogged() ? CompletableFuture.completedFuture(true) : log(change);
         return logged.thenComposeAsync(

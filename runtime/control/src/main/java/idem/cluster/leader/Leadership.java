@@ -134,7 +134,7 @@ public final class Leadership implements BlobCatalogue {
                 voter,
                 new RoundBatcher(() -> Quorum.confirmsLedger(voter, self.term(), calls)),
                 loop);
-        var _ = term.commit(new Entry.TermBegun(term.draw())).whenComplete((_, failure) -> {
+        var _ = term.commit(new Entry.TermBegun(term.nonce())).whenComplete((_, failure) -> {
             if (failure != null && !isOver()) {
                 var _ = voter.handOver(null);
             }
@@ -297,8 +297,8 @@ public final class Leadership implements BlobCatalogue {
                                 "the cluster has been recovered, or has changed much, since this command began, and can't tell whether it was carried out; check that, and repeat it if need be"));
             case Request.Join join -> registrar.join(join);
             case Request.HoldsReplica report
-            when !report.mark().isIn(term.ledger()) ->
-                registrar.meetOtherHistory(report.node(), report.mark(), Set.of());
+            when !report.watermark().isIn(term.ledger()) ->
+                registrar.meetOtherHistory(report.node(), report.watermark(), Set.of());
             case Request.HoldsReplica report -> CompletableFuture.completedFuture(replicas.hear(report));
             case Request.Submit submit ->
                 term.read()
@@ -413,13 +413,13 @@ public final class Leadership implements BlobCatalogue {
     }
 
     @Override
-    public void surveyed(int disk, long begunNs, Set<String> held) {
-        term.loop().execute(() -> audit.surveyed(disk, begunNs, held));
+    public void scanned(int disk, long begunNs, Set<String> held) {
+        term.loop().execute(() -> audit.scanned(disk, begunNs, held));
     }
 
     @Override
-    public void lacking(Map<String, Set<Integer>> holdersByHash, Set<Integer> surveyedNodes) {
-        census.lacking(holdersByHash, surveyedNodes);
+    public void lacking(Map<String, Set<Integer>> holdersByHash, Set<Integer> scannedNodes) {
+        census.lacking(holdersByHash, scannedNodes);
     }
 
     @Override
@@ -461,7 +461,7 @@ public final class Leadership implements BlobCatalogue {
 
     private Reply locate(Ledger ledger, String sha256) {
         List<Integer> recorded = blobs.of(ledger).holdersOf(sha256);
-        if (recorded.isEmpty() && !layers.areSurveyed()) {
+        if (recorded.isEmpty() && !layers.areScanned()) {
             return new Reply.NotYet("the disks have not been surveyed yet");
         }
         return new Reply.Located(Stream.concat(recorded.stream(), layers.repairedCopiesOf(sha256).stream())
@@ -550,7 +550,7 @@ public final class Leadership implements BlobCatalogue {
                 ledger.deletions().rule().keepMs(),
                 ledger.deletions().rule().awaitsArchive(),
                 ledger.deletions().suspension(),
-                ledger.roster().lineage(),
+                ledger.roster().leaderHistory(),
                 ledger.version(),
                 coordinators.slowNodes()));
     }

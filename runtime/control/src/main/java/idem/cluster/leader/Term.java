@@ -14,15 +14,15 @@ import java.util.concurrent.CompletableFuture;
 /**
  * One leadership's hold on the ledger.
  *
- * @param draw see {@link idem.cluster.ledger.LeaderHistory}
+ * @param nonce see {@link idem.cluster.ledger.LeaderHistory}
  * @param loop the node's control thread
  */
-public record Term(Leader leader, long draw, Replica voter, RoundBatcher reads, Loop loop) {
+public record Term(Leader leader, long nonce, Replica voter, RoundBatcher reads, Loop loop) {
     public Ledger ledger() {
         return voter.ledger();
     }
 
-    public CommitWatermark mark() {
+    public CommitWatermark watermark() {
         return CommitWatermark.of(voter.applied(), ledger());
     }
 

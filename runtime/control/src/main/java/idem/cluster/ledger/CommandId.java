@@ -5,7 +5,7 @@ import idem.cluster.transport.ClusterGeneration;
 /**
  * Tells a client's change from any other, so that it is made once however often it is sent.
  *
- * @param draw is random
+ * @param nonce is random
  * @param version of the ledger of that {@code generation}, before the first try
  */
-public record CommandId(long draw, ClusterGeneration generation, long version) {}
+public record CommandId(long nonce, ClusterGeneration generation, long version) {}

@@ -8,7 +8,7 @@ public enum DiskReconciliation {
     @Tag(1)
     OPEN,
     @Tag(2)
-    SETTLED,
+    RECONCILED,
     /** The disk knew more of some run than the ledger did, or joined with an index that could not be read. */
     @Tag(3)
     AHEAD

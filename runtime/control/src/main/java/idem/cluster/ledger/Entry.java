@@ -58,11 +58,11 @@ public sealed interface Entry {
             @Tag(1) String identity,
             @Tag(2) Origin origin,
             @Tag(3) RunState state,
-            @Tag(30) long leadersDraw,
+            @Tag(30) long leadersNonce,
             @Tag(31) @Nullable SubmitStamp stamp)
             implements Entry {
-        public Submit(String identity, Origin origin, RunState state, long leadersDraw) {
-            this(identity, origin, state, leadersDraw, null);
+        public Submit(String identity, Origin origin, RunState state, long leadersNonce) {
+            this(identity, origin, state, leadersNonce, null);
         }
 
         public Submit(String identity, Origin origin, RunState state) {
@@ -70,7 +70,7 @@ public sealed interface Entry {
         }
 
         boolean mayFollowAnotherTry() {
-            return stamp != null && stamp.leadersDraw() != leadersDraw;
+            return stamp != null && stamp.leadersNonce() != leadersNonce;
         }
     }
 
@@ -143,7 +143,7 @@ public sealed interface Entry {
 
     /** Is a leader's first entry. See {@link LeaderHistory}. */
     @Tag(15)
-    record TermBegun(@Tag(1) long draw) implements Entry {}
+    record TermBegun(@Tag(1) long nonce) implements Entry {}
 
     /** Halts the group, since a node's disk was told of committed entries that this history lacks. */
     @Tag(16)
@@ -216,10 +216,10 @@ public sealed interface Entry {
 
     /** Applies a client's change, unless it is among the {@link RecentCommands}. */
     @Tag(45)
-    record Once(@Tag(1) long draw, @Tag(2) Entry change) implements Entry {
+    record Once(@Tag(1) long nonce, @Tag(2) Entry change) implements Entry {
         /** Returns the change itself if it has no id. */
         public static Entry of(@Nullable CommandId id, Entry change) {
-            return id == null ? change : new Once(id.draw(), change);
+            return id == null ? change : new Once(id.nonce(), change);
         }
     }
 
@@ -240,7 +240,7 @@ public sealed interface Entry {
     record ChangeHold(
             @Tag(1) String identity,
             @Tag(2) String reason,
-            @Tag(3) long leadersDraw,
+            @Tag(3) long leadersNonce,
             @Tag(4) List<Holds.Hold> seen) implements Entry {}
 
     /** Adds to the {@link Holds} those that only the runs' own records show. */

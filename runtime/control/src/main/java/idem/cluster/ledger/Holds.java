@@ -20,17 +20,17 @@ import java.util.stream.Stream;
  * a clock, and a hold that still stands beside a deletion was unknown to it. See journal/bugs/old-tombstone-beats-a-hold.md.
  *
  * @param byRun by the run's identity. A hold is listed for the run's twin too, without its reason.
- * @param releasedByDraw the numbers of the holds that have been lifted
+ * @param releasedByNonce the numbers of the holds that have been lifted
  */
 public record Holds(
-        @Tag(1) SortedMap<String, List<Hold>> byRun, @Tag(2) SortedMap<Long, NumberRanges> releasedByDraw) {
+        @Tag(1) SortedMap<String, List<Hold>> byRun, @Tag(2) SortedMap<Long, NumberRanges> releasedByNonce) {
     public static final Holds NONE = new Holds(new TreeMap<>(), new TreeMap<>());
 
-    /** Like a {@link RunSerial}, it is named by the draw of the leader that placed it, and a number that this counts up. */
+    /** Like a {@link RunSerial}, it is named by the nonce of the leader that placed it, and a number that this counts up. */
     public record Hold(
-            @Tag(1) long draw, @Tag(2) long number, @Tag(3) String reason) {
+            @Tag(1) long nonce, @Tag(2) long number, @Tag(3) String reason) {
         private boolean isOfVersion020() {
-            return draw % 2 == 0;
+            return nonce % 2 == 0;
         }
     }
 
@@ -43,11 +43,11 @@ public record Holds(
         var change = new Holds(new TreeMap<>(), new TreeMap<>());
         Stream.concat(placedOn(run.identity()).stream(), inRecordOf(run).stream())
                 .filter(hold -> hold.isOfVersion020() || asked.seen().contains(hold))
-                .forEach(hold -> change.releasedByDraw.merge(
-                        hold.draw, NumberRanges.of(List.of(hold.number)), NumberRanges::plus));
+                .forEach(hold -> change.releasedByNonce.merge(
+                        hold.nonce, NumberRanges.of(List.of(hold.number)), NumberRanges::plus));
         if (!asked.reason().isEmpty()) {
-            long draw = asked.leadersDraw();
-            change.place(new Hold(draw, lastNumberOf(draw) + 1, asked.reason()), run, partner);
+            long nonce = asked.leadersNonce();
+            change.place(new Hold(nonce, lastNumberOf(nonce) + 1, asked.reason()), run, partner);
         }
         return plus(change);
     }
@@ -71,8 +71,8 @@ public record Holds(
     }
 
     Holds plus(Holds more) {
-        SortedMap<Long, NumberRanges> released = new TreeMap<>(releasedByDraw);
-        more.releasedByDraw.forEach((draw, numbers) -> released.merge(draw, numbers, NumberRanges::plus));
+        SortedMap<Long, NumberRanges> released = new TreeMap<>(releasedByNonce);
+        more.releasedByNonce.forEach((nonce, numbers) -> released.merge(nonce, numbers, NumberRanges::plus));
         SortedMap<String, List<Hold>> standing = Stream.of(byRun, more.byRun)
                 .flatMap(runs -> runs.entrySet().stream())
                 .flatMap(run -> run.getValue().stream()
@@ -80,7 +80,7 @@ public record Holds(
                         .map(hold -> Map.entry(run.getKey(), hold)))
                 .distinct()
                 .sorted(Map.Entry.comparingByValue(
-                        Comparator.comparingLong(Hold::draw).thenComparingLong(Hold::number)))
+                        Comparator.comparingLong(Hold::nonce).thenComparingLong(Hold::number)))
                 .collect(Collectors.groupingBy(
                         Map.Entry::getKey, TreeMap::new, Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
         return new Holds(standing, released);
@@ -122,7 +122,7 @@ public record Holds(
 
     private void place(Hold hold, String identity, Optional<String> partner) {
         list(hold, identity);
-        partner.ifPresent(other -> list(new Hold(hold.draw, hold.number, ""), other));
+        partner.ifPresent(other -> list(new Hold(hold.nonce, hold.number, ""), other));
     }
 
     private void list(Hold hold, String identity) {
@@ -130,7 +130,7 @@ public record Holds(
     }
 
     private boolean isReleased(Hold hold) {
-        return releasedByDraw.getOrDefault(hold.draw, NumberRanges.EMPTY).contains(hold.number);
+        return releasedByNonce.getOrDefault(hold.nonce, NumberRanges.EMPTY).contains(hold.number);
     }
 
     private Stream<Hold> onlyInRecordOf(RunRecord run) {
@@ -145,20 +145,20 @@ public record Holds(
 
     /** Names a hold of version 0.2.0 as every history does. */
     private static Hold unnamed(String identity, Lifecycle record) {
-        return new Hold(drawOfUnnamed(identity, record.hold()), record.holdChangedAtMs(), record.hold());
+        return new Hold(nonceOfUnnamed(identity, record.hold()), record.holdChangedAtMs(), record.hold());
     }
 
-    /** No leader's draw is even. */
-    private static long drawOfUnnamed(String identity, String reason) {
+    /** No leader's nonce is even. */
+    private static long nonceOfUnnamed(String identity, String reason) {
         return HexFormat.fromHexDigitsToLong(Sha256.of((identity + reason).getBytes(StandardCharsets.UTF_8)), 0, 16)
                 & ~1L;
     }
 
-    private long lastNumberOf(long draw) {
+    private long lastNumberOf(long nonce) {
         return byRun.values().stream()
                 .flatMap(List::stream)
-                .filter(hold -> hold.draw == draw)
+                .filter(hold -> hold.nonce == nonce)
                 .mapToLong(Hold::number)
-                .reduce(releasedByDraw.getOrDefault(draw, NumberRanges.EMPTY).highest(), Math::max);
+                .reduce(releasedByNonce.getOrDefault(nonce, NumberRanges.EMPTY).highest(), Math::max);
     }
 }

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The leaders that wrote a ledger. Two histories count through the same terms and versions, but not the same draws.
+ * The leaders that wrote a ledger. Two histories count through the same terms and versions, but not the same nonces.
  *
  * @param recovered where the latest recovery ended
  * @param forkedAt a node whose disk was told of entries that this history lacks, once one has been met
@@ -31,41 +31,41 @@ public record LeaderHistory(
     /**
      * One leader's entries.
      *
-     * @param draw is random
+     * @param nonce is random
      * @param firstVersion of the ledger that it wrote
      */
-    public record Reign(@Tag(1) long draw, @Tag(2) long firstVersion) {}
+    public record Reign(@Tag(1) long nonce, @Tag(2) long firstVersion) {}
 
-    /** A version of the ledger, and the draw of the leader that wrote it. */
-    public record Point(@Tag(1) long draw, @Tag(2) long version) {
+    /** A version of the ledger, and the nonce of the leader that wrote it. */
+    public record Point(@Tag(1) long nonce, @Tag(2) long version) {
         public static final Point START = new Point(0, 0);
     }
 
-    /** Returns the draw of the latest leader, or 0 if there has been none. */
-    public long latestDraw() {
-        return reigns.isEmpty() ? 0 : reigns.getLast().draw();
+    /** Returns the nonce of the latest leader, or 0 if there has been none. */
+    public long latestNonce() {
+        return reigns.isEmpty() ? 0 : reigns.getLast().nonce();
     }
 
-    public Set<Long> draws() {
-        return reigns.stream().map(Reign::draw).collect(Collectors.toSet());
+    public Set<Long> nonces() {
+        return reigns.stream().map(Reign::nonce).collect(Collectors.toSet());
     }
 
     /** Says whether the ledger, which is now at {@code latestVersion}, passed through a version under that leader. */
-    public boolean includes(long draw, long version, long latestVersion) {
+    public boolean includes(long nonce, long version, long latestVersion) {
         long last = latestVersion;
         for (Reign reign : reigns.reversed()) {
-            if (reign.draw() == draw) {
+            if (reign.nonce() == nonce) {
                 return version <= last;
             }
             last = reign.firstVersion() - 1;
         }
-        return draw == 0;
+        return nonce == 0;
     }
 
     /** Says whether another history has a point under one of these leaders that this one left before, and a recovery has followed that. */
     public boolean wasRecoveredAfterPartingFrom(Point other) {
         return IntStream.range(1, reigns.size())
-                .anyMatch(next -> reigns.get(next - 1).draw() == other.draw()
+                .anyMatch(next -> reigns.get(next - 1).nonce() == other.nonce()
                         && reigns.get(next).firstVersion() <= Math.min(other.version(), recovered.version()));
     }
 
@@ -74,7 +74,7 @@ public record LeaderHistory(
         return !generation.equals(ClusterGeneration.FIRST) || !recovered.equals(Point.START);
     }
 
-    /** Returns a lineage that knows only the latest few leaders. */
+    /** Returns a leader history that knows only the latest few leaders. */
     public LeaderHistory latest(int count) {
         return new LeaderHistory(
                 List.copyOf(reigns.subList(Math.max(0, reigns.size() - count), reigns.size())),
@@ -83,11 +83,11 @@ public record LeaderHistory(
                 recoveredAtMs);
     }
 
-    LeaderHistory begin(long draw, long version) {
-        return draw == latestDraw()
+    LeaderHistory begin(long nonce, long version) {
+        return nonce == latestNonce()
                 ? this
                 : new LeaderHistory(
-                        Stream.concat(reigns.stream(), Stream.of(new Reign(draw, version)))
+                        Stream.concat(reigns.stream(), Stream.of(new Reign(nonce, version)))
                                 .toList(),
                         recovered,
                         forkedAt,
@@ -98,7 +98,7 @@ public record LeaderHistory(
     LeaderHistory recover(long version, long atMs) {
         return new LeaderHistory(
                 reigns,
-                new Point(latestDraw(), version),
+                new Point(latestNonce(), version),
                 forkedAt,
                 atMs == 0 ? recoveredAtMs : Math.max(atMs, recoveredAtMs + 1));
     }

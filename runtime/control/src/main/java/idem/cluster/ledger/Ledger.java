@@ -77,8 +77,9 @@ public record Ledger(
             case Entry.Remove remove -> with(roster.remove(remove.disk(), next));
             case Entry.Forfeit forfeit -> with(roster.forfeit(forfeit.disk(), forfeit.inARow(), next));
             case Entry.Accounted found -> with(roster.account(found.node(), found.account(), next));
-            case Entry.TermBegun term -> with(roster.with(roster.lineage().begin(term.draw(), next)));
-            case Entry.TwoHistories met -> with(roster.with(roster.lineage().fork(met.node())));
+            case Entry.TermBegun term -> with(roster.with(roster.leaderHistory().begin(term.nonce(), next)));
+            case Entry.TwoHistories met ->
+                with(roster.with(roster.leaderHistory().fork(met.node())));
             case Entry.WentBack _ -> with(roster.withRestored(true));
             case Entry.Unanswered silent -> with(roster.missing(silent.nodes()));
             case Entry.Submit submit -> submit(submit);
@@ -141,9 +142,9 @@ public record Ledger(
             case Entry.AwaitArchive doubt -> awaitArchive(doubt.disputes());
             case Entry.Age age -> age(age);
             case Entry.Once once ->
-                commands.include(once.draw())
+                commands.include(once.nonce())
                         ? with(roster)
-                        : apply(once.change()).remembering(once.draw());
+                        : apply(once.change()).remembering(once.nonce());
         };
     }
 
@@ -220,9 +221,9 @@ public record Ledger(
         return new Ledger(version + 1, generation, lastRun, nextRoster, runs, moved, pieces, deletions, commands);
     }
 
-    private Ledger remembering(long draw) {
+    private Ledger remembering(long nonce) {
         return new Ledger(
-                version, generation, lastRun, roster, runs, moved, pieces, deletions, commands.with(draw, version));
+                version, generation, lastRun, roster, runs, moved, pieces, deletions, commands.with(nonce, version));
     }
 
     private Ledger under(RetentionRule rule) {

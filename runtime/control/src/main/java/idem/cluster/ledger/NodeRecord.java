@@ -84,10 +84,10 @@ public record NodeRecord(
     }
 
     /** A recovery that does without such a disk gives it up. */
-    public boolean vanishedAheadSinceRecovery(LeaderHistory lineage) {
+    public boolean vanishedAheadSinceRecovery(LeaderHistory leaderHistory) {
         return vanishedAhead()
-                && !lineage.recovered().equals(LeaderHistory.Point.START)
-                && changedAt > lineage.recovered().version();
+                && !leaderHistory.recovered().equals(LeaderHistory.Point.START)
+                && changedAt > leaderHistory.recovered().version();
     }
 
     public Disk asDisk() {

@@ -16,22 +16,22 @@ public record RecentCommands(
 
     static final int MOST = 1024;
 
-    /** Has a {@link CommandId#draw}, and the version of the ledger that it led to. */
-    public record Made(@Tag(1) long draw, @Tag(2) long version) {}
+    /** Has a {@link CommandId#nonce}, and the version of the ledger that it led to. */
+    public record Made(@Tag(1) long nonce, @Tag(2) long version) {}
 
-    public boolean include(long draw) {
-        return made.stream().anyMatch(command -> command.draw == draw);
+    public boolean include(long nonce) {
+        return made.stream().anyMatch(command -> command.nonce == nonce);
     }
 
     /** Says whether a change may have been made, though it is not listed. */
     public boolean mayHaveForgotten(CommandId id, ClusterGeneration current) {
-        return !include(id.draw())
+        return !include(id.nonce())
                 && (id.version() < forgottenUpTo || !id.generation().equals(current));
     }
 
-    RecentCommands with(long draw, long version) {
+    RecentCommands with(long nonce, long version) {
         List<Made> next = new ArrayList<>(made);
-        next.add(new Made(draw, version));
+        next.add(new Made(nonce, version));
         long forgotten = next.size() > MOST ? next.removeFirst().version : forgottenUpTo;
         return new RecentCommands(List.copyOf(next), forgotten);
     }

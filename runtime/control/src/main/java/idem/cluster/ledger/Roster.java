@@ -29,7 +29,7 @@ import java.util.stream.Stream;
  */
 public record Roster(
         @Tag(1) long history,
-        @Tag(2) LeaderHistory lineage,
+        @Tag(2) LeaderHistory leaderHistory,
         @Tag(3) int lives,
         @Tag(4) List<NodeRecord> disks,
         @Tag(5) List<Address> missed,
@@ -118,7 +118,7 @@ public record Roster(
     /** Does as {@link #mayVoteAmong}. A node that knows of another history may be a voter of that. */
     public Map<Address, Boolean> mayVote() {
         Map<Address, Boolean> all = new HashMap<>(mayVoteAmong(disks));
-        Optional.ofNullable(lineage.forkedAt()).ifPresent(address -> all.putIfAbsent(address, true));
+        Optional.ofNullable(leaderHistory.forkedAt()).ifPresent(address -> all.putIfAbsent(address, true));
         return all;
     }
 
@@ -164,7 +164,7 @@ public record Roster(
                                     : DiskReconciliation.OPEN,
                             version));
         }
-        return new Roster(lives == 0 ? who.life() : history, lineage, lives + 1, next, missed, erasedAt, restored)
+        return new Roster(lives == 0 ? who.life() : history, leaderHistory, lives + 1, next, missed, erasedAt, restored)
                 .alignWorkerAt(who.address(), version);
     }
 
@@ -178,13 +178,13 @@ public record Roster(
     }
 
     Roster withRestored(boolean now) {
-        return new Roster(history, lineage, lives, disks, missed, erasedAt, now);
+        return new Roster(history, leaderHistory, lives, disks, missed, erasedAt, now);
     }
 
     Roster missing(List<Address> nodes) {
         return new Roster(
                 history,
-                lineage,
+                leaderHistory,
                 lives,
                 disks,
                 Stream.concat(missed.stream(), nodes.stream()).distinct().toList(),
@@ -206,12 +206,12 @@ public record Roster(
                 .filter(disk -> disk.isServer()
                         || !disk.standing().isRetired()
                         || disk.standing() == NodeState.REMOVED
-                        || (gone.keepsAhead() && disk.vanishedAheadSinceRecovery(lineage))
+                        || (gone.keepsAhead() && disk.vanishedAheadSinceRecovery(leaderHistory))
                         || disk.equals(disks.getLast()))
                 .toList();
         Roster rest = disks.size() - kept.size() < ERASED_AT_ONCE
                 ? this
-                : new Roster(history, lineage, lives, kept, missed, version, restored);
+                : new Roster(history, leaderHistory, lives, kept, missed, version, restored);
         return rest.move(gone.nodes(), NodeState.SUSPECTED, NodeState.FORGOTTEN, version);
     }
 
@@ -257,17 +257,17 @@ public record Roster(
 
     /** The ledger may have been restored from before a settled disk saved more. */
     Roster recover(long version, long atMs) {
-        return with(lineage.recover(version, atMs))
+        return with(leaderHistory.recover(version, atMs))
                 .withRestored(false)
                 .change(
-                        disk -> disk.account() == DiskReconciliation.SETTLED,
+                        disk -> disk.account() == DiskReconciliation.RECONCILED,
                         disk -> disk.with(DiskReconciliation.OPEN, version));
     }
 
     private Roster change(Predicate<NodeRecord> which, UnaryOperator<NodeRecord> how) {
         return new Roster(
                 history,
-                lineage,
+                leaderHistory,
                 lives,
                 disks.stream()
                         .map(disk -> which.test(disk) ? how.apply(disk) : disk)

@@ -57,7 +57,7 @@ public record RunRecord(
 
     static RunRecord submitted(long id, Entry.Submit submit, Origin origin, boolean alone) {
         QueueTicket ticket = alone ? QueueTicket.ALONE : QueueTicket.QUEUED;
-        RunSerial serial = submit.leadersDraw() == 0 ? RunSerial.NONE : new RunSerial(submit.leadersDraw(), id);
+        RunSerial serial = submit.leadersNonce() == 0 ? RunSerial.NONE : new RunSerial(submit.leadersNonce(), id);
         return new RunRecord(
                 id,
                 submit.identity(),

@@ -14,14 +14,14 @@ import java.util.stream.Collectors;
  * Exactly which runs have been deleted. The ledger and every disk keep these for good, and they win over any record of a run that is not held.
  * Each leader costs a range, and so may each run that remains, but a deleted run costs nothing. See journal/deleting-runs.md.
  *
- * @param serialsByDraw the numbers in their {@link RunSerial}s
+ * @param serialsByNonce the numbers in their {@link RunSerial}s
  * @param identities of those that had no serial, since an earlier build accepted them, or that may have a second one
  * @param numbers by which users knew them. These are only for messages, since another history may have given one to another run.
  * @param safeguards travel with them, since those too must outlast the control group
  * @param holds likewise. So whoever knows of a deletion knows of the releases before it.
  */
 public record Tombstones(
-        @Tag(1) SortedMap<Long, NumberRanges> serialsByDraw,
+        @Tag(1) SortedMap<Long, NumberRanges> serialsByNonce,
         @Tag(2) Set<String> identities,
         @Tag(3) NumberRanges numbers,
         @Tag(4) Safeguards safeguards,
@@ -38,7 +38,7 @@ public record Tombstones(
                 .map(RunRecord::serial)
                 .filter(RunSerial::isKnown)
                 .collect(Collectors.groupingBy(
-                        RunSerial::draw,
+                        RunSerial::nonce,
                         TreeMap::new,
                         Collectors.mapping(
                                 RunSerial::number,
@@ -58,8 +58,8 @@ public record Tombstones(
     public boolean cover(String identity, RunSerial serial) {
         return !holds.keep(identity)
                 && (identities.contains(identity)
-                        || serialsByDraw
-                                .getOrDefault(serial.draw(), NumberRanges.EMPTY)
+                        || serialsByNonce
+                                .getOrDefault(serial.nonce(), NumberRanges.EMPTY)
                                 .contains(serial.number()));
     }
 
@@ -77,8 +77,8 @@ public record Tombstones(
     }
 
     public Tombstones plus(Tombstones more) {
-        SortedMap<Long, NumberRanges> serials = new TreeMap<>(serialsByDraw);
-        more.serialsByDraw.forEach((draw, ranges) -> serials.merge(draw, ranges, NumberRanges::plus));
+        SortedMap<Long, NumberRanges> serials = new TreeMap<>(serialsByNonce);
+        more.serialsByNonce.forEach((nonce, ranges) -> serials.merge(nonce, ranges, NumberRanges::plus));
         Set<String> named = new HashSet<>(identities);
         named.addAll(more.identities);
         return new Tombstones(
@@ -86,10 +86,10 @@ public record Tombstones(
     }
 
     Tombstones with(Safeguards next) {
-        return new Tombstones(serialsByDraw, identities, numbers, next, holds);
+        return new Tombstones(serialsByNonce, identities, numbers, next, holds);
     }
 
     Tombstones with(Holds next) {
-        return new Tombstones(serialsByDraw, identities, numbers, safeguards, next);
+        return new Tombstones(serialsByNonce, identities, numbers, safeguards, next);
     }
 }

@@ -46,7 +46,7 @@ public final class Membership {
         /** The cluster has this node's folder at another address. No call follows. */
         void copied(Reply.Copied verdict);
 
-        /** The disk's replicas and mark are of a history that a recovery has ended. It may be called on any thread. */
+        /** The disk's replicas and watermark are of a history that a recovery has ended. It may be called on any thread. */
         void superseded();
 
         /** Most voters miss the leader. This one call is made on the network's thread. */
@@ -248,7 +248,7 @@ public final class Membership {
     /** A node that the leader takes for a voter reports too if it has no replica, since that is how a wiped one is found. */
     private void reportReplicas() {
         replicas.stayAwake();
-        CommitWatermark mark = replicas.mark().get();
+        CommitWatermark watermark = replicas.watermark().get();
         Leader leader = lastLeader();
         List<String> held = replicas.held();
         boolean voting = !held.isEmpty() || transport.grid().voters().contains(who.address());
@@ -256,8 +256,8 @@ public final class Membership {
             leaderDoubted = false;
             return;
         }
-        replicas.voters().forEach(voter -> voter.fence().vouchFor(leader.term()));
-        var report = new Request.HoldsReplica(who.address(), held, replicas.serving(leader.term()), mark);
+        replicas.loaded().forEach(voter -> voter.fence().vouchFor(leader.term()));
+        var report = new Request.HoldsReplica(who.address(), held, replicas.serving(leader.term()), watermark);
         var _ = calls.send(leader.address(), report, REPLICA_REPORT_GAP.multipliedBy(3))
                 .whenComplete((reply, _) -> {
                     if (reply instanceof Reply.Retired(List<String> retired, CommitWatermark committed)) {
@@ -285,17 +285,17 @@ public final class Membership {
             search.fellowsAre(replicas.fellows());
             return new Request.WhoLeads(
                     replicas.held().isEmpty() ? null : who.address(),
-                    replicas.mark().get().log());
+                    replicas.watermark().get().log());
         }
 
         @Override
         public Request.Join application() {
-            CommitWatermark mark = replicas.mark().get();
+            CommitWatermark watermark = replicas.watermark().get();
             return new Request.Join(
                     who,
                     history,
-                    mark,
-                    replicas.mark().drawsUpTo(mark),
+                    watermark,
+                    replicas.watermark().noncesUpTo(watermark),
                     admitted == null ? listener.index() : IndexSummary.EMPTY);
         }
 
@@ -344,13 +344,13 @@ public final class Membership {
                 }
                 return;
             }
-            // A view of this history may be behind the mark only if its own leader has since given that.
-            CommitWatermark mark = replicas.mark().get();
-            if (later.includes(mark)) {
-                replicas.mark().learnLatest(later.lineage().draws());
-                replicas.mark().raise(later.mark());
-            } else if (later.stamp().version() >= mark.version()
-                    || later.leader().term() != mark.log().term()) {
+            // A view of this history may be behind the watermark only if its own leader has since given that.
+            CommitWatermark watermark = replicas.watermark().get();
+            if (later.includes(watermark)) {
+                replicas.watermark().learnLatest(later.leaderHistory().nonces());
+                replicas.watermark().raise(later.watermark());
+            } else if (later.stamp().version() >= watermark.version()
+                    || later.leader().term() != watermark.log().term()) {
                 // The view is of another history, or this node has missed many leaders. Only the leader can tell.
                 joiner.seek();
                 return;

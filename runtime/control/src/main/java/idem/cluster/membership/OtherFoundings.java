@@ -66,7 +66,7 @@ final class OtherFoundings {
     private boolean prevailsOver(View.Stamp theirs) {
         View own = ledView.get();
         return own != null
-                && own.lineage().followsRecovery(calls.generation())
+                && own.leaderHistory().followsRecovery(calls.generation())
                 && own.stamp().history() > theirs.history();
     }
 }

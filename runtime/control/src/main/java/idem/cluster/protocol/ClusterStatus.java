@@ -53,7 +53,7 @@ public record ClusterStatus(
         long keepMs,
         boolean retentionAwaitsArchive,
         long suspension,
-        LeaderHistory lineage,
+        LeaderHistory leaderHistory,
         long version,
         List<Integer> slowNodes) {
     /** A run as a disk knows it. Another may have been given its number since. */
@@ -101,7 +101,7 @@ public record ClusterStatus(
     }
 
     public SubmitStamp stamp() {
-        return new SubmitStamp(lineage.latestDraw(), lastRun, deleted().count());
+        return new SubmitStamp(leaderHistory.latestNonce(), lastRun, deleted().count());
     }
 
     /** Lists the identities of the forgotten runs. */

@@ -7,14 +7,14 @@ import java.util.Set;
 /**
  * How far the group had committed, as a voter has noted apart from its data folder.
  *
- * @param draws of all the leaders up to the mark, or none if they are not known
+ * @param nonces of all the leaders up to the watermark, or none if they are not known
  */
 public record NotedProgress(
-        @Tag(1) CommitWatermark mark, @Tag(2) Set<Long> draws) {
+        @Tag(1) CommitWatermark watermark, @Tag(2) Set<Long> nonces) {
     public static final NotedProgress NONE = new NotedProgress(CommitWatermark.NONE, Set.of());
 
     /** Says whether a ledger lacks what was noted, and has had no recovery that accepted the loss. */
     public boolean isLostBy(Ledger ledger) {
-        return !mark.isIn(ledger) && !mark.isSupersededBy(ledger, draws);
+        return !watermark.isIn(ledger) && !watermark.isSupersededBy(ledger, nonces);
     }
 }

@@ -63,7 +63,7 @@ public sealed interface Reply {
     record Raft(byte[] body) implements Reply {}
 
     /** The report is null if the node has no readable copy of the replica. */
-    record Surveyed(@Nullable VoterReport report, CommitWatermark mark) implements Reply {}
+    record Surveyed(@Nullable VoterReport report, CommitWatermark watermark) implements Reply {}
 
     record NodeSurveyed(NodeReport report) implements Reply {}
 
@@ -97,17 +97,17 @@ public sealed interface Reply {
 
     record Identified(NodeIdentity who) implements Reply {}
 
-    /** The view is the leader's latest, and whole. It may be from just before the node joined. The draws are of all leaders, and the replicas are the group's. */
-    record Joined(NodeRecord self, View view, CommitWatermark mark, Set<Long> draws, List<VoterId> replicas)
+    /** The view is the leader's latest, and whole. It may be from just before the node joined. The nonces are of all leaders, and the replicas are the group's. */
+    record Joined(NodeRecord self, View view, CommitWatermark watermark, Set<Long> nonces, List<VoterId> replicas)
             implements Reply {}
 
-    /** Names those of the node's replicas that have left the group for good. The mark is past their leaving. */
-    record Retired(List<String> replicas, CommitWatermark mark) implements Reply {}
+    /** Names those of the node's replicas that have left the group for good. The watermark is past their leaving. */
+    record Retired(List<String> replicas, CommitWatermark watermark) implements Reply {}
 
     /** What comes of a {@link Request.Submit}. */
     sealed interface Admission extends Reply {}
 
-    /** The node's mark is of a history that a recovery has ended. It must set its replicas aside, and join again. */
+    /** The node's watermark is of a history that a recovery has ended. It must set its replicas aside, and join again. */
     record Superseded() implements Reply {}
 
     /**

@@ -34,9 +34,9 @@ public sealed interface Request {
     /**
      * One of Ratis's own calls, as a protocol buffer.
      *
-     * @param draws the {@link idem.cluster.consensus.Replica#draws} of a candidate or of a relayed log, and otherwise none
+     * @param nonces the {@link idem.cluster.consensus.Replica#nonces} of a candidate or of a relayed log, and otherwise none
      */
-    record Raft(String replica, Kind kind, byte[] body, Set<Long> draws) implements Request {
+    record Raft(String replica, Kind kind, byte[] body, Set<Long> nonces) implements Request {
         public Raft(String replica, Kind kind, byte[] body) {
             this(replica, kind, body, Set.of());
         }
@@ -83,7 +83,7 @@ public sealed interface Request {
      * Asks for the leader.
      *
      * @param voting the asker's address, if it has a replica, of which the voters of an older time may know nothing
-     * @param committed where its mark is
+     * @param committed where its watermark is
      */
     record WhoLeads(@Nullable Address voting, LogPosition committed) implements Request {
         public WhoLeads() {
@@ -208,7 +208,7 @@ public sealed interface Request {
     record ReadProgress() implements Request {}
 
     /** Has a voter sync, apart from its data folder, how far the group has committed. */
-    record NoteProgress(CommitWatermark mark) implements Request {}
+    record NoteProgress(CommitWatermark watermark) implements Request {}
 
     /** Has a node of a new generation begin its control group. */
     record FoundGroup(ClusterGeneration generation) implements Request {}
@@ -230,13 +230,13 @@ public sealed interface Request {
      * Asks to be admitted.
      *
      * @param history the {@link idem.cluster.ledger.Roster#history} that the disk has been part of, or 0 if none
-     * @param draws of all the leaders up to the mark, or none if they are not known
+     * @param nonces of all the leaders up to the watermark, or none if they are not known
      * @param index is empty once the process has been admitted
      */
-    record Join(NodeIdentity who, long history, CommitWatermark mark, Set<Long> draws, IndexSummary index)
+    record Join(NodeIdentity who, long history, CommitWatermark watermark, Set<Long> nonces, IndexSummary index)
             implements ForLeader {
-        public Join(NodeIdentity who, long history, CommitWatermark mark) {
-            this(who, history, mark, Set.of(), IndexSummary.EMPTY);
+        public Join(NodeIdentity who, long history, CommitWatermark watermark) {
+            this(who, history, watermark, Set.of(), IndexSummary.EMPTY);
         }
     }
 
@@ -246,7 +246,7 @@ public sealed interface Request {
      * @param held the replicas on its disk
      * @param serving those of them that accept this leader
      */
-    record HoldsReplica(Address node, List<String> held, List<String> serving, CommitWatermark mark)
+    record HoldsReplica(Address node, List<String> held, List<String> serving, CommitWatermark watermark)
             implements ForLeader {}
 
     /**

@@ -25,7 +25,7 @@ import java.util.Map;
  * @param shares of those of them that are not twins
  * @param lastRun the highest number that a run has had
  * @param applied a position in the log that has been committed
- * @param lineage the latest of the leaders that wrote the ledger
+ * @param leaderHistory the latest of the leaders that wrote the ledger
  */
 public record View(
         Stamp stamp,
@@ -43,7 +43,7 @@ public record View(
         Map<Long, RunShare> shares,
         long lastRun,
         LogPosition applied,
-        LeaderHistory lineage) {
+        LeaderHistory leaderHistory) {
     /**
      * Names a view.
      *
@@ -69,14 +69,18 @@ public record View(
         return shares.getOrDefault(run, RunShare.ALL);
     }
 
-    public CommitWatermark mark() {
+    public CommitWatermark watermark() {
         return new CommitWatermark(
-                applied, lineage.latestDraw(), stamp.version(), lineage.recovered(), lineage.recoveredAtMs());
+                applied,
+                leaderHistory.latestNonce(),
+                stamp.version(),
+                leaderHistory.recovered(),
+                leaderHistory.recoveredAtMs());
     }
 
-    /** Says whether this view's history is sure to have passed through a mark. */
-    public boolean includes(CommitWatermark mark) {
-        return lineage.includes(mark.draw(), mark.version(), stamp.version());
+    /** Says whether this view's history is sure to have passed through a watermark. */
+    public boolean includes(CommitWatermark watermark) {
+        return leaderHistory.includes(watermark.nonce(), watermark.version(), stamp.version());
     }
 
     /** Returns this view for a node that is at {@code version}, given records that include all that it lacks. */
@@ -100,6 +104,6 @@ public record View(
                 shares,
                 lastRun,
                 applied,
-                lineage);
+                leaderHistory);
     }
 }

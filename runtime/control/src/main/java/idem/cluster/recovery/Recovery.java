@@ -244,12 +244,13 @@ public final class Recovery implements AutoCloseable {
     }
 
     /** Finds out what survives, starting from the founders and {@code others}. It changes nothing. */
-    public static Recovery survey(ClusterConfig config, List<Address> others) throws IOException, InterruptedException {
-        return survey(config, others, List.of());
+    public static Recovery inspect(ClusterConfig config, List<Address> others)
+            throws IOException, InterruptedException {
+        return inspect(config, others, List.of());
     }
 
     /** Does the same, but spends little time on the servers that {@link #countAsDestroyed count as destroyed}. */
-    public static Recovery survey(ClusterConfig config, List<Address> others, Collection<Address> destroyed)
+    public static Recovery inspect(ClusterConfig config, List<Address> others, Collection<Address> destroyed)
             throws IOException, InterruptedException {
         Transport transport = Transport.client(config.in(ClusterGeneration.FIRST));
         try {
@@ -294,7 +295,8 @@ public final class Recovery implements AutoCloseable {
                 seen.stream().mapToLong(LedgerPosition::recoveredAtMs).max().orElse(0);
         if (!seen.isEmpty() && mayHaveALaterGroup()) {
             lossIsKnown = poll(TIMEOUT, () -> status(survivors.nodes()))
-                    .filter(now -> seen.stream().allMatch(state -> state.isReachedBy(now.lineage(), now.version())))
+                    .filter(now ->
+                            seen.stream().allMatch(state -> state.isReachedBy(now.leaderHistory(), now.version())))
                     .isEmpty();
         }
     }

@@ -3,7 +3,7 @@ package idem.cluster.twin;
 import idem.cluster.ledger.Roster;
 import idem.cluster.ledger.RunRecord;
 import idem.engine.coordinator.Coordinator;
-import idem.engine.coordinator.HistorySurvey;
+import idem.engine.coordinator.HistoryPoll;
 import idem.engine.run.ResultList;
 import idem.engine.run.RunCommand;
 import idem.engine.run.SavedResult;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Confirmation {
     /** A shard that is in a call which can't be suspended does not say how far it has got. */
-    private static final long MOST_SURVEY_NS = 10_000_000_000L;
+    private static final long MOST_POLL_NS = 10_000_000_000L;
 
     private static final int MOST_NAMED = 3;
 
@@ -72,13 +72,13 @@ public final class Confirmation {
             compareEnds(run.coordinator(), twin.coordinator());
             return Optional.empty();
         }
-        Optional<HistorySurvey.Findings> own = run.coordinator().survey(publishedUs);
-        Optional<HistorySurvey.Findings> other = twin.coordinator().survey(twinPublishedUs);
-        boolean isSurveyed = own.isPresent() && other.isPresent();
-        if (!isSurveyed && nowNs - agreedUntilNs < MOST_SURVEY_NS) {
+        Optional<HistoryPoll.Findings> own = run.coordinator().pollHistories(publishedUs);
+        Optional<HistoryPoll.Findings> other = twin.coordinator().pollHistories(twinPublishedUs);
+        boolean isPolled = own.isPresent() && other.isPresent();
+        if (!isPolled && nowNs - agreedUntilNs < MOST_POLL_NS) {
             return Optional.empty();
         }
-        List<String> first = isSurveyed ? locate(own.get(), other.get(), roster) : List.of();
+        List<String> first = isPolled ? locate(own.get(), other.get(), roster) : List.of();
         String place = first.isEmpty()
                 ? "no object's history shows where that began; the run is on " + ownersOf(run, roster)
                         + ", and its twin on " + ownersOf(twin, roster)
@@ -123,7 +123,7 @@ public final class Confirmation {
                 .orElse(Long.MAX_VALUE);
     }
 
-    private static List<String> locate(HistorySurvey.Findings run, HistorySurvey.Findings twin, Roster roster) {
+    private static List<String> locate(HistoryPoll.Findings run, HistoryPoll.Findings twin, Roster roster) {
         return Difference.between(run, twin).stream()
                 .limit(MOST_NAMED)
                 .map(one -> run.histories().get(one.object()).name() + " by its request " + one.byRequest() + ", on "

@@ -1,6 +1,6 @@
 package idem.cluster.twin;
 
-import idem.engine.coordinator.HistorySurvey;
+import idem.engine.coordinator.HistoryPoll;
 import idem.engine.protocol.TurnEnd;
 import idem.verifier.outcome.History;
 import idem.verifier.outcome.Milestones;
@@ -34,7 +34,7 @@ record Difference(int object, long byRequest) {
     }
 
     /** Lists the objects that are seen to differ, beginning with the one that seems to have done so first. */
-    static List<Difference> between(HistorySurvey.Findings run, HistorySurvey.Findings twin) {
+    static List<Difference> between(HistoryPoll.Findings run, HistoryPoll.Findings twin) {
         Map<Difference, TurnEnd> twinsTurns = new HashMap<>();
         twin.turns().stream().filter(TurnEnd::isBetweenRequests).forEach(turn -> twinsTurns.put(at(turn), turn));
         List<TurnEnd> shared = run.turns().stream()

@@ -45,15 +45,15 @@ class HardStateCacheTest {
                     new RestartMarkerFile(memory, CONFIG, HERE, ClusterGeneration.FIRST));
             String replica = disk.found().getFirst();
             var floor = new Fence.Floor(1, LOGGED);
-            var mark = new WatermarkStore(disk, transport.loop());
-            new HardStateCache(disk, mark).promised(replica, floor, 0);
-            long renewedNs = disk.lease().renewedNs();
+            var watermark = new WatermarkStore(disk, transport.loop());
+            new HardStateCache(disk, watermark).promised(replica, floor, 0);
+            long renewedNs = disk.cachedHardState().renewedNs();
 
-            mark.raiseAndSync(new CommitWatermark(LOGGED, 77, 6, LeaderHistory.Point.START));
+            watermark.raiseAndSync(new CommitWatermark(LOGGED, 77, 6, LeaderHistory.Point.START));
 
             assertThat(new HardStateCache(disk, new WatermarkStore(disk, transport.loop())).floorOf(replica, false))
                     .contains(floor);
-            assertThat(disk.lease().renewedNs()).isEqualTo(renewedNs);
+            assertThat(disk.cachedHardState().renewedNs()).isEqualTo(renewedNs);
         }
     }
 }

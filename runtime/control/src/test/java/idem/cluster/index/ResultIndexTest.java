@@ -193,8 +193,8 @@ class ResultIndexTest {
         assertThat(index.compact()).containsExactly("run");
     }
 
-    private static void label(ResultIndex index, String identity, long draw, String hash) throws IOException {
-        index.label(new ResultLabel(1, identity, new RunSerial(draw, 1), hash), new BlobRef(hash, 1, List.of()));
+    private static void label(ResultIndex index, String identity, long nonce, String hash) throws IOException {
+        index.label(new ResultLabel(1, identity, new RunSerial(nonce, 1), hash), new BlobRef(hash, 1, List.of()));
     }
 
     private static Tombstones tombstoneOfRun() {

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class DeletionsTest {
-    private static final long DRAW = 5;
+    private static final long NONCE = 5;
 
     private Ledger ledger = Ledger.EMPTY;
 
@@ -62,7 +62,7 @@ class DeletionsTest {
 
         submit("run", Phase.FINISHED);
         var ofAnotherHistory =
-                new RunListing(1, "other", null, null, List.of(), List.of(), Lifecycle.of(new RunSerial(DRAW + 1, 1)));
+                new RunListing(1, "other", null, null, List.of(), List.of(), Lifecycle.of(new RunSerial(NONCE + 1, 1)));
         apply(new Entry.Restore(onAnOldDisk), new Entry.Restore(ofAnEarlierBuild), new Entry.Restore(ofAnotherHistory));
 
         assertThat(identities()).containsExactly("other");
@@ -153,7 +153,7 @@ class DeletionsTest {
     @Test
     void aSubmissionThatIsSentAgainAfterManyDeletionsStartsNoSecondRun() {
         var stopped = RunState.stopped(Phase.CANCELLED, List.of(), null, "");
-        var late = new Entry.Submit("late", Origin.UNKNOWN, stopped, DRAW, new SubmitStamp(DRAW, 0, 0));
+        var late = new Entry.Submit("late", Origin.UNKNOWN, stopped, NONCE, new SubmitStamp(NONCE, 0, 0));
         apply(late, new Entry.Delete("late"));
         for (int run = 2; run <= 300; run++) {
             submit("run " + run, Phase.FINISHED);
@@ -161,15 +161,15 @@ class DeletionsTest {
             assertThat(identities()).isEmpty();
         }
 
-        apply(new Entry.Submit("new", Origin.UNKNOWN, stopped, DRAW, new SubmitStamp(DRAW, 200, 200)));
+        apply(new Entry.Submit("new", Origin.UNKNOWN, stopped, NONCE, new SubmitStamp(NONCE, 200, 200)));
 
         assertThat(identities()).containsExactly("new");
     }
 
     @Test
     void aNewSubmissionCannotTakeTheIdentityOfARunThatWasDeletedLongAgo() {
-        var seed = new IdentitySeed("secret", new SubmitStamp(DRAW, 0, 0));
-        var later = new IdentitySeed("secret", new SubmitStamp(DRAW, 300, 300));
+        var seed = new IdentitySeed("secret", new SubmitStamp(NONCE, 0, 0));
+        var later = new IdentitySeed("secret", new SubmitStamp(NONCE, 300, 300));
         assertThat(seed.isFreshIn(ledger)).isTrue();
         assertThat(later.isFreshIn(ledger)).isFalse();
 
@@ -193,7 +193,7 @@ class DeletionsTest {
         apply(new Entry.Hold("twin", "audit", 10), new Entry.AdoptHolds(), new Entry.AddTombstones(elsewhere));
         assertThat(identities()).containsExactly("run", "twin");
 
-        apply(new Entry.ChangeHold("twin", "", DRAW, List.of()));
+        apply(new Entry.ChangeHold("twin", "", NONCE, List.of()));
         assertThat(identities()).isEmpty();
     }
 
@@ -201,7 +201,7 @@ class DeletionsTest {
     void aHoldOfVersion020ThatAnotherHistoryReleasedKeepsNothing() {
         submit("run", Phase.FINISHED);
         apply(new Entry.Hold("run", "audit", 10));
-        Tombstones elsewhere = ledger.apply(new Entry.ChangeHold("run", "", DRAW, List.of()))
+        Tombstones elsewhere = ledger.apply(new Entry.ChangeHold("run", "", NONCE, List.of()))
                 .apply(new Entry.Delete("run"))
                 .deletions()
                 .tombstones();
@@ -267,8 +267,8 @@ class DeletionsTest {
                 new Entry.Age(10, 20));
         assertThat(identities()).containsExactly("run");
 
-        for (int draw = 2; draw <= RecentCommands.MOST + 1; draw++) {
-            apply(new Entry.Once(draw, new Entry.Retain(1, true)));
+        for (int nonce = 2; nonce <= RecentCommands.MOST + 1; nonce++) {
+            apply(new Entry.Once(nonce, new Entry.Retain(1, true)));
         }
         ClusterGeneration now = ledger.generation();
         assertThat(ledger.commands().mayHaveForgotten(new CommandId(1, now, 1), now))
@@ -281,13 +281,13 @@ class DeletionsTest {
         List<SavedResult> saved = Stream.of(results)
                 .map(blob -> new SavedResult(blob.sha256(), blob))
                 .toList();
-        apply(new Entry.Submit(identity, Origin.UNKNOWN, RunState.stopped(phase, saved, null, ""), DRAW));
+        apply(new Entry.Submit(identity, Origin.UNKNOWN, RunState.stopped(phase, saved, null, ""), NONCE));
     }
 
     private void submit(String identity, Checks checks) {
         BlobRef none = Origin.UNKNOWN.jar();
         var origin = new Origin("p", none, "", none, "", "", 0, RunOptions.NONE.with(checks));
-        apply(new Entry.Submit(identity, origin, RunState.stopped(Phase.CANCELLED, List.of(), null, ""), DRAW));
+        apply(new Entry.Submit(identity, origin, RunState.stopped(Phase.CANCELLED, List.of(), null, ""), NONCE));
     }
 
     private void apply(Entry... entries) {

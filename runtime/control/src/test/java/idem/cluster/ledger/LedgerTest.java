@@ -97,7 +97,7 @@ class LedgerTest {
         }
         Roster roster = ledger.roster();
         return roster.disks().stream()
-                .filter(disk -> disk.vanishedAheadSinceRecovery(roster.lineage()))
+                .filter(disk -> disk.vanishedAheadSinceRecovery(roster.leaderHistory()))
                 .toList();
     }
 

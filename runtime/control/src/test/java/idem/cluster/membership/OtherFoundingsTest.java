@@ -72,7 +72,7 @@ class OtherFoundingsTest {
         }
     }
 
-    private View view(long history, LeaderHistory lineage) {
+    private View view(long history, LeaderHistory leaderHistory) {
         return new View(
                 new View.Stamp(history, new Leader(1, leader), 0, 2),
                 0,
@@ -89,7 +89,7 @@ class OtherFoundingsTest {
                 Map.of(),
                 0,
                 LogPosition.EMPTY,
-                lineage);
+                leaderHistory);
     }
 
     private record Applicant(CompletableFuture<Boolean> changed) implements Joiner.Candidate {

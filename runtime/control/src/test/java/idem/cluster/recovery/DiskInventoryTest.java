@@ -288,9 +288,9 @@ class DiskInventoryTest {
     }
 
     /** The client had begun under the leader whose draw is 1. */
-    private static Ledger acceptedBy(long leadersDraw) {
+    private static Ledger acceptedBy(long leadersNonce) {
         return Ledger.EMPTY.apply(
-                new Entry.Submit("run", Origin.UNKNOWN, SUBMITTED, leadersDraw, new SubmitStamp(1, 0, 0)));
+                new Entry.Submit("run", Origin.UNKNOWN, SUBMITTED, leadersNonce, new SubmitStamp(1, 0, 0)));
     }
 
     /** A log is not believed about the number of a run that has not begun. */

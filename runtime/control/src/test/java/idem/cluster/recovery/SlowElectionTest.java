@@ -41,7 +41,7 @@ class SlowElectionTest {
         try (Transport voter = Transport.listen(config, address, 1, false)) {
             new Calls(voter).serve(request -> CompletableFuture.completedFuture(answer(request, address)));
 
-            try (Recovery recovery = Recovery.survey(config, List.of())) {
+            try (Recovery recovery = Recovery.inspect(config, List.of())) {
                 assertThat(recovery.needsNewGroup()).isFalse();
             }
         }

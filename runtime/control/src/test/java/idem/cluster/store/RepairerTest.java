@@ -356,7 +356,7 @@ class RepairerTest {
         return result;
     }
 
-    /** Stores an orphan, whose collection shows that the disks have been surveyed again. */
+    /** Stores an orphan, whose collection shows that the disks have been scanned again. */
     private static BlobRef laterOrphan(Shelves shelves) throws Exception {
         Thread.sleep(1_000);
         return shelves.store(0).forRun(1).putDurable(bytes(701)).get();

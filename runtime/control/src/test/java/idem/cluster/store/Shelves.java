@@ -264,7 +264,7 @@ final class Shelves implements DiskDirectory, BlobCatalogue, AutoCloseable {
     }
 
     @Override
-    public void lacking(Map<String, Set<Integer>> holdersByHash, Set<Integer> surveyedNodes) {}
+    public void lacking(Map<String, Set<Integer>> holdersByHash, Set<Integer> scannedNodes) {}
 
     @Override
     public boolean isRetired(int disk) {
@@ -288,7 +288,7 @@ final class Shelves implements DiskDirectory, BlobCatalogue, AutoCloseable {
     }
 
     @Override
-    public void surveyed(int disk, long begunNs, Set<String> held) {}
+    public void scanned(int disk, long begunNs, Set<String> held) {}
 
     @Override
     public CompletableFuture<?> recordHolders(String sha256, List<Integer> holders) {

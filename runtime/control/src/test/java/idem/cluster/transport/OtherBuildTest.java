@@ -43,7 +43,7 @@ class OtherBuildTest {
                 }
             });
 
-            assertThatThrownBy(() -> Recovery.survey(config, List.of()).close())
+            assertThatThrownBy(() -> Recovery.inspect(config, List.of()).close())
                     .isInstanceOf(TurnedAwayException.class)
                     .hasMessageContaining("it runs Idem");
         }

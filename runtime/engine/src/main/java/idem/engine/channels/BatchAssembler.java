@@ -312,11 +312,11 @@ public final class BatchAssembler {
             log(bundle, outbox);
         }
         boolean onlyNotes = bundle.batch == null;
-        List<FutureName> unsettled = end(bundle);
+        List<FutureName> unresolved = end(bundle);
         if (onlyNotes) {
             links.sendNotes(bundle.receiver, bundle.creditSlackNs);
         } else {
-            links.send(bundle.receiver, unsettled);
+            links.send(bundle.receiver, unresolved);
         }
         bundle.clear();
     }
@@ -341,10 +341,10 @@ public final class BatchAssembler {
 
     private List<FutureName> end(Bundle bundle) {
         WordBuffer notes = bundle.notes == null ? NO_NOTES : bundle.notes;
-        List<FutureName> unsettled = batchOf(bundle).end(tracer.chainOf(bundle.cause), notes, scratch);
+        List<FutureName> unresolved = batchOf(bundle).end(tracer.chainOf(bundle.cause), notes, scratch);
         bundle.batch = null;
         bundle.notes = null;
-        return unsettled;
+        return unresolved;
     }
 
     private BatchWriter batchWithRoom(Bundle bundle) {

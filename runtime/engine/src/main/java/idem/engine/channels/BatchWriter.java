@@ -107,10 +107,10 @@ final class BatchWriter {
         }
 
         futures.clear();
-        List<FutureName> unsettled = cells().writeTo(futures);
+        List<FutureName> unresolved = cells().writeTo(futures);
         out.putWords(futures.array(), 0, futures.size());
         out.putWords(notes.array(), 0, notes.size());
-        return List.copyOf(unsettled);
+        return List.copyOf(unresolved);
     }
 
     private void putAgeAndKind(Outbox outbox, int kind) {

@@ -15,7 +15,7 @@ import java.util.List;
  * <pre>
  * layer = image                                        if no batch was in flight, or they follow in a layer of their own
  *       | image | batch* | image's length | "BAT1"     that layer's image is empty, and no image ends in this
- * batch = receiver, count, unsettled futures, length, body
+ * batch = receiver, count, unresolved futures, length, body
  * </pre>
  */
 public final class LayerBlob {
@@ -50,14 +50,16 @@ public final class LayerBlob {
         long size = TRAILER_BYTES + (long) image.length;
         for (Links.InFlight link : inFlight) {
             for (Batch batch : link.batches()) {
-                size += 3L * Integer.BYTES + 2L * Long.BYTES * batch.unsettled().size() + batch.body().length;
+                size += 3L * Integer.BYTES
+                        + 2L * Long.BYTES * batch.unresolved().size()
+                        + batch.body().length;
             }
         }
         ByteBuffer out = ByteBuffer.allocate(Math.toIntExact(size)).put(image);
         for (Links.InFlight link : inFlight) {
             for (Batch batch : link.batches()) {
-                out.putInt(link.receiver()).putInt(batch.unsettled().size());
-                batch.unsettled().forEach(name -> out.putLong(name.caller()).putLong(name.number()));
+                out.putInt(link.receiver()).putInt(batch.unresolved().size());
+                batch.unresolved().forEach(name -> out.putLong(name.caller()).putLong(name.number()));
                 out.putInt(batch.body().length).put(batch.body());
             }
         }
@@ -75,14 +77,14 @@ public final class LayerBlob {
         in.position(imageBytes(blob));
         while (in.remaining() > TRAILER_BYTES) {
             int receiver = in.getInt();
-            List<FutureName> unsettled = new ArrayList<>();
+            List<FutureName> unresolved = new ArrayList<>();
             for (int left = in.getInt(); left > 0; left--) {
-                unsettled.add(new FutureName(in.getLong(), in.getLong()));
+                unresolved.add(new FutureName(in.getLong(), in.getLong()));
             }
             byte[] body = new byte[in.getInt()];
             in.get(body);
             links.extendReplay(receiver);
-            links.send(receiver, new Batch(body, unsettled));
+            links.send(receiver, new Batch(body, unresolved));
         }
     }
 

@@ -84,8 +84,8 @@ public final class Coordinator {
     private boolean mayFinish = true;
     private boolean isCommitAwaited;
 
-    /** It is null until {@link #survey} is first called. */
-    private @Nullable HistorySurvey survey;
+    /** It is null until {@link #pollHistories} is first called. */
+    private @Nullable HistoryPoll historyPoll;
 
     private @Nullable SpotChecks spotChecks;
     private boolean logsTurns;
@@ -166,20 +166,20 @@ public final class Coordinator {
         return outcomes.outcome();
     }
 
-    /** Has the shards remember their latest turns, for {@link #survey}. Call it before the first update. */
+    /** Has the shards remember their latest turns, for {@link #pollHistories}. Call it before the first update. */
     public synchronized void logTurns() {
         logsTurns = true;
     }
 
     /** Asks the shards how far their objects have got, and about their turns until some time. Call it until it has all their answers. */
-    public synchronized Optional<HistorySurvey.Findings> survey(long untilUs) {
+    public synchronized Optional<HistoryPoll.Findings> pollHistories(long untilUs) {
         if (known == null) {
             return Optional.empty();
         }
-        if (survey == null) {
-            survey = new HistorySurvey(known.execution().shards().size(), untilUs);
+        if (historyPoll == null) {
+            historyPoll = new HistoryPoll(known.execution().shards().size(), untilUs);
         }
-        return survey.advance(known.state(), network, nanoClock.getAsLong());
+        return historyPoll.advance(known.state(), network, nanoClock.getAsLong());
     }
 
     /** Has samples of the run replayed from now on, and fails it if one comes out otherwise. */
@@ -287,8 +287,8 @@ public final class Coordinator {
                 }
             }
             case Report.Histories soFar -> {
-                if (survey != null) {
-                    survey.hear(soFar);
+                if (historyPoll != null) {
+                    historyPoll.hear(soFar);
                 }
             }
             case Report.CheckpointDeclined declined -> abandon(known.execution(), declined.epoch());

@@ -72,7 +72,7 @@ public final class BorrowedParts {
         if (ofValue != null) {
             return isBlank(part) ? ofValue.cell : null;
         }
-        Cell cell = part.isLarge() ? table.settled(name) : null;
+        Cell cell = part.isLarge() ? table.resolved(name) : null;
         return cell != null && cell.words != null && cell.escaped && !cell.checkpointed ? cell : null;
     }
 

@@ -11,7 +11,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A future as the objects of one shard hold it. It is <em>settled</em> once it has the words of a reply, or is
+ * A future as the objects of one shard hold it. It is <em>resolved</em> once it has the words of a reply, or is
  * forwarded to the other future that the request returned.
  */
 public final class Cell extends NamedFuture<Object> {
@@ -45,7 +45,7 @@ public final class Cell extends NamedFuture<Object> {
     /** Whether it has been put in a message, so that other shards may ask for it. */
     boolean escaped;
 
-    /** Whether its value is too large to copy into messages; or, until it is settled, whether it has come by name. */
+    /** Whether its value is too large to copy into messages; or, until it is resolved, whether it has come by name. */
     boolean large;
 
     /** Whether its value is at its home, and is not fetched until an object reads it. */
@@ -66,7 +66,7 @@ public final class Cell extends NamedFuture<Object> {
     /** At its home: whether any replay would put it in the table too, which is not so if only a message has. */
     boolean foundAfterReplay;
 
-    long settledNs;
+    long resolvedNs;
 
     /** Null unless it is the future of a task of this shard's. */
     @Nullable
@@ -202,7 +202,7 @@ public final class Cell extends NamedFuture<Object> {
         table.spare(this);
     }
 
-    boolean isSettled() {
+    boolean isResolved() {
         return words != null || forward != null;
     }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *   VALUE     words, number of nested futures, the index of each
  *   ATTACHED  number of nested futures, the index of each; the words are a large value, which comes apart from these
  *   FORWARD   callee, method, the index of the future that it waits on
- *   UNSETTLED callee, method
+ *   UNRESOLVED callee, method
  *   AT_HOME   callee, method; it is filled, with a value that is too large to copy, or that leads to too much
  *   IN_VAIN   callee, method; the callee has halted, so it will never be filled
  * </pre>
@@ -27,7 +27,7 @@ public final class CellWriter {
     static final int VALUE = 0;
     static final int ATTACHED = 1;
     static final int FORWARD = 2;
-    static final int UNSETTLED = 3;
+    static final int UNRESOLVED = 3;
     static final int AT_HOME = 4;
     static final int IN_VAIN = 5;
 
@@ -64,13 +64,13 @@ public final class CellWriter {
     /** Makes a writer for the value batch that carries one large value. */
     static CellWriter forValueBatchOf(FutureName carried) {
         return new CellWriter(
-                cell -> cell.name().equals(carried) && cell.isSettled() ? ATTACHED : AT_HOME,
+                cell -> cell.name().equals(carried) && cell.isResolved() ? ATTACHED : AT_HOME,
                 new ChainCuts(PARCEL_SPARE_WORDS));
     }
 
     /** Makes a writer for a checkpoint, which holds a large value only at its home. */
     public static CellWriter forCheckpointOf(FutureTable table) {
-        return new CellWriter(cell -> table.isHomeOf(cell) && cell.isSettled() ? ATTACHED : AT_HOME, null);
+        return new CellWriter(cell -> table.isHomeOf(cell) && cell.isResolved() ? ATTACHED : AT_HOME, null);
     }
 
     /** Includes a cell that an object's state refers to, unless it is left to its producer. */
@@ -142,7 +142,7 @@ public final class CellWriter {
             int kind = kindOf(cell);
             cell.name().write(out);
             out.putInt(kind);
-            if (kind == UNSETTLED || kind == AT_HOME) {
+            if (kind == UNRESOLVED || kind == AT_HOME) {
                 lacking.add(cell.name());
             }
         }
@@ -197,7 +197,7 @@ public final class CellWriter {
         if (cell.forward != null) {
             return FORWARD;
         }
-        return cell.large ? kindIfLarge.applyAsInt(cell) : cell.inVain ? IN_VAIN : UNSETTLED;
+        return cell.large ? kindIfLarge.applyAsInt(cell) : cell.inVain ? IN_VAIN : UNRESOLVED;
     }
 
     private void writeContent(Cell cell, WordBuffer out) {

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The futures of one shard that must be found by name: those that are unsettled or large, those of its own that
+ * The futures of one shard that must be found by name: those that are unresolved or large, those of its own that
  * others may still ask for, and others' {@link ChainCuts links} that it has had their homes keep. Any other cell lives only as long as an object or a queue holds it.
  */
 public final class FutureTable {
@@ -49,7 +49,7 @@ public final class FutureTable {
 
     /** Hears of changes that other shards may care about. */
     public interface Listener {
-        /** A future of another shard's was seen unsettled. */
+        /** A future of another shard's was seen unresolved. */
         void wanted(FutureName name);
 
         void noLongerWanted(FutureName name);
@@ -60,7 +60,7 @@ public final class FutureTable {
         /** A small value of another shard's is kept at least until the next checkpoint. */
         void kept(Cell cell);
 
-        /** A future of this shard's was settled, or has escaped after it was. */
+        /** A future of this shard's was resolved, or has escaped after it was. */
         void available(Cell cell);
     }
 
@@ -106,9 +106,9 @@ public final class FutureTable {
         Cell cell = named(name);
         cell.unanswered--;
         if (Values.isNamedFuture(words[0])) {
-            settle(cell, null, Cell.NONE, nested[0]);
+            resolve(cell, null, Cell.NONE, nested[0]);
         } else {
-            settle(cell, words, nested, null);
+            resolve(cell, words, nested, null);
         }
         releaseIfDone(name, cell);
     }
@@ -120,13 +120,13 @@ public final class FutureTable {
             return;
         }
         cell.escaped = true;
-        if (isHome.test(cell.caller()) && cell.isSettled()) {
+        if (isHome.test(cell.caller()) && cell.isResolved()) {
             cell.passedFilled = true;
             cell.foundAfterReplay = true;
             Cell earlier = cells.putIfAbsent(cell.name(), cell);
             if (earlier != null) {
                 earlier.escaped = true;
-                settle(earlier, cell.words, cell.nested, cell.forward);
+                resolve(earlier, cell.words, cell.nested, cell.forward);
             }
             observedValues.compare(cell);
             listener.available(cell);
@@ -141,7 +141,7 @@ public final class FutureTable {
         return cell;
     }
 
-    /** Returns the cell of that name, adding an unsettled one if there is none. */
+    /** Returns the cell of that name, adding an unresolved one if there is none. */
     public Cell named(FutureName name) {
         Cell cell = cells.get(name);
         if (cell == null) {
@@ -170,10 +170,10 @@ public final class FutureTable {
             FutureName name = FutureName.read(in);
             kinds[i] = in.getInt();
             read[i] = switch (kinds[i]) {
-                case CellWriter.UNSETTLED -> named(name);
+                case CellWriter.UNRESOLVED -> named(name);
                 case CellWriter.AT_HOME, CellWriter.ATTACHED -> large(name);
                 case CellWriter.IN_VAIN -> inVain(name);
-                default -> toSettle(name);
+                default -> toResolve(name);
             };
             read[i].escaped = true;
         }
@@ -184,11 +184,11 @@ public final class FutureTable {
                 for (int n = 0; n < nested.length; n++) {
                     nested[n] = read[in.getInt()];
                 }
-                settle(read[i], words, nested, null);
+                resolve(read[i], words, nested, null);
             } else {
                 learnOrigin(read[i], in.getString(), in.getString());
                 if (kinds[i] == CellWriter.FORWARD) {
-                    settle(read[i], null, Cell.NONE, read[in.getInt()]);
+                    resolve(read[i], null, Cell.NONE, read[in.getInt()]);
                 }
             }
         }
@@ -206,7 +206,7 @@ public final class FutureTable {
     /** Takes what another shard saw of one of this shard's futures, before this copy started. */
     public void hear(ObservedValues.Sighting sighting) {
         observedValues.hear(sighting);
-        observedValues.compare(settled(sighting.name()));
+        observedValues.compare(resolved(sighting.name()));
     }
 
     /**
@@ -229,12 +229,12 @@ public final class FutureTable {
                         return isYetToBeMade.test(name);
                     }
                     Cell end = cell.end();
-                    return !end.isSettled()
+                    return !end.isResolved()
                             && (isHomeOf(end)
                                     ? end.unanswered > 0 || isYetToBeMade.test(end.name())
                                     : isWanted(end.name()));
                 },
-                this::settled);
+                this::resolved);
     }
 
     public @Nullable Cell withoutValue(FutureName name) {
@@ -244,10 +244,10 @@ public final class FutureTable {
 
     public boolean isWanted(FutureName name) {
         Cell cell = cells.get(name);
-        return cell != null && !isHomeOf(cell) && !cell.isSettled() && !cell.dormant;
+        return cell != null && !isHomeOf(cell) && !cell.isResolved() && !cell.dormant;
     }
 
-    /** Lists the futures of other shards that this one has seen unsettled and still lacks. */
+    /** Lists the futures of other shards that this one has seen unresolved and still lacks. */
     public List<FutureName> wanted() {
         return cells.keySet().stream().filter(this::isWanted).toList();
     }
@@ -261,10 +261,10 @@ public final class FutureTable {
                 .toList();
     }
 
-    /** Lists some of its own futures that others may know of, and that are unsettled. */
+    /** Lists some of its own futures that others may know of, and that are unresolved. */
     public List<FutureName> unfilled(int most) {
         return cells.values().stream()
-                .filter(cell -> cell.escaped && isHomeOf(cell) && !cell.isSettled())
+                .filter(cell -> cell.escaped && isHomeOf(cell) && !cell.isResolved())
                 .limit(most)
                 .map(Cell::name)
                 .toList();
@@ -277,7 +277,7 @@ public final class FutureTable {
      * @return the large values and links that this shard may still read or pass on, and that their homes must therefore keep
      */
     public Set<FutureName> save(ImageWriter out, CellWriter held, @Nullable DeferredValues deferred) {
-        observedValues.compareAll(this::settled);
+        observedValues.compareAll(this::resolved);
         var flags = new WordBuffer();
         // Only those that its objects and queues lead to. Homes that kept links for each other's sake would be slow to
         // forget.
@@ -366,18 +366,18 @@ public final class FutureTable {
         observedValues.read(in);
     }
 
-    /** Returns this shard's own future of that name, if it is settled and still kept. */
+    /** Returns this shard's own future of that name, if it is resolved and still kept. */
     @Nullable
-    Cell settled(FutureName name) {
+    Cell resolved(FutureName name) {
         Cell cell = cells.get(name);
-        return cell != null && cell.isSettled() ? cell : null;
+        return cell != null && cell.isResolved() ? cell : null;
     }
 
     /** Restores one of this shard's own futures that nothing here refers to. */
     void keepForOthers(FutureName name, int[] words) {
         Cell cell = named(name);
         cell.escaped = true;
-        settle(cell, words, Cell.NONE, null);
+        resolve(cell, words, Cell.NONE, null);
     }
 
     boolean has(FutureName name) {
@@ -504,7 +504,7 @@ public final class FutureTable {
     }
 
     private boolean isKeptForOthers(Cell cell) {
-        return isHomeOf(cell) && cell.isSettled() && cell.unanswered == 0;
+        return isHomeOf(cell) && cell.isResolved() && cell.unanswered == 0;
     }
 
     /** A home that replays may pass on a reply before it has made the call again, and then doesn't know what was called. */
@@ -527,7 +527,7 @@ public final class FutureTable {
             cell.dormant = !isHomeOf(cell);
             cells.put(name, cell);
         }
-        cell.large |= !cell.isSettled();
+        cell.large |= !cell.isResolved();
         return cell;
     }
 
@@ -552,8 +552,8 @@ public final class FutureTable {
         }
     }
 
-    /** Returns a cell for a future that has come settled, which need not be findable by name. */
-    private Cell toSettle(FutureName name) {
+    /** Returns a cell for a future that has come resolved, which need not be findable by name. */
+    private Cell toResolve(FutureName name) {
         Cell cell = cells.get(name);
         if (cell == null) {
             cell = recent.find(name);
@@ -562,8 +562,8 @@ public final class FutureTable {
     }
 
     @SuppressWarnings("ReferenceEquality") // Two cells may have one name.
-    private void settle(Cell cell, int @Nullable [] words, Cell[] nested, @Nullable Cell forward) {
-        if (cell.isSettled()) {
+    private void resolve(Cell cell, int @Nullable [] words, Cell[] nested, @Nullable Cell forward) {
+        if (cell.isResolved()) {
             int[] known = words == null ? null : cell.end().words;
             if (known != null && !Arrays.equals(known, words)) {
                 throw cell.divergence();
@@ -603,6 +603,6 @@ public final class FutureTable {
     }
 
     private static boolean isDone(Cell cell) {
-        return cell.isSettled() && cell.unanswered == 0 && !cell.escaped;
+        return cell.isResolved() && cell.unanswered == 0 && !cell.escaped;
     }
 }

@@ -46,7 +46,7 @@ public final class ObservedValues {
     /** What others have seen of this shard's futures, where it has no value yet. */
     private final Map<FutureName, Awaited> heard = new HashMap<>();
 
-    /** Those of them that a replay may be about to settle. */
+    /** Those of them that a replay may be about to resolve. */
     private final ArrayDeque<FutureName> expected = new ArrayDeque<>(0);
 
     private volatile boolean areAnyExpected;
@@ -132,7 +132,7 @@ public final class ObservedValues {
         own.addLast(new Sighting(name, hashes.of(words)));
     }
 
-    /** Takes what another shard has seen of one of this shard's futures. Then {@link #compare} it, if it is settled. */
+    /** Takes what another shard has seen of one of this shard's futures. Then {@link #compare} it, if it is resolved. */
     void hear(Sighting sighting) {
         beforeHearing.run();
         Awaited earlier = heard.put(sighting.name, new Awaited(sighting.hash, COMMITS_AWAITED));
@@ -156,9 +156,9 @@ public final class ObservedValues {
     }
 
     /** Says whether all that others have seen has been compared, but for what will never get a value here again. */
-    boolean areCompared(Predicate<FutureName> isComing, Function<FutureName, @Nullable Cell> settled) {
+    boolean areCompared(Predicate<FutureName> isComing, Function<FutureName, @Nullable Cell> resolved) {
         for (FutureName name; (name = expected.peekFirst()) != null; expected.removeFirst()) {
-            compare(settled.apply(name));
+            compare(resolved.apply(name));
             if (heard.containsKey(name) && isComing.test(name)) {
                 return false;
             }
@@ -178,9 +178,9 @@ public final class ObservedValues {
         }
     }
 
-    /** Compares those that were forwarded, and so have got their values without being settled again. */
-    void compareAll(Function<FutureName, @Nullable Cell> settled) {
-        List.copyOf(heard.keySet()).forEach(name -> compare(settled.apply(name)));
+    /** Compares those that were forwarded, and so have got their values without being resolved again. */
+    void compareAll(Function<FutureName, @Nullable Cell> resolved) {
+        List.copyOf(heard.keySet()).forEach(name -> compare(resolved.apply(name)));
     }
 
     /** Writes even those that the commit will drop, since a home may be excluded from it, and stay at its older checkpoint. */

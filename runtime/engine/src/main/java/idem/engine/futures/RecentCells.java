@@ -18,7 +18,7 @@ final class RecentCells {
         return cell != null && cell.caller() == name.caller() && cell.number() == name.number() ? cell : null;
     }
 
-    /** Keeps a settled cell, unless that could keep much else alive. */
+    /** Keeps a resolved cell, unless that could keep much else alive. */
     void offer(Cell cell) {
         if (cell.words != null && cell.words.length <= MOST_WORDS && cell.nested.length == 0) {
             cells[slot(cell.caller(), cell.number())] = cell;

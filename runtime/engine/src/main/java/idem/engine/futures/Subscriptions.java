@@ -110,7 +110,7 @@ public final class Subscriptions implements FutureTable.Listener {
     @Override
     public void available(Cell cell) {
         activity++;
-        cell.settledNs = nowNs;
+        cell.resolvedNs = nowNs;
         if (cell.escaped) {
             keptBytes += KEPT_CELL_BYTES + (cell.words == null ? 0 : (long) Integer.BYTES * cell.words.length);
         }
@@ -126,7 +126,7 @@ public final class Subscriptions implements FutureTable.Listener {
 
     /** Takes a node's subscription to one of this shard's futures. */
     public void subscribe(int node, FutureName name, FutureTable table) {
-        Cell cell = table.settled(name);
+        Cell cell = table.resolved(name);
         if (cell == null) {
             subscribers.computeIfAbsent(name, _ -> new TreeSet<>()).add(node);
             return;
@@ -224,7 +224,7 @@ public final class Subscriptions implements FutureTable.Listener {
     }
 
     private void unpin(FutureName name, int fromShard, int epoch, FutureTable table) {
-        Cell cell = table.settled(name);
+        Cell cell = table.resolved(name);
         Map<Integer, Integer> pins = indirectlyPinned.get(name);
         if (cell != null && pins != null && pins.remove(fromShard, epoch) && pins.isEmpty()) {
             indirectlyPinned.remove(name);
@@ -234,7 +234,7 @@ public final class Subscriptions implements FutureTable.Listener {
 
     /** Takes the news that a shard on {@code node} still lacks a future, and returns it if it should be sent directly. */
     private @Nullable Cell remind(int node, FutureName name, FutureTable table) {
-        Cell cell = table.settled(name);
+        Cell cell = table.resolved(name);
         if (cell == null) {
             subscribe(node, name, table);
             return null;
@@ -243,7 +243,7 @@ public final class Subscriptions implements FutureTable.Listener {
         int[] words = cell.words;
         long patienceNs = OVERDUE_NS + (words == null ? 0 : OVERDUE_NS_PER_WORD * words.length);
         if (!cell.large) {
-            return nowNs - cell.settledNs > patienceNs ? cell : null;
+            return nowNs - cell.resolvedNs > patienceNs ? cell : null;
         }
         // All the shards of a node may be lacking it, and one copy will do for them.
         if (!audienceOf(cell).wasServedSince(node, nanoClock.getAsLong() - patienceNs)) {

@@ -14,7 +14,7 @@ import java.util.List;
  * Settled futures on their way from their home to the nodes that subscribed.
  *
  * @param goodUntil the latest checkpoint that a shard may have taken and still open it. A value batch can mention further,
- *     unsettled futures, which nobody pins while it travels, so after a later epoch their homes may have forgotten them.
+ *     unresolved futures, which nobody pins while it travels, so after a later epoch their homes may have forgotten them.
  *     A shard that has pinned them in all those epochs may open it all the same.
  * @param contents as {@link CellWriter} writes them
  * @param largeValue empty, or the words of the one future named. All the shards of a node share this array.
@@ -85,7 +85,7 @@ public record ValueBatch(
         for (int left = in.getInt(); left > 0; left--) {
             FutureName name = FutureName.read(in);
             int kind = in.getInt();
-            if (kind == CellWriter.UNSETTLED || kind == CellWriter.AT_HOME) {
+            if (kind == CellWriter.UNRESOLVED || kind == CellWriter.AT_HOME) {
                 lacking.add(name);
             }
         }

@@ -115,13 +115,13 @@ public final class Links {
     /** Sends a batch again that a checkpoint held. */
     public void send(int receiver, Batch batch) {
         logTo(receiver).append(batch.body(), 0, batch.body().length);
-        send(receiver, batch.unsettled());
+        send(receiver, batch.unresolved());
     }
 
     /** Sends a batch that has requests, replies or values. It lingers for as long as the receiver has said it may. */
-    public void send(int receiver, List<FutureName> unsettled) {
+    public void send(int receiver, List<FutureName> unresolved) {
         batchesInTurn += nodeOf(receiver) == nodeOf(shard) ? 0 : 1;
-        send(receiver, unsettled, false, to(receiver).lingerNs());
+        send(receiver, unresolved, false, to(receiver).lingerNs());
     }
 
     /**
@@ -153,14 +153,14 @@ public final class Links {
         return link == null || nodeOf(sender) == nodeOf(shard) ? 0 : link.lingerNs();
     }
 
-    private void send(int receiver, List<FutureName> unsettled, boolean upkeep, long lingerNs) {
+    private void send(int receiver, List<FutureName> unresolved, boolean upkeep, long lingerNs) {
         remoteBatches += nodeOf(receiver) == nodeOf(shard) ? 0 : 1;
         if (lingerNs == 0) {
             traffic.count(receiver, 1);
         }
         OutLink link = to(receiver);
         backlogBytes -= link.backlogBytes();
-        int bytes = link.send(unsettled, upkeep, lingerNs, nanoClock.getAsLong());
+        int bytes = link.send(unresolved, upkeep, lingerNs, nanoClock.getAsLong());
         logBytes += bytes;
         sentBytes += bytes;
         traffic.sent(bytes, nodeOf(receiver) != nodeOf(shard));
@@ -267,10 +267,10 @@ public final class Links {
         return !timed.isEmpty();
     }
 
-    /** Lists the futures that batches which may end up in the checkpoint of {@code epoch} mention unsettled. */
-    public Set<FutureName> unsettledInFlight(int epoch) {
+    /** Lists the futures that batches which may end up in the checkpoint of {@code epoch} mention unresolved. */
+    public Set<FutureName> unresolvedInFlight(int epoch) {
         Set<FutureName> names = new LinkedHashSet<>();
-        outgoing.values().forEach(link -> link.addUnsettled(epoch, names));
+        outgoing.values().forEach(link -> link.addUnresolved(epoch, names));
         return names;
     }
 

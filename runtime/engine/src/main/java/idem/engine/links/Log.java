@@ -31,8 +31,8 @@ final class Log extends ByteWriter {
     private final ArrayDeque<Page> pages = new ArrayDeque<>(1);
     private long pageBytes;
 
-    /** A finished batch. {@code unsettled} is as in {@link Batch}. */
-    record Logged(Page page, int start, int length, List<FutureName> unsettled) {
+    /** A finished batch. {@code unresolved} is as in {@link Batch}. */
+    record Logged(Page page, int start, int length, List<FutureName> unresolved) {
         /** Counts the bytes of its packet. */
         int bytes() {
             return Header.BATCH_BYTES + length;
@@ -43,7 +43,7 @@ final class Log extends ByteWriter {
         }
 
         Batch copy() {
-            return new Batch(Arrays.copyOfRange(page.bytes, start, start + length), unsettled);
+            return new Batch(Arrays.copyOfRange(page.bytes, start, start + length), unresolved);
         }
     }
 
@@ -56,8 +56,8 @@ final class Log extends ByteWriter {
     }
 
     /** Ends the batch that has been written, which is one word or more, and starts the next. */
-    Logged cut(List<FutureName> unsettled) {
-        var batch = new Logged(pages.getLast(), start, size(), unsettled);
+    Logged cut(List<FutureName> unresolved) {
+        var batch = new Logged(pages.getLast(), start, size(), unresolved);
         start = end;
         return batch;
     }

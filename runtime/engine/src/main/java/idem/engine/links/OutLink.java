@@ -104,12 +104,12 @@ final class OutLink {
     }
 
     /** Sends what has been written to the {@link #tail}, and returns the size of its packet. */
-    int send(List<FutureName> unsettled, boolean upkeep, long batchLingerNs, long nowNs) {
+    int send(List<FutureName> unresolved, boolean upkeep, long batchLingerNs, long nowNs) {
         // A batch shows the receiver any gap before it, just as a probe would.
         if (!isUrgent()) {
             probedNs = nowNs;
         }
-        Logged batch = bytes.cut(unsettled);
+        Logged batch = bytes.cut(unresolved);
         boolean isNext = sent == end();
         log.add(batch);
         logBytes += batch.bytes();
@@ -201,15 +201,15 @@ final class OutLink {
         }
     }
 
-    /** Adds the unsettled futures of the batches that the receiver's checkpoint of {@code epoch} may not cover. */
-    void addUnsettled(int epoch, Set<FutureName> names) {
-        uncovered(epoch, end()).forEach(batch -> names.addAll(batch.unsettled()));
+    /** Adds the unresolved futures of the batches that the receiver's checkpoint of {@code epoch} may not cover. */
+    void addUnresolved(int epoch, Set<FutureName> names) {
+        uncovered(epoch, end()).forEach(batch -> names.addAll(batch.unresolved()));
     }
 
     /** Adds up the sizes of those futures' values. */
     long mentionedBytes(int epoch, ToLongFunction<FutureName> valueBytes) {
         return uncovered(epoch, end()).stream()
-                .flatMap(batch -> batch.unsettled().stream())
+                .flatMap(batch -> batch.unresolved().stream())
                 .distinct()
                 .mapToLong(valueBytes)
                 .sum();

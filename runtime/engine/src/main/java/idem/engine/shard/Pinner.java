@@ -16,7 +16,7 @@ final class Pinner {
     }
 
     void pin(int epoch, Set<FutureName> valuesInUse) {
-        Set<FutureName> names = parts.links.unsettledInFlight(epoch);
+        Set<FutureName> names = parts.links.unresolvedInFlight(epoch);
         names.removeIf(this::isHomeOf);
         names.addAll(parts.futures.wanted());
         valuesInUse.stream().filter(not(parts.futures::isIndirect)).forEach(names::add);
@@ -52,7 +52,7 @@ final class Pinner {
 
     /** Receivers are slow to ack, so until the seal most batches seem to be in flight. Only pins that travel can't wait for it. */
     void pinOwnInFlight(int epoch) {
-        List<FutureName> own = parts.links.unsettledInFlight(epoch).stream()
+        List<FutureName> own = parts.links.unresolvedInFlight(epoch).stream()
                 .filter(this::isHomeOf)
                 .toList();
         Pin.covering(own, epoch, _ -> Pin.Kind.HELD).forEach(parts.subscriptions::pin);

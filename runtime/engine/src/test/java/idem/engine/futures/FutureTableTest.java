@@ -292,7 +292,7 @@ class FutureTableTest {
         var reply = new WordList();
         home.values().write(value, reply);
         home.keepForOthers(NAME, Arrays.copyOf(reply.array(), reply.size()));
-        return requireNonNull(home.settled(NAME));
+        return requireNonNull(home.resolved(NAME));
     }
 
     /** It takes under a second. Looking at every value in every turn would take many minutes. */

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * after it has added the leader's. So processes need no lock, and if two of them meet different histories at once, both positions stay.
  *
  * <pre>
- * STATE/idem/CLUSTER/seen/RECOVERED_AT_MS-VERSION-DRAW
+ * STATE/idem/CLUSTER/seen/RECOVERED_AT_MS-VERSION-NONCE
  * </pre>
  */
 public final class ClientMemory {
@@ -61,7 +61,7 @@ public final class ClientMemory {
 
     /** Takes the state that this user's own recovery has left for the latest, whatever the leaders' clocks say of their order. */
     public void startOverAt(ClusterStatus recovered) {
-        var latest = LedgerPosition.of(recovered.lineage(), recovered.version());
+        var latest = LedgerPosition.of(recovered.leaderHistory(), recovered.version());
         // Another client may have got further since.
         replace(
                 read().stream()
@@ -130,7 +130,7 @@ public final class ClientMemory {
 
     private static String nameOf(LedgerPosition position) {
         return position.recoveredAtMs() + "-" + position.version() + "-"
-                + HexFormat.of().toHexDigits(position.draw());
+                + HexFormat.of().toHexDigits(position.nonce());
     }
 
     private void warnOnce(String why) {

@@ -129,7 +129,7 @@ final class LeaderClient {
         learn(status);
         voters = status.voters();
         search.votersAre(status.voters());
-        revocations.inform(status.leader().address(), status.stamp().leadersDraw());
+        revocations.inform(status.leader().address(), status.stamp().leadersNonce());
         onStatus.accept(status);
         return status;
     }

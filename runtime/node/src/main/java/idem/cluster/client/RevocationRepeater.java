@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 final class RevocationRepeater {
     private final ClusterConfig config;
     private final Calls calls;
-    private volatile long informedDraw;
+    private volatile long informedNonce;
 
     RevocationRepeater(ClusterConfig config, Calls calls) {
         this.config = config;
@@ -23,16 +23,16 @@ final class RevocationRepeater {
     }
 
     /** Does nothing once the leadership with this draw has been seen to know them all. A try that fails is left to the next call. */
-    void inform(Address leader, long draw) {
+    void inform(Address leader, long nonce) {
         Set<String> known = calls.revokedHere();
-        if (draw == informedDraw || known.isEmpty() || !mayRevoke()) {
+        if (nonce == informedNonce || known.isEmpty() || !mayRevoke()) {
             return;
         }
         calls.send(leader, new Request.ListRevoked(), Timeouts.ANSWER)
                 .thenApply(reply -> ((Reply.Revoked) reply).serials())
                 .thenCompose(listed -> {
                     if (listed.containsAll(known)) {
-                        informedDraw = draw;
+                        informedNonce = nonce;
                     }
                     return CompletableFuture.allOf(known.stream()
                             .filter(serial -> !listed.contains(serial))

@@ -162,7 +162,7 @@ public final class LocalCluster implements AutoCloseable {
     public static List<LocalNode> grow(Path folder, int count, NodeOptions options, boolean forTwins)
             throws IOException, InterruptedException {
         try (var _ = FolderLock.take(folder)) {
-            LocalRoll.settleAdded(folder);
+            LocalRoll.keepOrDropAdded(folder);
             List<Address> addresses = new ArrayList<>();
             while (addresses.size() < count) {
                 addresses.add(LocalRoll.add(folder));
@@ -181,7 +181,7 @@ public final class LocalCluster implements AutoCloseable {
             List<String> failures = cluster.launchEach(added);
             // One that has opened its port may have a replica and results by now.
             cluster.leaveRunning();
-            LocalRoll.settleAdded(folder, added);
+            LocalRoll.keepOrDropAdded(folder, added);
             List<LocalNode> running =
                     added.stream().filter(node -> node.process().isPresent()).toList();
 
@@ -448,7 +448,7 @@ public final class LocalCluster implements AutoCloseable {
         }
         FolderLock lock = FolderLock.take(folder);
         try {
-            LocalRoll.settleAdded(folder);
+            LocalRoll.keepOrDropAdded(folder);
             return lock;
         } catch (IOException | RuntimeException e) {
             lock.close();

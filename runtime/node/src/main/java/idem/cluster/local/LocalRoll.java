@@ -44,7 +44,7 @@ public final class LocalRoll {
                 .toList();
     }
 
-    /** Lists one more node, at a free port, until {@link #settleAdded} decides whether it stays. */
+    /** Lists one more node, at a free port, until {@link #keepOrDropAdded} decides whether it stays. */
     static Address add(Path folder) throws IOException {
         List<Address> taken = addresses(folder, ClusterConfig.load(folder));
         Address address = FreePorts.onLoopback(1).getFirst();
@@ -57,14 +57,14 @@ public final class LocalRoll {
     }
 
     /** Clears up after a command that was killed while it added nodes. The caller must hold the {@link FolderLock}. */
-    static void settleAdded(Path folder) throws IOException {
+    static void keepOrDropAdded(Path folder) throws IOException {
         if (Files.exists(folder.resolve(ADDING))) {
-            settleAdded(folder, nodesIn(folder, ClusterConfig.load(folder)));
+            keepOrDropAdded(folder, nodesIn(folder, ClusterConfig.load(folder)));
         }
     }
 
     /** Strikes off each new one of the {@code nodes} that is not running, and never opened its port. */
-    static void settleAdded(Path folder, List<LocalNode> nodes) throws IOException {
+    static void keepOrDropAdded(Path folder, List<LocalNode> nodes) throws IOException {
         List<String> adding = Files.readAllLines(folder.resolve(ADDING));
         for (LocalNode node : nodes) {
             if (adding.contains(node.address().toString()) && node.process().isEmpty() && !node.hasListened()) {

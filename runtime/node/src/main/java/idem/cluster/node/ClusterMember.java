@@ -227,7 +227,7 @@ public final class ClusterMember implements AutoCloseable {
             case Request.WhyNoLeader _ when leadership != null && leadership.awaitsNotes() -> now(Reply.NotYet.UNNOTED);
             case Request.WhyNoLeader _ -> now(replicas().stalemate());
             case Request.AcceptRestore _ -> {
-                replicas().mark().progress().acceptRestore();
+                replicas().watermark().progress().acceptRestore();
                 yield now(new Reply.Done());
             }
             case Request.WhoIsAwaited _ -> now(new Reply.Awaited(replicas().awaited()));
@@ -235,9 +235,9 @@ public final class ClusterMember implements AutoCloseable {
                 replicas().goOnWithout(gone);
                 yield now(new Reply.Done());
             }
-            case Request.ReadProgress _ -> now(replicas().mark().progress().inherited());
+            case Request.ReadProgress _ -> now(replicas().watermark().progress().inherited());
             case Request.NoteProgress note ->
-                replicas().mark().progress().raiseTo(note.mark()).thenApply(_ -> new Reply.Done());
+                replicas().watermark().progress().raiseTo(note.watermark()).thenApply(_ -> new Reply.Done());
             case Request.Allowance _ ->
                 now(new Reply.Allowance(replicas().allowance().toMillis()));
             case Request.JoinThrough through -> calls.send(through.leader(), through.join(), Timeouts.ANSWER);

@@ -111,7 +111,7 @@ final class ControlLoop implements AutoCloseable {
     CompletableFuture<?> caughtUp() {
         return ticking
                 ? Tasks.call(
-                                () -> replicas.voters()
+                                () -> replicas.loaded()
                                         .map(voter -> caughtUp(
                                                 voter, voter.report().log().index()))
                                         .toArray(CompletableFuture<?>[]::new),
@@ -131,7 +131,7 @@ final class ControlLoop implements AutoCloseable {
     }
 
     private CompletableFuture<Void> caughtUp(Replica voter, long index) {
-        return replicas.voters().noneMatch(voter::equals) || voter.hasDealtWith(index)
+        return replicas.loaded().noneMatch(voter::equals) || voter.hasDealtWith(index)
                 ? CompletableFuture.completedFuture(null)
                 : loop.pause(Timeouts.RETRY).thenCompose(_ -> caughtUp(voter, index));
     }

@@ -193,11 +193,17 @@ public final class Node implements AutoCloseable {
                 Build.id(),
                 settings.delegates());
         var partner = new PartnerFile(settings.stateFolder(), settings.address(), transport.generation());
-        ReconfigurationMarkerFile growth = settings.notesIn(transport.generation());
-        var memo =
+        ReconfigurationMarkerFile reconfigurationMarker = settings.notesIn(transport.generation());
+        var restartMarker =
                 new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), transport.generation());
         var machine = new RealMachine(new VoterFolders(
-                data.control(), data.mark(), settings.config(), new Calls(transport), partner, growth, memo));
+                data.control(),
+                data.watermark(),
+                settings.config(),
+                new Calls(transport),
+                partner,
+                reconfigurationMarker,
+                restartMarker));
         member = new ClusterMember(settings.config(), who, transport, machine);
         logs = new NodeLogs(
                 settings.data().resolve("program-logs"),

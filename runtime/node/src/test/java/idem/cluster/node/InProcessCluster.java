@@ -237,7 +237,7 @@ final class InProcessCluster implements AutoCloseable {
         await(() -> running.keySet().stream()
                 .allMatch(node -> MirroredFile.read(data(node).resolve("mark"))
                         .map(RecordCodec.of(CommitWatermark.class)::decode)
-                        .filter(mark -> mark.version() >= version)
+                        .filter(watermark -> watermark.version() >= version)
                         .isPresent()));
     }
 

@@ -349,7 +349,7 @@ class LeavingDisksTest {
             Address seen = cluster.newAddress();
             cluster.start(List.of(seen));
             cluster.awaitStatus(status -> status.live().size() == 6
-                    && status.live().stream().allMatch(node -> node.account() == DiskReconciliation.SETTLED));
+                    && status.live().stream().allMatch(node -> node.account() == DiskReconciliation.RECONCILED));
             cluster.kill(List.of(seen));
             Address unseen = cluster.newAddress();
             var joinAndStop =
@@ -375,7 +375,7 @@ class LeavingDisksTest {
                 recovery.carryOut(0);
             }
             cluster.awaitStatus(
-                    status -> status.live().stream().allMatch(node -> node.account() == DiskReconciliation.SETTLED));
+                    status -> status.live().stream().allMatch(node -> node.account() == DiskReconciliation.RECONCILED));
             cluster.kill(List.of(unseen));
             cluster.awaitSettled(5);
             try (Recovery recovery = Recoveries.survey(cluster.config, List.of())) {

@@ -144,12 +144,12 @@ class LostGroupTest {
                             && why.contains("`idem cluster recover --destroyed " + dead + "`"))
                     .join());
 
-            try (Recovery unfenced = Recovery.survey(cluster.config, List.of())) {
+            try (Recovery unfenced = Recovery.inspect(cluster.config, List.of())) {
                 assertThatThrownBy(() -> unfenced.carryOut(0)).isInstanceOf(UnfencedServersException.class);
             }
             assertThat(cluster.answersWithin(Duration.ZERO)).isFalse();
             ClusterStatus status;
-            try (Recovery recovery = Recovery.survey(cluster.config, List.of(), List.of(dead))) {
+            try (Recovery recovery = Recovery.inspect(cluster.config, List.of(), List.of(dead))) {
                 status = recovery.carryOut(0).status();
             }
 

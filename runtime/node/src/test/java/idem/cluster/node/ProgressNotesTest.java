@@ -163,8 +163,8 @@ class ProgressNotesTest {
                 moveNotes(aside, root);
             }
             for (String end : List.of("", ".mirror")) {
-                Path mark = cluster.data(node).resolve("format-" + FolderFormat.CURRENT + end);
-                Files.move(mark, mark.resolveSibling("format-8" + end));
+                Path watermark = cluster.data(node).resolve("format-" + FolderFormat.CURRENT + end);
+                Files.move(watermark, watermark.resolveSibling("format-8" + end));
             }
 
             cluster.start(nodes);

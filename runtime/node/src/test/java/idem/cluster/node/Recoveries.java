@@ -11,7 +11,7 @@ public final class Recoveries {
     private Recoveries() {}
 
     public static Recovery survey(ClusterConfig config, List<Address> others) throws IOException, InterruptedException {
-        Recovery recovery = Recovery.survey(config, others);
+        Recovery recovery = Recovery.inspect(config, others);
         recovery.countAsDestroyed(recovery.survivors().silentServers());
         return recovery;
     }

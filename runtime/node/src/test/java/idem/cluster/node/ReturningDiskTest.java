@@ -196,7 +196,7 @@ class ReturningDiskTest {
         }
         recover(cluster);
         Address returning = cluster.newAddress();
-        awaitRecoveredMark(cluster.data(founder.getFirst()));
+        awaitRecoveredWatermark(cluster.data(founder.getFirst()));
         cluster.kill(founder);
         cluster.restore(returning, cluster.data(founder.getFirst()));
         if (hasNote) {
@@ -217,10 +217,10 @@ class ReturningDiskTest {
         }
     }
 
-    private static void awaitRecoveredMark(Path data) {
+    private static void awaitRecoveredWatermark(Path data) {
         InProcessCluster.await(() -> MirroredFile.read(data.resolve("mark"))
                 .map(RecordCodec.of(CommitWatermark.class)::decode)
-                .filter(mark -> mark.recovered().version() > 20)
+                .filter(watermark -> watermark.recovered().version() > 20)
                 .isPresent());
     }
 

@@ -45,9 +45,9 @@ class RevivedReplicaTest {
 
             cluster.start(nodes);
 
-            Set<Long> leaders = cluster.awaitSettled(3).lineage().draws();
+            Set<Long> leaders = cluster.awaitSettled(3).leaderHistory().nonces();
             InProcessCluster.await(() -> reportOf(cluster, nodes.getLast()).replicas().stream()
-                    .anyMatch(held -> held.draws().containsAll(leaders)));
+                    .anyMatch(held -> held.nonces().containsAll(leaders)));
             assertThat(cluster.recorded()).isEqualTo(saved);
         }
     }
@@ -59,8 +59,8 @@ class RevivedReplicaTest {
             cluster.kill(List.of(node));
             cluster.start(List.of(node));
             cluster.record("saved");
-            long latest = cluster.awaitSettled(1).lineage().latestDraw();
-            InProcessCluster.await(() -> reportOf(cluster, node).mark().draw() == latest);
+            long latest = cluster.awaitSettled(1).leaderHistory().latestNonce();
+            InProcessCluster.await(() -> reportOf(cluster, node).watermark().nonce() == latest);
 
             var vote = new Request.Raft("0-0", Request.Raft.Kind.VOTE, new byte[0], Set.of(latest));
 

@@ -182,7 +182,7 @@ class SecondHistoryTest {
                 InProcessCluster.await(() -> founders.stream()
                         .allMatch(node -> MirroredFile.read(cluster.data(node).resolve("mark"))
                                 .map(RecordCodec.of(CommitWatermark.class)::decode)
-                                .filter(mark -> !mark.recovered().equals(LeaderHistory.Point.START))
+                                .filter(watermark -> !watermark.recovered().equals(LeaderHistory.Point.START))
                                 .isPresent()));
             }
             cluster.record("saved");
@@ -228,7 +228,7 @@ class SecondHistoryTest {
     void norIsItWhenTheMarksHadYetToHearOfTheRecovery() throws Exception {
         try (var cluster = new InProcessCluster(root, 3)) {
             List<Address> founders = abandonAHistory(cluster);
-            List<byte[]> marks = founders.stream()
+            List<byte[]> watermarks = founders.stream()
                     .map(node -> MirroredFile.read(cluster.data(node).resolve("mark"))
                             .orElseThrow())
                     .toList();
@@ -236,7 +236,7 @@ class SecondHistoryTest {
             cluster.record("saved");
             cluster.kill(founders);
             for (int i = 0; i < founders.size(); i++) {
-                MirroredFile.write(cluster.data(founders.get(i)).resolve("mark"), marks.get(i));
+                MirroredFile.write(cluster.data(founders.get(i)).resolve("mark"), watermarks.get(i));
             }
 
             startBesideTheAbandonedDisk(cluster, founders);
@@ -371,7 +371,7 @@ class SecondHistoryTest {
             Folders.copy(cluster.data(old), cluster.data(other));
             cluster.start(List.of(other));
 
-            try (Recovery recovery = Recovery.survey(cluster.config, List.of(other))) {
+            try (Recovery recovery = Recovery.inspect(cluster.config, List.of(other))) {
                 assertThatThrownBy(() -> recovery.carryOut(0)).hasMessageEndingWith("--destroyed " + old);
             }
         }
@@ -391,7 +391,7 @@ class SecondHistoryTest {
             cluster.carryOut(new Request.EndRecovery(
                     Instant.now().plus(Duration.ofDays(1)).toEpochMilli()));
             ClusterStatus earlier = cluster.client.status();
-            var seen = LedgerPosition.of(earlier.lineage(), earlier.version());
+            var seen = LedgerPosition.of(earlier.leaderHistory(), earlier.version());
             cluster.kill(List.of(old));
             Folders.copy(diskKnowsOfIt ? cluster.data(old) : backup, cluster.data(other));
             cluster.start(List.of(other));
@@ -399,7 +399,7 @@ class SecondHistoryTest {
             try (Recovery recovery = Recoveries.survey(cluster.config, List.of(other))) {
                 recovery.compareWith(diskKnowsOfIt ? List.of() : List.of(seen));
 
-                assertThat(recovery.carryOut(0).status().lineage().recoveredAtMs())
+                assertThat(recovery.carryOut(0).status().leaderHistory().recoveredAtMs())
                         .isGreaterThan(seen.recoveredAtMs());
             }
         }
@@ -430,7 +430,7 @@ class SecondHistoryTest {
             cluster.restoreOnlyTheData(survivor, backup);
             cluster.start(List.of(survivor));
 
-            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+            try (Recovery recovery = Recovery.inspect(cluster.config, List.of())) {
                 assertThatThrownBy(() -> recovery.carryOut(0))
                         .hasMessageEndingWith("--destroyed " + gone.getFirst() + "," + gone.getLast());
             }
@@ -453,7 +453,7 @@ class SecondHistoryTest {
             cluster.restoreOnlyTheData(founder, backup);
             cluster.start(List.of(founder));
 
-            try (Recovery recovery = Recovery.survey(cluster.config, later)) {
+            try (Recovery recovery = Recovery.inspect(cluster.config, later)) {
                 assertThat(recovery.survivors().silent()).hasSize(2);
                 assertThatThrownBy(() -> recovery.carryOut(0)).hasMessageEndingWith("--destroyed " + later.getFirst());
             }

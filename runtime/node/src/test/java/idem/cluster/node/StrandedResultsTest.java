@@ -312,7 +312,7 @@ class StrandedResultsTest {
     }
 
     private static long leaderOfTheMark(Path data) {
-        return markOf(data).draw();
+        return markOf(data).nonce();
     }
 
     private static CommitWatermark markOf(Path data) {

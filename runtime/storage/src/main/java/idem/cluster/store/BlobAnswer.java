@@ -47,7 +47,7 @@ public sealed interface BlobAnswer {
             this(durable, doubted, repairedLayers, checkpointedRuns, nowMs, last, false, Set.of());
         }
 
-        Stock ofSettledDisk(boolean isFull, Set<String> old) {
+        Stock ofReconciledDisk(boolean isFull, Set<String> old) {
             return new Stock(durable, doubted, repairedLayers, checkpointedRuns, nowMs, last, isFull, old);
         }
     }

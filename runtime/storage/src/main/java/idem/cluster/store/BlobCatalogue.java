@@ -64,14 +64,14 @@ public interface BlobCatalogue {
     CompletableFuture<?> recordTrim(int disk, Map<String, List<Integer>> keptByHash);
 
     /** Hears the hashes of a disk's durable copies, sound or not, as it has listed them since {@code begunNs}. */
-    void surveyed(int disk, long begunNs, Set<String> held);
+    void scanned(int disk, long begunNs, Set<String> held);
 
     /**
-     * Hears, for each wanted blob that has any, the holders on record that a survey found without a sound copy.
+     * Hears, for each wanted blob that has any, the holders on record that a scan found without a sound copy.
      *
-     * @param surveyedNodes those of whose disks that is known. Any other may have come back with less than it had.
+     * @param scannedNodes those of whose disks that is known. Any other may have come back with less than it had.
      */
-    void lacking(Map<String, Set<Integer>> holdersByHash, Set<Integer> surveyedNodes);
+    void lacking(Map<String, Set<Integer>> holdersByHash, Set<Integer> scannedNodes);
 
     /** Hears which disks have further copies of checkpoints' layers, which {@link DiskDirectory#holdersOf} then reports. */
     void layerCopies(Map<String, List<Integer>> disksByHash);

@@ -222,7 +222,7 @@ public final class BlobFolder implements Volume {
             return Files.isRegularFile(pathOf(copy)) && pathOf(copy).toFile().length() == size;
         }
         synchronized (this) {
-            // A stamp that stayed the same would still match a survey that was made in this millisecond.
+            // A stamp that stayed the same would still match a scan that was made in this millisecond.
             if (writtenMs.computeIfPresent(sha256, (_, oldMs) -> Math.max(oldMs + 1, nowMs())) == null) {
                 return false;
             }

@@ -8,7 +8,7 @@ import java.util.function.Predicate;
 
 /**
  * Has disks delete what nothing needs. Whoever names a blob holds it first, and a disk deletes none that has been held since it was
- * surveyed. So the waits here only spare somebody another upload. Only the repairer's loop may call it.
+ * scanned. So the waits here only spare somebody another upload. Only the repairer's loop may call it.
  */
 final class Collector {
     /** A blob is stored before the control state names it. Whoever takes longer than this holds it, or must store it again. */
@@ -29,11 +29,10 @@ final class Collector {
     }
 
     /** Says whether more of the disk's copies will be due within seconds. */
-    boolean collect(
-            DiskLister.Survey survey, Predicate<String> isKept, BlobCatalogue.Wanted wanted, boolean sparesStarts) {
+    boolean collect(DiskLister.Scan scan, Predicate<String> isKept, BlobCatalogue.Wanted wanted, boolean sparesStarts) {
         BlobCatalogue.Disposal disposal = wanted.disposal();
         boolean moreSoon = false;
-        for (BlobAnswer.Stock page : survey.pages()) {
+        for (BlobAnswer.Stock page : scan.pages()) {
             List<DurableCopy> orphans = new ArrayList<>();
             for (DurableCopy copy : page.durable()) {
                 String sha256 = copy.sha256();
@@ -42,7 +41,7 @@ final class Collector {
                 }
                 long ageMs = page.nowMs() - copy.writtenMs();
                 boolean isSpent = page.expired().contains(sha256)
-                        || disposal.wasDeletedAfter(survey.begunNs() - TimeUnit.MILLISECONDS.toNanos(ageMs), sha256);
+                        || disposal.wasDeletedAfter(scan.begunNs() - TimeUnit.MILLISECONDS.toNanos(ageMs), sha256);
                 int timesSooner = isSpent ? TIMES_SOONER_WHEN_SPENT : page.wantsRoom() ? TIMES_SOONER_WHEN_FULL : 1;
                 if (ageMs > orphanAgeMs / timesSooner || disposal.givenUp().contains(sha256)) {
                     orphans.add(copy);
@@ -55,7 +54,7 @@ final class Collector {
                     .toList();
             if (!ended.isEmpty() || !orphans.isEmpty()) {
                 var _ = disks.ask(
-                        survey.disk(), new BlobRequest.Collect(ended, orphans, sparesStarts), Disks.LONG_TIMEOUT);
+                        scan.disk(), new BlobRequest.Collect(ended, orphans, sparesStarts), Disks.LONG_TIMEOUT);
             }
         }
         return moreSoon;

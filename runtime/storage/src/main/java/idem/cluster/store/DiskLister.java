@@ -15,15 +15,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
- * Has the live disks list what they hold, a few at a time and page by page. While the nodes stay as they are, a survey can find little
+ * Has the live disks list what they hold, a few at a time and page by page. While the nodes stay as they are, a scan can find little
  * but rot, so the more blobs there are, the longer a disk rests. Only its loop may call it.
  */
 final class DiskLister {
-    /** How long a round waits for the surveys that it began. One that takes longer goes on, and is left to a later round. */
+    /** How long a round waits for the scans that it began. One that takes longer goes on, and is left to a later round. */
     private static final Duration PATIENCE = Duration.ofSeconds(1);
 
     private static final long REST_NS = TimeUnit.SECONDS.toNanos(3);
-    /** Keeps surveys to a few percent of a core; see journal/an-old-cluster.md. */
+    /** Keeps scans to a few percent of a core; see journal/an-old-cluster.md. */
     private static final long QUIET_REST_NS_PER_BLOB = 200_000;
 
     private static final int PER_ROUND = 8;
@@ -34,17 +34,17 @@ final class DiskLister {
      * @param node the process that had the disk when it began
      * @param wantedBefore the blobs that were wanted when it began
      */
-    record Survey(Disk disk, int node, long begunNs, BlobTable wantedBefore, List<BlobAnswer.Stock> pages) {}
+    record Scan(Disk disk, int node, long begunNs, BlobTable wantedBefore, List<BlobAnswer.Stock> pages) {}
 
     private final Disks disks;
     private final Operation<?> life;
     private final DistinctLog log = new DistinctLog();
     private final Map<Integer, Long> endedNs = new HashMap<>();
-    /** Until when each disk may rest, if it has been surveyed since anything last happened. */
+    /** Until when each disk may rest, if it has been scanned since anything last happened. */
     private final Map<Integer, Long> quietUntilNs = new HashMap<>();
 
     private final Set<Integer> underWay = new HashSet<>();
-    private final List<Survey> whole = new ArrayList<>();
+    private final List<Scan> whole = new ArrayList<>();
 
     private ReplicationPolicy policy = ReplicationPolicy.EMPTY;
 
@@ -53,8 +53,8 @@ final class DiskLister {
         this.life = life;
     }
 
-    /** Begins the surveys that are due, and soon yields all that have ended since the last call. */
-    CompletableFuture<List<Survey>> next(BlobTable wanted) {
+    /** Begins the scans that are due, and soon yields all that have ended since the last call. */
+    CompletableFuture<List<Scan>> next(BlobTable wanted) {
         long nowNs = disks.loop().nanoTime();
         if (!policy.equals(disks.policy())) {
             policy = disks.policy();
@@ -74,30 +74,30 @@ final class DiskLister {
         due.forEach(disk -> quietUntilNs.put(disk.id(), nowNs + quietNs));
         CompletableFuture<?>[] begun = due.stream()
                 .map(disk -> listAfter(
-                        "", new Survey(disk, disks.directory().nodeOf(disk.id()), nowNs, wanted, new ArrayList<>())))
+                        "", new Scan(disk, disks.directory().nodeOf(disk.id()), nowNs, wanted, new ArrayList<>())))
                 .toArray(CompletableFuture<?>[]::new);
         return disks.loop()
                 .limit(CompletableFuture.allOf(begun), PATIENCE)
                 .handleAsync((_, _) -> takeWhole(), disks.loop());
     }
 
-    /** Has a disk surveyed again within a few seconds. */
+    /** Has a disk scanned again within a few seconds. */
     void hurry(Disk disk) {
         quietUntilNs.remove(disk.id());
     }
 
-    private CompletableFuture<Void> listAfter(String hash, Survey survey) {
-        Disk disk = survey.disk();
+    private CompletableFuture<Void> listAfter(String hash, Scan scan) {
+        Disk disk = scan.disk();
         return disks.ask(disk, new BlobRequest.Survey(hash), Timeouts.SLOW_ANSWER)
                 .thenComposeAsync(
                         answer -> {
                             if (answer instanceof BlobAnswer.Stock page) {
-                                survey.pages().add(page);
+                                scan.pages().add(page);
                                 String last = page.last();
                                 if (last == null) {
-                                    whole.add(survey);
+                                    whole.add(scan);
                                 } else if (!life.result.isDone()) {
-                                    return listAfter(last, survey);
+                                    return listAfter(last, scan);
                                 }
                             } else {
                                 hurry(disk);
@@ -111,8 +111,8 @@ final class DiskLister {
                         disks.loop());
     }
 
-    private List<Survey> takeWhole() {
-        List<Survey> taken = List.copyOf(whole);
+    private List<Scan> takeWhole() {
+        List<Scan> taken = List.copyOf(whole);
         whole.clear();
         return taken;
     }

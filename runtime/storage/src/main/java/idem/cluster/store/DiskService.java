@@ -128,7 +128,7 @@ final class DiskService implements RequestHandler {
             case BlobRequest.Hold(List<BlobRef> blobs, long readWithinMs) -> onDisk(() -> holdAll(blobs, readWithinMs));
             case BlobRequest.Confirm(long run, String identity, RunSerial serial, List<SavedResult> results) ->
                 change(() -> timed(0, () -> names.confirm(run, identity, serial, results)));
-            case BlobRequest.Survey(String after) -> onDisk(() -> survey(after));
+            case BlobRequest.Survey(String after) -> onDisk(() -> scan(after));
             case BlobRequest.Collect collect -> change(() -> collect(collect));
             case BlobRequest.Trim(List<DurableCopy> surplus) ->
                 change(() -> {
@@ -140,12 +140,12 @@ final class DiskService implements RequestHandler {
     }
 
     /** A disk that may hold a forgotten run gives its operator the whole wait, from the start of its node. */
-    private BlobAnswer survey(String after) throws IOException {
+    private BlobAnswer scan(String after) throws IOException {
         BlobAnswer.Stock page = volume.stock(after, COPIES_PER_PAGE);
-        if (!names.isSettled()) {
+        if (!names.isReconciled()) {
             return page;
         }
-        return page.ofSettledDisk(
+        return page.ofReconciledDisk(
                 isUnwritable() || volume.freeBytes() <= BlobStore.HEADROOM_BYTES,
                 page.durable().stream()
                         .map(DurableCopy::sha256)

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * while machines keep going there may be no next commit. It also brings the layers of fallbacks to the servers. Only the repairer's loop may call it.
  *
  * <p>The new copy goes in the durable retention class, where no commit deletes it, and is collected from here once no checkpoint needs it.
- * The ledger does not hear of it: a new leader finds it in a survey, in which the disk says that it is a layer.
+ * The ledger does not hear of it: a new leader finds it in a scan, in which the disk says that it is a layer.
  */
 final class LayerRepairer {
     private static final int COPIES_AT_ONCE = 64;
@@ -53,13 +53,13 @@ final class LayerRepairer {
     }
 
     /**
-     * Takes the surveys, and what the catalogue said after them.
+     * Takes the scans, and what the catalogue said after them.
      *
      * @param ofFallbacks the hashes of the layers that the servers must have
      * @param mayGo says of a hash whether no durable blob has it, or is about to
      */
     void review(
-            List<DiskLister.Survey> surveyed,
+            List<DiskLister.Scan> scanned,
             Map<String, BlobRef> layers,
             Set<String> ofFallbacks,
             Predicate<String> mayGo) {
@@ -68,7 +68,7 @@ final class LayerRepairer {
                 .filter(layer -> !ofFallbacks.contains(layer.sha256()))
                 .flatMap(layer -> layer.holders().stream())
                 .anyMatch(disk -> !disks.policy().isLive(disk));
-        surveyed.forEach(survey -> review(survey, layers.keySet(), mayGo));
+        scanned.forEach(scan -> review(scan, layers.keySet(), mayGo));
         copies.forEach((sha256, held) -> held.removeIf(disk -> !layers.containsKey(sha256) && !disks.isLive(disk)));
         copies.values().removeIf(Set::isEmpty);
         failures.keySet().retainAll(layers.keySet());
@@ -85,10 +85,10 @@ final class LayerRepairer {
         copyMore();
     }
 
-    private void review(DiskLister.Survey survey, Set<String> layers, Predicate<String> mayGo) {
-        int disk = survey.disk().id();
+    private void review(DiskLister.Scan scan, Set<String> layers, Predicate<String> mayGo) {
+        int disk = scan.disk().id();
         List<DurableCopy> spent = new ArrayList<>();
-        for (BlobAnswer.Stock page : survey.pages()) {
+        for (BlobAnswer.Stock page : scan.pages()) {
             for (DurableCopy copy : page.durable()) {
                 String sha256 = copy.sha256();
                 if (layers.contains(sha256)) {
@@ -102,7 +102,7 @@ final class LayerRepairer {
             }
         }
         if (!spent.isEmpty()) {
-            var _ = disks.ask(survey.disk(), new BlobRequest.Collect(List.of(), spent, true), Disks.LONG_TIMEOUT);
+            var _ = disks.ask(scan.disk(), new BlobRequest.Collect(List.of(), spent, true), Disks.LONG_TIMEOUT);
         }
     }
 

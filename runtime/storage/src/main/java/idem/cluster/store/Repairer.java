@@ -24,8 +24,8 @@ import java.util.stream.Stream;
 /**
  * Keeps the copies of every durable blob that the {@link ReplicationPolicy} asks for, and collects what nothing needs. The leader runs one while it leads.
  *
- * <p>Each round surveys a few disks, <em>then</em> reads the catalogue, and then acts. In that order, a blob that a
- * survey saw and the catalogue does not name was either never named or is no longer wanted, even if this node has been
+ * <p>Each round scans a few disks, <em>then</em> reads the catalogue, and then acts. In that order, a blob that a
+ * scan saw and the catalogue does not name was either never named or is no longer wanted, even if this node has been
  * deposed or paused in between.
  *
  * <p>A holder that has just fallen silent is waited for, if the other copies are safe enough ({@link SilentDisks}).
@@ -55,18 +55,18 @@ public final class Repairer implements AutoCloseable {
     private final Operation<Void> life;
 
     private final DistinctLog log = new DistinctLog();
-    private final DiskLister surveys;
+    private final DiskLister scans;
     private final Collector collector;
     private final Trimmer trimmer;
     private final SilentDisks silent;
     private final LayerRepairer layerRepairer;
-    /** For each blob, the holders that a survey found without it. */
+    /** For each blob, the holders that a scan found without it. */
     private final Map<String, Set<Integer>> lacking = new HashMap<>();
 
-    /** For each blob, the disks that a survey found with it, and that were not on record as its holders. */
+    /** For each blob, the disks that a scan found with it, and that were not on record as its holders. */
     private final Map<String, Set<Integer>> unrecorded = new HashMap<>();
 
-    /** The nodes whose disks a survey has compared with what is wanted. A leader's first surveys begin before that is known. */
+    /** The nodes whose disks a scan has compared with what is wanted. A leader's first scans begin before that is known. */
     private final Set<Integer> compared = new HashSet<>();
 
     private final Set<String> beingRepaired = new HashSet<>();
@@ -99,7 +99,7 @@ public final class Repairer implements AutoCloseable {
         this.catalogue = catalogue;
         collector = new Collector(disks, orphanAge);
         life = new Operation<>(loop);
-        surveys = new DiskLister(disks, life);
+        scans = new DiskLister(disks, life);
         silent = new SilentDisks(disks);
         layerRepairer = new LayerRepairer(disks, silent, catalogue, life);
         trimmer = new Trimmer(disks, catalogue, Collections.min(List.of(SURPLUS_AGE, orphanAge)));
@@ -113,9 +113,9 @@ public final class Repairer implements AutoCloseable {
 
     private void round() {
         var _ = CompletableFuture.completedFuture(wantedBefore)
-                .thenCompose(surveys::next)
-                .thenCompose(surveyed -> loop.limit(catalogue.wanted(), Disks.LONG_TIMEOUT)
-                        .thenAcceptAsync(wanted -> review(surveyed, wanted), loop))
+                .thenCompose(scans::next)
+                .thenCompose(scanned -> loop.limit(catalogue.wanted(), Disks.LONG_TIMEOUT)
+                        .thenAcceptAsync(wanted -> review(scanned, wanted), loop))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         log.report("a round of repair was skipped: "
@@ -127,7 +127,7 @@ public final class Repairer implements AutoCloseable {
                 });
     }
 
-    private void review(List<DiskLister.Survey> surveyed, BlobCatalogue.Wanted wanted) {
+    private void review(List<DiskLister.Scan> scanned, BlobCatalogue.Wanted wanted) {
         BlobTable blobs = wanted.blobs();
         Map<String, BlobRef> layers = new LinkedHashMap<>();
         wanted.layers().forEach(layer -> layers.put(layer.sha256(), layer));
@@ -136,23 +136,23 @@ public final class Repairer implements AutoCloseable {
         unrecorded.keySet().retainAll(blobs.hashes());
         compared.retainAll(liveNodes());
         silent.update();
-        surveyed.forEach(survey -> note(survey, blobs));
+        scanned.forEach(scan -> note(scan, blobs));
         boolean mayLackBytes = mayLackBytes(blobs);
-        for (DiskLister.Survey survey : surveyed) {
-            if (collector.collect(survey, isKept, wanted, mayLackBytes)) {
-                surveys.hurry(survey.disk());
+        for (DiskLister.Scan scan : scanned) {
+            if (collector.collect(scan, isKept, wanted, mayLackBytes)) {
+                scans.hurry(scan.disk());
             }
         }
         if (!wanted.disposal().halted()) {
-            for (DiskLister.Survey survey : surveyed) {
-                if (trimmer.trim(survey, blobs, this::sound)) {
-                    surveys.hurry(survey.disk());
+            for (DiskLister.Scan scan : scanned) {
+                if (trimmer.trim(scan, blobs, this::sound)) {
+                    scans.hurry(scan.disk());
                 }
             }
         }
-        // Both leave garbage that only a survey finds.
+        // Both leave garbage that only a scan finds.
         if (!wanted.disposal().givenUp().isEmpty() || !wanted.fallbackLayers().isEmpty()) {
-            disks.directory().live().forEach(surveys::hurry);
+            disks.directory().live().forEach(scans::hurry);
         }
         wantedBefore = blobs;
         bytesByDisk.clear();
@@ -176,7 +176,7 @@ public final class Repairer implements AutoCloseable {
                 .iterator();
         repairMore();
         layerRepairer.review(
-                surveyed,
+                scanned,
                 layers,
                 wanted.fallbackLayers(),
                 sha256 -> !blobs.contains(sha256) && wanted.disposal().allows(sha256));
@@ -194,7 +194,7 @@ public final class Repairer implements AutoCloseable {
                 || shortOfCopies(blobs).anyMatch(blob -> sound(blob).isEmpty());
     }
 
-    /** A blob is as well off as its group, unless a survey has missed it. */
+    /** A blob is as well off as its group, unless a scan has missed it. */
     private Stream<BlobRef> shortOfCopies(BlobTable blobs) {
         CopyRule target = disks.policy().target(DURABLE);
         return Stream.concat(
@@ -220,22 +220,22 @@ public final class Repairer implements AutoCloseable {
         }
     }
 
-    /** Only a blob that was wanted before the survey began counts as lost: a newer one may simply not have arrived. */
-    private void note(DiskLister.Survey survey, BlobTable wanted) {
-        int disk = survey.disk().id();
+    /** Only a blob that was wanted before the scan began counts as lost: a newer one may simply not have arrived. */
+    private void note(DiskLister.Scan scan, BlobTable wanted) {
+        int disk = scan.disk().id();
         Set<String> held = new HashSet<>();
         Set<String> doubted = new HashSet<>();
-        for (BlobAnswer.Stock page : survey.pages()) {
+        for (BlobAnswer.Stock page : scan.pages()) {
             page.durable().forEach(copy -> held.add(copy.sha256()));
             doubted.addAll(page.doubted());
         }
-        catalogue.surveyed(disk, survey.begunNs(), held);
-        if (!survey.wantedBefore().hashes().isEmpty()) {
-            compared.add(survey.node());
+        catalogue.scanned(disk, scan.begunNs(), held);
+        if (!scan.wantedBefore().hashes().isEmpty()) {
+            compared.add(scan.node());
         }
         Predicate<String> isSound = sha256 -> held.contains(sha256) && !doubted.contains(sha256);
         List.copyOf(lacking.keySet()).stream().filter(isSound).forEach(sha256 -> mark(lacking, sha256, disk, false));
-        survey.wantedBefore()
+        scan.wantedBefore()
                 .on(disk)
                 .map(BlobRef::sha256)
                 .filter(sha256 -> !isSound.test(sha256) && wanted.contains(sha256))

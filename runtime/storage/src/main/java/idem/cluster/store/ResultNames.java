@@ -21,5 +21,5 @@ public interface ResultNames {
     boolean startsRun(String sha256);
 
     /** Says whether this disk is known to hold nothing of a run that the cluster has forgotten. It may block. */
-    boolean isSettled();
+    boolean isReconciled();
 }

@@ -11,7 +11,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Slowly reads a disk's durable blobs and drops the corrupt ones. The leader's next survey then misses and repairs them. */
+/** Slowly reads a disk's durable blobs and drops the corrupt ones. The leader's next scan then misses and repairs them. */
 final class Scrubber {
     static final Duration BETWEEN_PASSES = Duration.ofMinutes(1);
     /** Resting this many times as long as a check took keeps scrubbing to about 2% of a thread. */

@@ -16,14 +16,14 @@ import java.util.function.Function;
  * call it.
  *
  * <ol>
- *   <li>A survey notes each copy's stamp, which changes whenever anybody writes the copy or asks whether the disk holds it.
+ *   <li>A scan notes each copy's stamp, which changes whenever anybody writes the copy or asks whether the disk holds it.
  *   <li>The holders that are to stay are asked, and read their copies back.
  *   <li>The leader commits that the disk is no holder.
  *   <li>The disk deletes each copy whose stamp is still the same.
  * </ol>
  *
- * So whoever has counted on a copy since its survey has saved it, be that a save, a drain, or another leader's trim. Of any two
- * trims, the one with the later survey asks its holders after both surveys, and those holders keep their copies however late
+ * So whoever has counted on a copy since its scan has saved it, be that a save, a drain, or another leader's trim. Of any two
+ * trims, the one with the later scan asks its holders after both scans, and those holders keep their copies however late
  * the other's last step comes.
  */
 final class Trimmer {
@@ -51,31 +51,31 @@ final class Trimmer {
      *
      * @param soundHolders gives the live holders on record that have a blob, or none if it is not wanted
      */
-    boolean trim(DiskLister.Survey survey, BlobTable wanted, Function<BlobRef, List<Integer>> soundHolders) {
-        List<Surplus> batch = busy ? List.of() : surplusIn(survey, wanted, soundHolders);
+    boolean trim(DiskLister.Scan scan, BlobTable wanted, Function<BlobRef, List<Integer>> soundHolders) {
+        List<Surplus> batch = busy ? List.of() : surplusIn(scan, wanted, soundHolders);
         if (!batch.isEmpty()) {
             busy = true;
             var _ = withSoundHolders(batch)
-                    .thenCompose(sure -> drop(survey.disk(), sure))
+                    .thenCompose(sure -> drop(scan.disk(), sure))
                     .whenCompleteAsync((_, _) -> busy = false, disks.loop());
         }
         return busy;
     }
 
     private List<Surplus> surplusIn(
-            DiskLister.Survey survey, BlobTable wanted, Function<BlobRef, List<Integer>> soundHolders) {
+            DiskLister.Scan scan, BlobTable wanted, Function<BlobRef, List<Integer>> soundHolders) {
         ReplicationPolicy policy = disks.policy();
         Map<List<Integer>, List<Integer>> keptBySound = new HashMap<>();
         List<Surplus> batch = new ArrayList<>();
         long bytes = 0;
-        for (BlobAnswer.Stock page : survey.pages()) {
+        for (BlobAnswer.Stock page : scan.pages()) {
             for (DurableCopy copy : page.durable()) {
                 BlobRef blob = wanted.find(copy.sha256());
                 if (blob == null || page.nowMs() - copy.writtenMs() < leastAge.toMillis()) {
                     continue;
                 }
                 List<Integer> kept = keptBySound.computeIfAbsent(soundHolders.apply(blob), policy::toKeep);
-                if (!kept.contains(survey.disk().id()) && policy.areEnough(kept)) {
+                if (!kept.contains(scan.disk().id()) && policy.areEnough(kept)) {
                     batch.add(new Surplus(copy, new BlobRef(blob.sha256(), blob.size(), kept)));
                     bytes += blob.size();
                 }

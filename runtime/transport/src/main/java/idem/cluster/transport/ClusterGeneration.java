@@ -7,9 +7,9 @@ import idem.verifier.stored.Tag;
  * in the earlier generation then leaves it for good, unless the other has yet to join a control group in its own.
  *
  * @param number how many recoveries led up to it
- * @param draw is random, and orders two recoveries that did not know of each other
+ * @param nonce is random, and orders two recoveries that did not know of each other
  */
-public record ClusterGeneration(@Tag(1) int number, @Tag(2) long draw) implements Comparable<ClusterGeneration> {
+public record ClusterGeneration(@Tag(1) int number, @Tag(2) long nonce) implements Comparable<ClusterGeneration> {
     public static final ClusterGeneration FIRST = new ClusterGeneration(0, 0);
 
     /** Reads what {@link #toString} wrote. */
@@ -31,11 +31,11 @@ public record ClusterGeneration(@Tag(1) int number, @Tag(2) long draw) implement
 
     @Override
     public int compareTo(ClusterGeneration other) {
-        return number != other.number ? Integer.compare(number, other.number) : Long.compare(draw, other.draw);
+        return number != other.number ? Integer.compare(number, other.number) : Long.compare(nonce, other.nonce);
     }
 
     @Override
     public String toString() {
-        return number + "-" + Long.toHexString(draw);
+        return number + "-" + Long.toHexString(nonce);
     }
 }

@@ -54,11 +54,11 @@ public final class StaticAccess {
             throw new MalformedClassException(NOTES, "its name is reserved");
         }
         StaticAccess pass = new StaticAccess(hierarchy);
-        classes.forEach(type -> type.methods.forEach(method -> pass.survey(new Method(type, method))));
+        classes.forEach(type -> type.methods.forEach(method -> pass.analyze(new Method(type, method))));
         return pass.rewrite(classes);
     }
 
-    private void survey(Method method) {
+    private void analyze(Method method) {
         String name = method.node().name;
         if (name.equals("<clinit>")) {
             return;

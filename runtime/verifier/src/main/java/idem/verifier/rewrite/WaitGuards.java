@@ -36,7 +36,7 @@ public final class WaitGuards {
     /** Guards the waits in {@code classes}, which are all of the program's. */
     public static void addTo(Collection<ClassNode> classes, Hierarchy hierarchy) {
         var guards = new WaitGuards();
-        classes.forEach(type -> guards.survey(type, hierarchy));
+        classes.forEach(type -> guards.analyze(type, hierarchy));
         Set<Method> doubtful = new HashSet<>();
         guards.waits.forEach((method, calls) -> {
             List<Method> entrances = guards.entrancesTo(method);
@@ -48,7 +48,7 @@ public final class WaitGuards {
         doubtful.forEach(method -> Entrances.bracket(method.node(), () -> tell("doubt"), () -> tell("endDoubt")));
     }
 
-    private void survey(ClassNode type, Hierarchy hierarchy) {
+    private void analyze(ClassNode type, Hierarchy hierarchy) {
         List<ClassNode> heritage = hierarchy.supertypes(type.name).stream()
                 .filter(ancestor -> !Hierarchy.isPlatform(ancestor.name))
                 .toList();

@@ -93,11 +93,11 @@ final class SiteWriter {
     }
 
     /** Removes what a saved frame could not hold: objects not yet constructed, and locks. */
-    void removeUnsavable(Survey survey) {
-        for (int allocation : survey.interruptedAllocations()) {
+    void removeUnsavable(RewriteSites rewriteSites) {
+        for (int allocation : rewriteSites.interruptedAllocations()) {
             Construction.standIn(method, original[allocation]);
         }
-        for (Construction construction : survey.constructions()) {
+        for (Construction construction : rewriteSites.constructions()) {
             construction.allocateAt(method, (MethodInsnNode) original[construction.call()], slots.spare());
         }
         // Objects share no mutable data, so all that a program can see of a lock is its test for null.

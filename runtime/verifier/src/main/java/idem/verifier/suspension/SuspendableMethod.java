@@ -22,27 +22,27 @@ import org.objectweb.asm.tree.VarInsnNode;
 final class SuspendableMethod {
     private final ProgramMethod method;
     private final Hierarchy hierarchy;
-    private final Survey survey;
+    private final RewriteSites rewriteSites;
     private final SiteWriter.Slots slots;
 
     SuspendableMethod(ProgramMethod method, Plan plan, Hierarchy hierarchy) {
         this.method = method;
         this.hierarchy = hierarchy;
-        this.survey = new Survey(method, plan);
+        this.rewriteSites = new RewriteSites(method, plan);
         this.slots =
                 new SiteWriter.Slots(Math.max(method.code.maxLocals, Type.getArgumentCount(ResumeCopy.DESCRIPTOR)));
     }
 
     /** Rewrites the method in its class, and returns the methods that now hold its code. */
     List<MethodNode> rewrite() {
-        if (survey.sites().isEmpty()) {
+        if (rewriteSites.sites().isEmpty()) {
             return List.of(method.code);
         }
         MethodNode copy = copy(method.code.name + '$' + method.owner.methods.size() + ResumeCopy.SUFFIX);
         method.owner.methods.add(copy);
         String resumePoint = ResumeCopy.name(method.owner.name, copy.name, method.sourceFile());
         List<FrameCode> frames = new ArrayList<>();
-        survey.sites().forEach(site -> frames.add(new FrameCode(method.owner, site, resumePoint, slots.spare())));
+        rewriteSites.sites().forEach(site -> frames.add(new FrameCode(method.owner, site, resumePoint, slots.spare())));
         writeNormal(frames);
         writeResuming(copy, frames);
         return List.of(method.code, copy);
@@ -51,7 +51,7 @@ final class SuspendableMethod {
     private void writeNormal(List<FrameCode> frames) {
         var writer = new SiteWriter(method.code, slots);
         frames.forEach(writer::write);
-        writer.removeUnsavable(survey);
+        writer.removeUnsavable(rewriteSites);
         var entry = new InsnList();
         entry.add(Instructions.currentContext());
         entry.add(new VarInsnNode(Opcodes.ASTORE, slots.context()));
@@ -71,7 +71,7 @@ final class SuspendableMethod {
             loaders.add(frame.load(slots.context(), hierarchy));
             loaders.add(new JumpInsnNode(Opcodes.GOTO, landing != null ? landing : inFront));
         }
-        writer.removeUnsavable(survey);
+        writer.removeUnsavable(rewriteSites);
         writer.boxResults(Type.getReturnType(method.code.desc));
         var entry = new InsnList();
         entry.add(new VarInsnNode(Opcodes.ALOAD, 0));

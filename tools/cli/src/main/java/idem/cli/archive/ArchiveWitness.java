@@ -21,7 +21,7 @@ import java.util.regex.Pattern;
  * empty object. A client deletes only those that its own includes, so none needs a lock. See journal/an-archive.md.
  *
  * <pre>
- * witness/CLUSTER/RECOVERIES-VERSION-DRAW
+ * witness/CLUSTER/RECOVERIES-VERSION-NONCE
  * witness/CLUSTER/label-ID                   by which the cluster's archive is known, wherever it is mounted
  * witness/CLUSTER/replaced-ID                shows that the cluster may since have been given another archive, or none
  * witness/CLUSTER/holds-…                    see {@link WitnessedHolds}
@@ -31,10 +31,10 @@ public final class ArchiveWitness {
     private static final Pattern NAME = Pattern.compile("(\\d{1,9})-(\\d{1,18})-(\\p{XDigit}{1,16})");
 
     /** Only those with the most {@code recoveries} count. */
-    private record Mark(int recoveries, long version, long draw) {
+    private record Mark(int recoveries, long version, long nonce) {
         @Override
         public String toString() {
-            return recoveries + "-" + version + "-" + Long.toHexString(draw);
+            return recoveries + "-" + version + "-" + Long.toHexString(nonce);
         }
     }
 
@@ -84,7 +84,7 @@ public final class ArchiveWitness {
                                 + status.leader().address()
                                 + " does not know, so its machines were restored, or the cluster was recovered without them,"
                                 + " or a recovery has not ended; start every node, and run `idem cluster recover`",
-                        lacking.get().draw(),
+                        lacking.get().nonce(),
                         lacking.get().version());
             }
             replace(marks, recoveries, status);
@@ -108,7 +108,7 @@ public final class ArchiveWitness {
         int recoveries = recoveriesIn(marks);
         return marks.stream()
                 .filter(mark -> mark.recoveries == recoveries
-                        && !status.lineage().includes(mark.draw, mark.version, status.version()))
+                        && !status.leaderHistory().includes(mark.nonce, mark.version, status.version()))
                 .findFirst();
     }
 
@@ -141,7 +141,8 @@ public final class ArchiveWitness {
     }
 
     private void replace(List<Mark> marks, int recoveries, ClusterStatus status) throws IOException {
-        var latest = new Mark(recoveries, status.version(), status.lineage().latestDraw());
+        var latest =
+                new Mark(recoveries, status.version(), status.leaderHistory().latestNonce());
         if (!marks.contains(latest)) {
             store.put(folder + latest, "");
             for (Mark old : marks) {

@@ -84,7 +84,7 @@ final class ClusterRecoverCommand extends Subcommand {
         List<Address> nodes = Setup.attempt(() -> nodesToAsk(config));
         try {
             SubmissionLog submitted = new SubmissionLog(cluster.folder());
-            try (Recovery recovery = Recovery.survey(config, nodes, Setup.attempt(this::namedAsDestroyed))) {
+            try (Recovery recovery = Recovery.inspect(config, nodes, Setup.attempt(this::namedAsDestroyed))) {
                 var archive = new ArchiveInRecovery(
                         cluster.safeguards(),
                         recovery.survivors().tombstones().safeguards().archive(),

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 
 /**
  * The runs that were submitted with a cluster's folder, a line each. When every disk has been restored from a backup,
- * this is the only witness of the runs that came after it.
+ * this is the only record of the runs that came after it.
  */
 public final class SubmissionLog {
     private static final Pattern LINE =
@@ -49,7 +49,7 @@ public final class SubmissionLog {
         public String toString() {
             return number + " " + identity
                     + (serial.isKnown()
-                            ? " " + HexFormat.of().toHexDigits(serial.draw()) + "/" + serial.number() + "."
+                            ? " " + HexFormat.of().toHexDigits(serial.nonce()) + "/" + serial.number() + "."
                             : "");
         }
     }
@@ -130,7 +130,7 @@ public final class SubmissionLog {
                 .forEach(node -> warnings.add(node.address() + " is down, and its disk may have results that"
                         + " the cluster has forgotten; start it, and run `idem cluster recover`"));
         cluster.nodes().stream()
-                .filter(node -> node.vanishedAheadSinceRecovery(cluster.lineage()))
+                .filter(node -> node.vanishedAheadSinceRecovery(cluster.leaderHistory()))
                 .forEach(node -> warnings.add("the disk that was at " + node.address()
                         + " may know runs that the cluster has forgotten; start a node on that disk, unless it is"
                         + " lost for good, and run `idem cluster recover`"));

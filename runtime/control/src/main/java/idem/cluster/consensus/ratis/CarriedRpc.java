@@ -70,7 +70,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     private final VoterStorage files;
     private final VoteFile vote;
     private final Supplier<VoterReport> own;
-    private final Supplier<Set<Long>> draws;
+    private final Supplier<Set<Long>> nonces;
     private final UnknownCandidates unknownCandidates;
     private final AppendSerializer appendSerializer = new AppendSerializer();
     private final EntryParts parts = new EntryParts();
@@ -85,7 +85,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
             Fence fence,
             VoterStorage files,
             Supplier<VoterReport> own,
-            Supplier<Set<Long>> draws,
+            Supplier<Set<Long>> nonces,
             UnknownCandidates unknownCandidates,
             Function<RaftPeerId, Optional<Address>> configured) {
         this.replica = replica;
@@ -94,7 +94,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
         this.files = files;
         this.vote = files.vote();
         this.own = own;
-        this.draws = draws;
+        this.nonces = nonces;
         this.unknownCandidates = unknownCandidates;
         this.configured = configured;
     }
@@ -392,7 +392,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
         Address address = Optional.ofNullable(introduced.get(peer))
                 .or(() -> configured.apply(peer))
                 .orElseThrow(() -> new IOException("replica " + peer + " has left the group"));
-        Set<Long> shown = body instanceof RequestVoteRequestProto || kind.isRelayed() ? draws.get() : Set.of();
+        Set<Long> shown = body instanceof RequestVoteRequestProto || kind.isRelayed() ? nonces.get() : Set.of();
         Request request = new Request.Raft(peer.toString(), kind, body.toByteArray(), shown);
         boolean isVote = body instanceof RequestVoteRequestProto ballot && !ballot.getPreVote();
         CompletableFuture<Reply> reply = calls.send(address, request, isVote ? Timeouts.VOTE : Timeouts.ANSWER);

@@ -15,7 +15,7 @@ final class LoggedLeaderNonces {
     /** No {@link Entry.TermBegun} is larger, so larger entries are not decoded. */
     private static final int MOST_BYTES = 32;
 
-    private record Reading(@Nullable TermIndex last, Set<Long> draws) {}
+    private record Reading(@Nullable TermIndex last, Set<Long> nonces) {}
 
     private volatile Reading latest = new Reading(null, Set.of());
 
@@ -25,7 +25,7 @@ final class LoggedLeaderNonces {
             TermIndex last = log.getLastEntryTermIndex();
             Reading known = latest;
             if (last != null && last.equals(known.last())) {
-                return known.draws();
+                return known.nonces();
             }
             TermIndex applied = machine.getLastAppliedTermIndex();
             long next = applied == null ? 0 : applied.getIndex() + 1;
@@ -33,7 +33,8 @@ final class LoggedLeaderNonces {
             if (snapshot != null && snapshot.getIndex() >= next) {
                 return Set.of();
             }
-            Set<Long> draws = new HashSet<>(machine.ledger().roster().lineage().draws());
+            Set<Long> nonces =
+                    new HashSet<>(machine.ledger().roster().leaderHistory().nonces());
             for (long index = next; last != null && index <= last.getIndex(); index++) {
                 LogEntryProto logged = log.get(index);
                 if (logged == null) {
@@ -41,15 +42,15 @@ final class LoggedLeaderNonces {
                 }
                 if (logged.hasStateMachineLogEntry()
                         && logged.getStateMachineLogEntry().getLogData().size() <= MOST_BYTES
-                        && LedgerMachine.entryOf(logged).orElse(null) instanceof Entry.TermBegun(long draw)) {
-                    draws.add(draw);
+                        && LedgerMachine.entryOf(logged).orElse(null) instanceof Entry.TermBegun(long nonce)) {
+                    nonces.add(nonce);
                 }
             }
             if (last != null && !last.equals(log.getTermIndex(last.getIndex()))) {
                 return Set.of();
             }
-            latest = new Reading(last, draws);
-            return draws;
+            latest = new Reading(last, nonces);
+            return nonces;
         } catch (IOException | RuntimeException e) {
             return Set.of();
         }

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link MirroredFile} that belongs in the cluster's folder, and is kept in a spare one from when that is read-only.
+ * A {@link MirroredFile} that belongs in the state folder, and is kept in a spare one from when that is read-only.
  *
  * @param inUse hides the {@code usual} one, if it is another
  */

@@ -106,12 +106,12 @@ public record OfflineVoterReader(
                                         .map(NodeRecord::address),
                                 replay.ledger.roster().missed().stream(),
                                 Stream.ofNullable(
-                                        replay.ledger.roster().lineage().forkedAt()))
+                                        replay.ledger.roster().leaderHistory().forkedAt()))
                         .flatMap(nodes -> nodes)
                         .toList(),
                 replay.ledger.roster().mayVote(),
                 replay.ledger.lastRun(),
-                replay.ledger.roster().lineage().recoveredAtMs(),
+                replay.ledger.roster().leaderHistory().recoveredAtMs(),
                 replay.unreadable);
     }
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Names the node that was offered the second replica when this one last voted alone, for as long as it may not be alone. It
- * is a {@link MirroredFile} in the cluster's folder, so an old copy of the data folder does not bring an old one back.
+ * is a {@link MirroredFile} in the state folder, so an old copy of the data folder does not bring an old one back.
  */
 public final class PartnerFile {
     private final Path file;

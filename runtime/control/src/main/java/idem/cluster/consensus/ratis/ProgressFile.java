@@ -66,7 +66,7 @@ public final class ProgressFile {
      * backup after an upgrade was called off, and the note is of the history that was given up then. It says whether that was so.
      */
     public boolean deleteIfAbandoned(CommitWatermark imported) throws IOException {
-        boolean isAbandoned = CommitWatermark.isLacking(imported.draw(), read().draws());
+        boolean isAbandoned = CommitWatermark.isLacking(imported.nonce(), read().nonces());
         if (isAbandoned) {
             delete();
         }
@@ -93,12 +93,12 @@ public final class ProgressFile {
         }
     }
 
-    /** The mark alone needs no new block, and is all that shows a restore. */
+    /** The watermark alone needs no new block, and is all that shows a restore. */
     private void overwrite(Path target, NotedProgress note) throws IOException {
         try {
             writeTo(target, note);
         } catch (IOException perhapsFull) {
-            writeTo(target, new NotedProgress(note.mark(), Set.of()));
+            writeTo(target, new NotedProgress(note.watermark(), Set.of()));
         }
     }
 

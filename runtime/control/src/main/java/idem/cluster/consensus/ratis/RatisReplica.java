@@ -74,7 +74,7 @@ final class RatisReplica implements Replica {
     private final Duration allowance;
 
     private final WatchedThreads threads = new WatchedThreads();
-    private final LoggedLeaderNonces draws = new LoggedLeaderNonces();
+    private final LoggedLeaderNonces nonces = new LoggedLeaderNonces();
     private final CarriedRpc rpc;
     private final VoterStorage files;
     private final LedgerMachine machine;
@@ -113,7 +113,7 @@ final class RatisReplica implements Replica {
                 fence,
                 files,
                 this::report,
-                this::draws,
+                this::nonces,
                 new UnknownCandidates(replica, files.vote(), this::report, this::beforeConfiguration, System::nanoTime),
                 this::addressOf);
         this.machine = new LedgerMachine(files, () -> fence.admitsLog(report().log()), onChange);
@@ -319,8 +319,8 @@ final class RatisReplica implements Replica {
     }
 
     @Override
-    public Set<Long> draws() {
-        return draws.of(division.getRaftLog(), machine);
+    public Set<Long> nonces() {
+        return nonces.of(division.getRaftLog(), machine);
     }
 
     @Override

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a node's {@link ReconfigurationMarker} as a {@link NoteFile}, beside its {@link PartnerFile} and its {@link ProgressFile}. */
 public final class ReconfigurationMarkerFile {
-    private static final RecordCodec<ReconfigurationMarker> GROWTHS = RecordCodec.of(ReconfigurationMarker.class);
+    private static final RecordCodec<ReconfigurationMarker> MARKERS = RecordCodec.of(ReconfigurationMarker.class);
 
     private final NoteFile file;
     private final ProgressFile progress;
@@ -32,15 +32,15 @@ public final class ReconfigurationMarkerFile {
 
     /** Is for a node that begins or joins another history. */
     public void delete() throws IOException {
-        file.delete(GROWTHS.encode(ReconfigurationMarker.NONE));
+        file.delete(MARKERS.encode(ReconfigurationMarker.NONE));
         progress.delete();
     }
 
     ReconfigurationMarker read() {
-        return file.read().map(OldRecords::growth).map(GROWTHS::decode).orElse(ReconfigurationMarker.NONE);
+        return file.read().map(OldRecords::growth).map(MARKERS::decode).orElse(ReconfigurationMarker.NONE);
     }
 
-    void write(ReconfigurationMarker growth) throws IOException {
-        NoteFile.write(file.inUse(), GROWTHS.encode(growth));
+    void write(ReconfigurationMarker reconfigurationMarker) throws IOException {
+        NoteFile.write(file.inUse(), MARKERS.encode(reconfigurationMarker));
     }
 }

@@ -30,24 +30,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a node's {@link RestartMarker}, and beside it its {@link CachedHardState}, in a file system that lives in memory, each in the format of a
- * {@link SealedFile}. One that can't be brought up to date is deleted, since having none costs only time. A lease is:
+ * {@link SealedFile}. One that can't be brought up to date is deleted, since having none costs only time. A cached hard state is:
  *
  * <pre>
- * | draw: 8 | renewedNs: 8 | for each replica: | id: UTF | term: 8 | log's term: 8 | log's index: 8 |
+ * | nonce: 8 | renewedNs: 8 | for each replica: | id: UTF | term: 8 | log's term: 8 | log's index: 8 |
  * </pre>
  */
 public final class RestartMarkerFile {
     private static final Path SHARED_MEMORY = Path.of("/dev/shm");
 
-    /** Nobody deletes the memo of a node that never starts again, so any node deletes those that have lain this long. */
+    /** Nobody deletes the restart marker of a node that never starts again, so any node deletes those that have lain this long. */
     private static final Duration LAPSES_AFTER = Duration.ofDays(1);
 
-    private static final RecordCodec<RestartMarker> MEMOS = RecordCodec.of(RestartMarker.class);
+    private static final RecordCodec<RestartMarker> MARKERS = RecordCodec.of(RestartMarker.class);
 
     private final @Nullable Path file;
     private final DistinctLog log = new DistinctLog();
 
-    /** @param folder null for a node that keeps no memo */
+    /** @param folder null for a node that keeps no restart marker */
     public RestartMarkerFile(@Nullable Path folder, ClusterConfig config, Address node, ClusterGeneration generation) {
         byte[] key = (config.id() + " " + node + " " + generation).getBytes(StandardCharsets.UTF_8);
         file = folder == null
@@ -55,7 +55,7 @@ public final class RestartMarkerFile {
                 : folder.resolve(UUID.nameUUIDFromBytes(key).toString());
     }
 
-    /** Returns the file in a {@link #usualFolder} that names the node's latest generation, and so says which memo is the latest. */
+    /** Returns the file in a {@link #usualFolder} that names the node's latest generation, and so says which restart marker is the latest. */
     public static Path generationFile(Path folder, ClusterConfig config, Address node) {
         return folder.resolve(
                 UUID.nameUUIDFromBytes((config.id() + " " + node).getBytes(StandardCharsets.UTF_8)) + ".era");
@@ -82,8 +82,8 @@ public final class RestartMarkerFile {
     /** Is for a node that begins or joins another history. */
     public void delete() throws IOException {
         if (file != null) {
-            Files.deleteIfExists(leaseBeside(file));
-            Files.deleteIfExists(markBeside(file));
+            Files.deleteIfExists(cachedHardStateBeside(file));
+            Files.deleteIfExists(watermarkBeside(file));
             Files.deleteIfExists(file);
         }
     }
@@ -93,56 +93,62 @@ public final class RestartMarkerFile {
             return RestartMarker.NONE;
         }
         deleteLapsed(file.resolveSibling("."));
-        RestartMarker memo = read(file);
-        return memo.mark() == null ? read(markBeside(file)).with(memo.growth()) : memo;
+        RestartMarker restartMarker = read(file);
+        return restartMarker.watermark() == null
+                ? read(watermarkBeside(file)).with(restartMarker.reconfigurationMarker())
+                : restartMarker;
     }
 
     private static RestartMarker read(Path part) {
         try {
-            return MEMOS.decode(OldRecords.memo(SealedFile.read(part)));
+            return MARKERS.decode(OldRecords.memo(SealedFile.read(part)));
         } catch (IOException missingOrDamaged) {
             return RestartMarker.NONE;
         }
     }
 
-    void write(RestartMarker memo) throws IOException {
+    void write(RestartMarker restartMarker) throws IOException {
         if (file != null) {
             String otherwise = "old disks are a greater risk";
-            replace(markBeside(file), MEMOS.encode(memo), otherwise);
-            replace(file, MEMOS.encode(new RestartMarker(memo.growth())), otherwise);
+            replace(watermarkBeside(file), MARKERS.encode(restartMarker), otherwise);
+            replace(file, MARKERS.encode(new RestartMarker(restartMarker.reconfigurationMarker())), otherwise);
         }
     }
 
-    public CachedHardState readLease() {
+    public CachedHardState readCachedHardState() {
         if (file == null) {
             return CachedHardState.NONE;
         }
-        try (var in = new DataInputStream(new ByteArrayInputStream(SealedFile.read(leaseBeside(file))))) {
-            long draw = in.readLong();
+        try (var in = new DataInputStream(new ByteArrayInputStream(SealedFile.read(cachedHardStateBeside(file))))) {
+            long nonce = in.readLong();
             long renewedNs = in.readLong();
             Map<String, Fence.Floor> floors = new TreeMap<>();
             while (in.available() > 0) {
                 floors.put(in.readUTF(), new Fence.Floor(in.readLong(), new LogPosition(in.readLong(), in.readLong())));
             }
-            return new CachedHardState(floors, draw, renewedNs);
+            return new CachedHardState(floors, nonce, renewedNs);
         } catch (IOException missingOrDamaged) {
             return CachedHardState.NONE;
         }
     }
 
-    public void write(CachedHardState lease) throws IOException {
+    public void write(CachedHardState cachedHardState) throws IOException {
         if (file != null) {
             var bytes = new ByteArrayOutputStream();
             var out = new DataOutputStream(bytes);
-            out.writeLong(lease.draw());
-            out.writeLong(lease.renewedNs());
-            for (Map.Entry<String, Fence.Floor> replica : lease.floors().entrySet()) {
+            out.writeLong(cachedHardState.nonce());
+            out.writeLong(cachedHardState.renewedNs());
+            for (Map.Entry<String, Fence.Floor> replica :
+                    cachedHardState.floors().entrySet()) {
                 out.writeUTF(replica.getKey());
                 out.writeLong(replica.getValue().term());
                 out.writeLong(replica.getValue().log().term());
                 out.writeLong(replica.getValue().log().index());
             }
-            replace(leaseBeside(file), bytes.toByteArray(), "after a restart this node may wait for all voters");
+            replace(
+                    cachedHardStateBeside(file),
+                    bytes.toByteArray(),
+                    "after a restart this node may wait for all voters");
         }
     }
 
@@ -157,20 +163,20 @@ public final class RestartMarkerFile {
         }
     }
 
-    /** The memo outlives a return to the backup and the build from before an upgrade, and that build can't read a mark in it. */
-    private static Path markBeside(Path memo) {
-        return memo.resolveSibling(memo.getFileName() + ".mark");
+    /** The restart marker outlives a return to the backup and the build from before an upgrade, and that build can't read a watermark in it. */
+    private static Path watermarkBeside(Path restartMarker) {
+        return restartMarker.resolveSibling(restartMarker.getFileName() + ".mark");
     }
 
-    private static Path leaseBeside(Path memo) {
-        return memo.resolveSibling(memo.getFileName() + ".lease");
+    private static Path cachedHardStateBeside(Path restartMarker) {
+        return restartMarker.resolveSibling(restartMarker.getFileName() + ".lease");
     }
 
     private static void deleteLapsed(Path folder) {
-        File[] memos = folder.toFile().listFiles();
-        for (File memo : memos == null ? new File[0] : memos) {
-            if (System.currentTimeMillis() - memo.lastModified() > LAPSES_AFTER.toMillis()) {
-                var _ = memo.delete();
+        File[] restartMarkers = folder.toFile().listFiles();
+        for (File restartMarker : restartMarkers == null ? new File[0] : restartMarkers) {
+            if (System.currentTimeMillis() - restartMarker.lastModified() > LAPSES_AFTER.toMillis()) {
+                var _ = restartMarker.delete();
             }
         }
     }

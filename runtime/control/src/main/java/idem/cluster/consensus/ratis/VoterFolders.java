@@ -51,20 +51,20 @@ public final class VoterFolders implements VoterDisk {
     /** No configuration names this replica, so a server that goes by it never stands for election. */
     private static final String READER = "0-f";
 
-    record Leaders(@Tag(1) Set<Long> draws) {}
+    record Leaders(@Tag(1) Set<Long> nonces) {}
 
-    private static final RecordCodec<CommitWatermark> MARKS = RecordCodec.of(CommitWatermark.class);
+    private static final RecordCodec<CommitWatermark> WATERMARKS = RecordCodec.of(CommitWatermark.class);
     private static final RecordCodec<Leaders> LEADERS = RecordCodec.of(Leaders.class);
 
     private final Path root;
-    private final Path markFile;
+    private final Path watermarkFile;
     private final PartnerFile partner;
-    private final ReconfigurationMarkerFile growth;
+    private final ReconfigurationMarkerFile reconfigurationMarker;
     private final ProgressFile progress;
-    private final RestartMarkerFile memo;
+    private final RestartMarkerFile restartMarker;
     private final int founders;
     private final Calls calls;
-    private final DiskBallast reserve;
+    private final DiskBallast ballast;
     private final List<String> found;
 
     /** Calls into Ratis block. On a one-core node, virtual threads would queue them behind the store's work. */
@@ -73,22 +73,22 @@ public final class VoterFolders implements VoterDisk {
 
     public VoterFolders(
             Path root,
-            Path markFile,
+            Path watermarkFile,
             ClusterConfig config,
             Calls calls,
             PartnerFile partner,
-            ReconfigurationMarkerFile growth,
-            RestartMarkerFile memo)
+            ReconfigurationMarkerFile reconfigurationMarker,
+            RestartMarkerFile restartMarker)
             throws IOException {
-        this.markFile = markFile;
+        this.watermarkFile = watermarkFile;
         this.partner = partner;
-        this.growth = growth;
-        this.progress = growth.progress();
-        this.memo = memo;
+        this.reconfigurationMarker = reconfigurationMarker;
+        this.progress = reconfigurationMarker.progress();
+        this.restartMarker = restartMarker;
         this.root = Files.createDirectories(root);
         this.founders = config.founders().size();
         this.calls = calls;
-        reserve = new DiskBallast(root);
+        ballast = new DiskBallast(root);
         try (Stream<Path> paths = Files.list(root)) {
             found = paths.map(path -> path.getFileName().toString())
                     .filter(VoterId::isId)
@@ -106,18 +106,18 @@ public final class VoterFolders implements VoterDisk {
     }
 
     /** Frees the room that is held for the replicas in a folder, which are never to open again. */
-    public static void giveUpReserve(Path root) {
+    public static void giveUpBallast(Path root) {
         new DiskBallast(root).giveUp();
     }
 
-    public static CommitWatermark markIn(Path markFile) {
-        return MirroredFile.readAndMend(markFile).map(MARKS::decode).orElse(CommitWatermark.NONE);
+    public static CommitWatermark watermarkIn(Path watermarkFile) {
+        return MirroredFile.readAndMend(watermarkFile).map(WATERMARKS::decode).orElse(CommitWatermark.NONE);
     }
 
     /** The files stay, since a node must write them before it joins, and its disk may be too full for new ones. */
-    public static void clearMark(Path markFile) throws IOException {
-        if (MirroredFile.exists(markFile)) {
-            MirroredFile.write(markFile, MARKS.encode(CommitWatermark.NONE));
+    public static void clearWatermark(Path watermarkFile) throws IOException {
+        if (MirroredFile.exists(watermarkFile)) {
+            MirroredFile.write(watermarkFile, WATERMARKS.encode(CommitWatermark.NONE));
         }
     }
 
@@ -151,7 +151,7 @@ public final class VoterFolders implements VoterDisk {
     @Override
     public synchronized void remake(String id) throws IOException {
         requireOpen();
-        reserve.drawIfShort();
+        ballast.drawIfShort();
         Path draft = root.resolve(REMADE);
         deleteFolder(draft);
         Files.createFile(Files.createDirectory(draft).resolve(REMADE));
@@ -196,7 +196,7 @@ public final class VoterFolders implements VoterDisk {
         if (Files.isDirectory(folder) && isBlank(replica.id())) {
             return new VoterReport(0, LogPosition.EMPTY, founding, false);
         }
-        reserve.drawIfShort();
+        ballast.drawIfShort();
         var reader = new VoterId(READER, replica.address());
         try (var voter =
                 new RatisReplica(reader, folder, List.of(), founders, Fence.closed(() -> 0), calls, () -> {})) {
@@ -214,40 +214,40 @@ public final class VoterFolders implements VoterDisk {
         if (Files.notExists(root) && Files.notExists(root.resolveSibling("lock"))) {
             throw new IOException(root + " has vanished");
         }
-        reserve.drawIfShort();
+        ballast.drawIfShort();
         makeFolder(root.resolve(replica.id()));
         return start(replica, first, fence, onChange);
     }
 
     @Override
     public Replica open(VoterId replica, List<VoterId> first, Fence fence, Runnable onChange) throws IOException {
-        reserve.drawIfShort();
+        ballast.drawIfShort();
         return start(replica, first, fence, onChange);
     }
 
     @Override
-    public CommitWatermark mark() {
-        return markIn(markFile);
+    public CommitWatermark watermark() {
+        return watermarkIn(watermarkFile);
     }
 
     @Override
-    public synchronized void keepMark(CommitWatermark mark) throws IOException {
+    public synchronized void keepWatermark(CommitWatermark watermark) throws IOException {
         requireOpen();
-        MirroredFile.write(markFile, MARKS.encode(mark));
+        MirroredFile.write(watermarkFile, WATERMARKS.encode(watermark));
     }
 
     @Override
-    public Set<Long> draws() {
-        return MirroredFile.readAndMend(leadersBeside(markFile))
+    public Set<Long> nonces() {
+        return MirroredFile.readAndMend(leadersBeside(watermarkFile))
                 .map(LEADERS::decode)
-                .map(Leaders::draws)
+                .map(Leaders::nonces)
                 .orElse(Set.of());
     }
 
     @Override
-    public synchronized void keepDraws(Set<Long> draws) throws IOException {
+    public synchronized void keepNonces(Set<Long> nonces) throws IOException {
         requireOpen();
-        MirroredFile.write(leadersBeside(markFile), LEADERS.encode(new Leaders(draws)));
+        MirroredFile.write(leadersBeside(watermarkFile), LEADERS.encode(new Leaders(nonces)));
     }
 
     @Override
@@ -262,14 +262,14 @@ public final class VoterFolders implements VoterDisk {
     }
 
     @Override
-    public ReconfigurationMarker growth() {
-        return growth.read();
+    public ReconfigurationMarker reconfigurationMarker() {
+        return reconfigurationMarker.read();
     }
 
     @Override
-    public synchronized void keepGrowth(ReconfigurationMarker next) throws IOException {
+    public synchronized void keepReconfigurationMarker(ReconfigurationMarker next) throws IOException {
         requireOpen();
-        growth.write(next);
+        reconfigurationMarker.write(next);
     }
 
     @Override
@@ -286,28 +286,28 @@ public final class VoterFolders implements VoterDisk {
     }
 
     @Override
-    public RestartMarker memo() {
-        return memo.read();
+    public RestartMarker restartMarker() {
+        return restartMarker.read();
     }
 
     @Override
-    public void keepMemo(RestartMarker next) throws IOException {
-        synchronized (memo) {
+    public void keepRestartMarker(RestartMarker next) throws IOException {
+        synchronized (restartMarker) {
             requireOpen();
-            memo.write(next);
+            restartMarker.write(next);
         }
     }
 
     @Override
-    public CachedHardState lease() {
-        return memo.readLease();
+    public CachedHardState cachedHardState() {
+        return restartMarker.readCachedHardState();
     }
 
     @Override
-    public void keepLease(CachedHardState next) throws IOException {
-        synchronized (memo) {
+    public void keepCachedHardState(CachedHardState next) throws IOException {
+        synchronized (restartMarker) {
             requireOpen();
-            memo.write(next);
+            restartMarker.write(next);
         }
     }
 
@@ -324,7 +324,7 @@ public final class VoterFolders implements VoterDisk {
 
     @Override
     public void keepRoom() {
-        unlessClosed(reserve::replenish);
+        unlessClosed(ballast::replenish);
     }
 
     @Override
@@ -334,13 +334,13 @@ public final class VoterFolders implements VoterDisk {
 
     @Override
     public void giveUpRoom() {
-        unlessClosed(reserve::giveUp);
+        unlessClosed(ballast::giveUp);
     }
 
     @Override
     public synchronized void close() {
         synchronized (progress) {
-            synchronized (memo) {
+            synchronized (restartMarker) {
                 threads.shutdown();
             }
         }
@@ -385,7 +385,7 @@ public final class VoterFolders implements VoterDisk {
         SealedFile.sync(folder.resolve("../.."));
     }
 
-    private static Path leadersBeside(Path markFile) {
-        return markFile.resolveSibling("leaders");
+    private static Path leadersBeside(Path watermarkFile) {
+        return watermarkFile.resolveSibling("leaders");
     }
 }

@@ -138,6 +138,6 @@ public final class MissingTwins {
         var identity =
                 new UUID(term.loop().random().nextLong(), term.loop().random().nextLong());
         return term.commitLarge(new Entry.Submit(
-                identity.toString(), run.origin().ofTwin(run.identity(), rewiring), state, term.draw()));
+                identity.toString(), run.origin().ofTwin(run.identity(), rewiring), state, term.nonce()));
     }
 }

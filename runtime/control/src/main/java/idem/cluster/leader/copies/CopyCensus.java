@@ -34,14 +34,14 @@ public final class CopyCensus {
      */
     public record Count(CopyStatus status, Set<String> unreachable) {}
 
-    private record Surveys(Map<String, Set<Integer>> lacking, Set<Integer> nodes) {}
+    private record Scans(Map<String, Set<Integer>> lacking, Set<Integer> nodes) {}
 
     private record Basis(long version, ReplicationPolicy policy, Map<String, Set<Integer>> lacking) {}
 
     private final Term term;
     private final CurrentPolicy policy;
     private final BlobTracker blobs;
-    private volatile Surveys surveys = new Surveys(Map.of(), Set.of());
+    private volatile Scans scans = new Scans(Map.of(), Set.of());
     private @Nullable Basis basis;
     private CompletableFuture<Count> latest = new CompletableFuture<>();
 
@@ -52,11 +52,11 @@ public final class CopyCensus {
     }
 
     /** See {@link idem.cluster.store.BlobCatalogue#lacking}. May be called from any thread. */
-    public void lacking(Map<String, Set<Integer>> holdersByHash, Set<Integer> surveyedNodes) {
-        surveys = new Surveys(holdersByHash, surveyedNodes);
+    public void lacking(Map<String, Set<Integer>> holdersByHash, Set<Integer> scannedNodes) {
+        scans = new Scans(holdersByHash, scannedNodes);
     }
 
-    /** Names the results that have no sound copy on a live node. It asks the holders wherever no survey vouches for one. */
+    /** Names the results that have no sound copy on a live node. It asks the holders wherever no scan vouches for one. */
     public CompletableFuture<List<String>> unreachableResults(Ledger ledger, RunRecord run, ReplicationCheck holders) {
         return term.loop()
                 .offload(() -> unvouchedChunks(ledger, run))
@@ -65,16 +65,16 @@ public final class CopyCensus {
     }
 
     public boolean hasHeardFromAllOf(Roster roster) {
-        Set<Integer> heard = surveys.nodes;
+        Set<Integer> heard = scans.nodes;
         return roster.disks().stream()
                 .allMatch(node -> !node.isLive() || !node.isServer() || heard.contains(node.node()));
     }
 
-    /** Gives each only those of its holders that have not been surveyed. */
+    /** Gives each only those of its holders that have not been scanned. */
     private List<BlobRef> unvouchedChunks(Ledger ledger, RunRecord run) {
-        Surveys now = surveys;
+        Scans now = scans;
         BlobTable table = blobs.of(ledger);
-        Set<Integer> surveyed = ledger.roster().disks().stream()
+        Set<Integer> scanned = ledger.roster().disks().stream()
                 .filter(node -> node.isLive() && now.nodes.contains(node.node()))
                 .map(NodeRecord::disk)
                 .collect(Collectors.toSet());
@@ -82,13 +82,11 @@ public final class CopyCensus {
         run.state().resultBlobs().distinct().forEach(chunk -> {
             List<Integer> holders = table.holdersOf(chunk.sha256());
             Set<Integer> without = now.lacking.getOrDefault(chunk.sha256(), Set.of());
-            if (holders.stream().filter(surveyed::contains).allMatch(without::contains)) {
+            if (holders.stream().filter(scanned::contains).allMatch(without::contains)) {
                 unvouched.add(new BlobRef(
                         chunk.sha256(),
                         chunk.size(),
-                        holders.stream()
-                                .filter(disk -> !surveyed.contains(disk))
-                                .toList()));
+                        holders.stream().filter(disk -> !scanned.contains(disk)).toList()));
             }
         });
         return unvouched;
@@ -96,7 +94,7 @@ public final class CopyCensus {
 
     /** Must be called on the control thread, and completes there. */
     public CompletableFuture<Count> count(Ledger ledger) {
-        Basis now = new Basis(ledger.version(), policy.of(ledger.roster()), surveys.lacking);
+        Basis now = new Basis(ledger.version(), policy.of(ledger.roster()), scans.lacking);
         if (!now.equals(basis) || latest.isCompletedExceptionally()) {
             basis = now;
             latest = term.loop().offload(() -> count(ledger, now));

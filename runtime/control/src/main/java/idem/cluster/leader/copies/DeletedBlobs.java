@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Remembers the blobs of the runs that have lately left the ledger, so that they are collected sooner than other garbage. */
 public final class DeletedBlobs {
-    /** Every live disk is surveyed in this time, up to a million blobs. What is missed goes as other garbage does. */
+    /** Every live disk is scanned in this time, up to a million blobs. What is missed goes as other garbage does. */
     private static final long REMEMBERED_NS = TimeUnit.MINUTES.toNanos(5);
 
     private final List<Deletion> recent = new ArrayList<>();

@@ -8,16 +8,16 @@ import java.util.Map;
 /** Knows which disks have each layer of the checkpoints, with the copies that repair has added. It is thread-safe. */
 public final class LayerLocations {
     private volatile Map<String, List<Integer>> repaired = Map.of();
-    private volatile boolean surveyed;
+    private volatile boolean scanned;
 
     public void hearOfRepairs(Map<String, List<Integer>> disksByHash) {
         repaired = disksByHash;
-        surveyed = true;
+        scanned = true;
     }
 
     /** Says whether this leader has looked for the copies that earlier ones had made. */
-    public boolean areSurveyed() {
-        return surveyed;
+    public boolean areScanned() {
+        return scanned;
     }
 
     public List<Integer> repairedCopiesOf(String sha256) {

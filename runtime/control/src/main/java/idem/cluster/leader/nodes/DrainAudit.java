@@ -41,14 +41,14 @@ public final class DrainAudit {
     /** What was read back is kept for a command that has timed out and is repeated, but no longer than this. */
     private static final long KEPT_NS = TimeUnit.MINUTES.toNanos(10);
 
-    private record Survey(long begunNs, Set<String> held) {}
+    private record Scan(long begunNs, Set<String> held) {}
 
     private final Term term;
     private final Holders holders;
     private final CurrentPolicy policy;
     private final ReplicationCheck replicationCheck;
     private final RecoveryHandler recovery;
-    private final Map<Integer, Survey> surveysByDisk = new HashMap<>();
+    private final Map<Integer, Scan> scansByDisk = new HashMap<>();
     private final Set<Integer> accounting = new HashSet<>();
     private Round round = new Round();
 
@@ -77,8 +77,8 @@ public final class DrainAudit {
         this.recovery = recovery;
     }
 
-    public void surveyed(int disk, long begunNs, Set<String> held) {
-        surveysByDisk.put(disk, new Survey(begunNs, held));
+    public void scanned(int disk, long begunNs, Set<String> held) {
+        scansByDisk.put(disk, new Scan(begunNs, held));
         term.ledger().roster().disk(disk).ifPresent(node -> {
             round.readBack.getOrDefault(node.node(), new HashSet<>()).retainAll(held);
             account(node, held);
@@ -92,7 +92,7 @@ public final class DrainAudit {
         boolean news = switch (found) {
             case OPEN -> false;
             case AHEAD -> node.account() != DiskReconciliation.AHEAD;
-            case SETTLED -> isInDoubt(node, ledger) && isOnRecord(node, held, ledger);
+            case RECONCILED -> isInDoubt(node, ledger) && isOnRecord(node, held, ledger);
         };
         if (news && accounting.add(node.node())) {
             var _ = term.commit(new Entry.Accounted(node.node(), found))
@@ -103,7 +103,7 @@ public final class DrainAudit {
     /** A recovered ledger may have gone back, or begun empty, so any disk may have results of which it knows nothing. */
     public static boolean isInDoubt(NodeRecord node, Ledger ledger) {
         boolean recovered = !ledger.generation().equals(ClusterGeneration.FIRST)
-                || !ledger.roster().lineage().recovered().equals(LeaderHistory.Point.START);
+                || !ledger.roster().leaderHistory().recovered().equals(LeaderHistory.Point.START);
         return node.account() == DiskReconciliation.AHEAD || (node.account() == DiskReconciliation.OPEN && recovered);
     }
 
@@ -139,15 +139,15 @@ public final class DrainAudit {
         long sinceNs = round.firstAskedNs.computeIfAbsent(node.node(), _ -> nowNs);
         Optional<String> obstacle = recovery.obstacle(node, ledger).or(() -> shortage(node, ledger, sinceNs));
         round.passed = obstacle.isEmpty();
-        Survey survey = surveysByDisk.get(node.disk());
-        if (round.passed && survey != null) {
-            // The node may be stopped before its next survey.
-            account(node, survey.held());
+        Scan scan = scansByDisk.get(node.disk());
+        if (round.passed && scan != null) {
+            // The node may be stopped before its next scan.
+            account(node, scan.held());
         }
         return obstacle;
     }
 
-    /** What reaches the disk after its survey is left to {@link ReplicationCheck}, or a drain could last as long as a run does. */
+    /** What reaches the disk after its scan is left to {@link ReplicationCheck}, or a drain could last as long as a run does. */
     private Optional<String> shortage(NodeRecord node, Ledger ledger, long sinceNs) {
         if (replicationCheck.isNamingFromBefore(node.changedAt())) {
             return Optional.of("what it has just stored is still being recorded");
@@ -158,10 +158,10 @@ public final class DrainAudit {
                             + " start it again, or give those up with `idem cluster remove --lost`")
                     : shortage(ledger, blob -> blob.holders().contains(node.disk()));
         }
-        Survey survey = surveysByDisk.get(node.disk());
-        return survey == null || survey.begunNs() - sinceNs < 0
+        Scan scan = scansByDisk.get(node.disk());
+        return scan == null || scan.begunNs() - sinceNs < 0
                 ? Optional.of("its disk has not been surveyed yet")
-                : shortage(ledger, blob -> survey.held().contains(blob.sha256()));
+                : shortage(ledger, blob -> scan.held().contains(blob.sha256()));
     }
 
     private Optional<String> shortage(Ledger ledger, Predicate<BlobRef> isOnNode) {

@@ -105,7 +105,7 @@ public final class NodeHandler {
     private CompletableFuture<Reply> remove(Address address, @Nullable CommandId id, boolean changesAreCopied) {
         return term.read().thenCompose(ledger -> {
             // Another node may have taken the address since.
-            if (id != null && ledger.commands().include(id.draw())) {
+            if (id != null && ledger.commands().include(id.nonce())) {
                 return CompletableFuture.completedFuture(new Reply.Done());
             }
             NodeRecord node = ledger.roster().atOrForgotten(address).orElse(null);

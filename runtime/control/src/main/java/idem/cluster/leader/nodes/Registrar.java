@@ -125,8 +125,8 @@ public final class Registrar {
         boolean removed = roster.withFolder(join.who().folder())
                 .filter(node -> node.standing() == NodeState.REMOVED)
                 .isPresent();
-        if (!removed && !join.mark().isIn(term.ledger())) {
-            return meetOtherHistory(join.who().address(), join.mark(), join.draws());
+        if (!removed && !join.watermark().isIn(term.ledger())) {
+            return meetOtherHistory(join.who().address(), join.watermark(), join.nonces());
         }
         if (join.who().worker()
                 && roster.withFolder(join.who().folder())
@@ -176,7 +176,7 @@ public final class Registrar {
 
     /** Only a recovery decides which of two foundings goes on. Until then clients may take this one for the other. */
     private CompletableFuture<Reply> meetOtherFounding(Address node) {
-        if (term.ledger().roster().lineage().followsRecovery(calls.generation()) || admitsOtherFoundings) {
+        if (term.ledger().roster().leaderHistory().followsRecovery(calls.generation()) || admitsOtherFoundings) {
             return term.read().thenApply(_ -> new Reply.Superseded());
         }
         ofOtherHistories.add(node);
@@ -207,21 +207,22 @@ public final class Registrar {
             return new Reply.Joined(
                     node,
                     issued,
-                    term.mark(),
-                    term.ledger().roster().lineage().draws(),
+                    term.watermark(),
+                    term.ledger().roster().leaderHistory().nonces(),
                     term.voter().configuration().all());
         });
     }
 
     /** Answers a node whose mark the ledger lacks. That may be only because this leader was deposed, but then it can't commit. */
-    public CompletableFuture<Reply> meetOtherHistory(Address node, CommitWatermark mark, Set<Long> draws) {
-        if (mark.isSupersededBy(term.ledger(), draws)) {
+    public CompletableFuture<Reply> meetOtherHistory(Address node, CommitWatermark watermark, Set<Long> nonces) {
+        if (watermark.isSupersededBy(term.ledger(), nonces)) {
             return term.read().thenApply(_ -> new Reply.Superseded());
         }
         ofOtherHistories.add(node);
-        CompletableFuture<Ledger> halted = term.ledger().roster().lineage().forkedAt() != null
-                ? term.read()
-                : term.commit(new Entry.TwoHistories(node));
+        CompletableFuture<Ledger> halted =
+                term.ledger().roster().leaderHistory().forkedAt() != null
+                        ? term.read()
+                        : term.commit(new Entry.TwoHistories(node));
         return halted.thenApply(_ -> {
             Reply.NotYet answer = RecoveryHandler.haltedBy(node);
             log.report(answer.why());
@@ -294,7 +295,7 @@ public final class Registrar {
                 shares,
                 ledger.lastRun(),
                 term.voter().applied(),
-                ledger.roster().lineage().latest(LEADERS_NAMED));
+                ledger.roster().leaderHistory().latest(LEADERS_NAMED));
         arrivals = false;
         changes = false;
         publish.accept(view);

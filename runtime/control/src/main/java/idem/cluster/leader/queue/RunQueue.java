@@ -54,7 +54,7 @@ public final class RunQueue {
     private final Term term;
     private final AwakeClock clock;
     private final Supplier<Ratings> ratings;
-    private final LoadSurvey survey;
+    private final LoadPoller poller;
     private final NeedHistory history = new NeedHistory();
     private final FairTurns turns = new FairTurns();
     private final Shares sharing = new Shares();
@@ -78,7 +78,7 @@ public final class RunQueue {
         this.ratings = ratings;
         this.term = term;
         this.clock = clock;
-        survey = new LoadSurvey(calls, term.loop());
+        poller = new LoadPoller(calls, term.loop());
     }
 
     /** Returns what each run that has left the queue is given, by its number. A twin is given every node of its side. */
@@ -106,9 +106,9 @@ public final class RunQueue {
     /** Acts on the last {@link #review}. */
     public void tick(Ledger ledger) {
         if (claims.stream().noneMatch(run -> run.isQueued() || run.is(Claim.Sign.OVERDUE))) {
-            survey.forget();
+            poller.forget();
         } else if (!shares.isEmpty()) {
-            survey.askIfDue(ledger.roster(), () -> Scheduler.heapPercentOfInterest(claims), clock.millis());
+            poller.askIfDue(ledger.roster(), () -> Scheduler.heapPercentOfInterest(claims), clock.millis());
         }
         if (!isDecided && !committing) {
             isDecided = true;
@@ -184,14 +184,14 @@ public final class RunQueue {
         boolean isRecovering = claims.size() > 1 && awaitsRecovery();
         if (wasRecovering && !isRecovering) {
             // The nodes were asked before the lost shards were back.
-            survey.forget();
+            poller.forget();
         }
         wasRecovering = isRecovering;
         var room = new Room(
                 live.size(),
                 live.stream().mapToInt(node -> node.who().cores()).sum(),
-                survey.load(),
-                survey.roughLoad(),
+                poller.load(),
+                poller.roughLoad(),
                 isRecovering);
         Scheduler.Plan plan = Scheduler.plan(claims, room);
         reasons = plan.reasons();
@@ -298,13 +298,13 @@ public final class RunQueue {
             turns.hadTurn(now);
         }
         if (hasTurn || before.tag() != now.tag()) {
-            survey.forget();
+            poller.forget();
         }
     }
 
     private void learn(long nowMs) {
         Set<Long> tags = new HashSet<>();
-        Load load = survey.load();
+        Load load = poller.load();
         for (WatchedRun seen : byRun.values()) {
             RunRecord run = seen.run();
             RunUsage usage = run.isAdmitted() ? usageByTag.get(run.tag()) : null;

@@ -89,7 +89,7 @@ public final class DeletionHandler {
                                                 new Entry.ChangeHold(
                                                         run.identity(),
                                                         hold.reason(),
-                                                        term.draw(),
+                                                        term.nonce(),
                                                         seenBy(hold, before))),
                                         "now that it is released")
                                 .thenCompose(after -> {

@@ -152,7 +152,7 @@ public final class RunHandler {
     /** Only the list of an input's chunks may outgrow one entry of the log. */
     private CompletableFuture<Ledger> commit(Request.Submit submit) {
         RunState state = submit.state();
-        var entry = new Entry.Submit(submit.identity(), submit.origin(), state, term.draw(), submit.stamp());
+        var entry = new Entry.Submit(submit.identity(), submit.origin(), state, term.nonce(), submit.stamp());
         int chunks = state.input().size() + state.wiringInput().size();
         return chunks <= FEW_CHUNKS ? term.commit(entry) : term.commitLarge(entry);
     }

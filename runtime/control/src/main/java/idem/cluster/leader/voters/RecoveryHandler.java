@@ -70,8 +70,10 @@ public final class RecoveryHandler {
 
     /** Halts the group from this moment, for a disk that its election passed over, unless a recovery has given that up. */
     public void haltUnlessReconciled(Address node, NodeReport disk) {
-        CommitWatermark mark = disk.mark();
-        if (forkedAt() == null && !mark.isIn(term.ledger()) && !mark.isSupersededBy(term.ledger(), disk.draws())) {
+        CommitWatermark watermark = disk.watermark();
+        if (forkedAt() == null
+                && !watermark.isIn(term.ledger())
+                && !watermark.isSupersededBy(term.ledger(), disk.nonces())) {
             halting = node;
             var _ = term.commit(new Entry.TwoHistories(node));
         }
@@ -258,7 +260,7 @@ public final class RecoveryHandler {
             return DiskReconciliation.AHEAD;
         }
         IndexSummary report = reportsByNode.get(node.node());
-        return report != null && report.whole() ? DiskReconciliation.SETTLED : DiskReconciliation.OPEN;
+        return report != null && report.whole() ? DiskReconciliation.RECONCILED : DiskReconciliation.OPEN;
     }
 
     /** Says why a node that is leaving may hold results that the ledger does not name, if it may. */
@@ -341,12 +343,12 @@ public final class RecoveryHandler {
             case REMOVED -> true;
             case FORGOTTEN -> !isMissed(node, ledger);
             case REPLACED ->
-                node.changedAt() < ledger.roster().lineage().recovered().version();
+                node.changedAt() < ledger.roster().leaderHistory().recovered().version();
         };
     }
 
     private static boolean isMissed(NodeRecord node, Ledger ledger) {
-        return node.vanishedAheadSinceRecovery(ledger.roster().lineage());
+        return node.vanishedAheadSinceRecovery(ledger.roster().leaderHistory());
     }
 
     private Stream<NodeRecord> unheard(Ledger ledger) {
@@ -376,7 +378,7 @@ public final class RecoveryHandler {
     }
 
     private @Nullable Address forkedAt() {
-        Address recorded = term.ledger().roster().lineage().forkedAt();
+        Address recorded = term.ledger().roster().leaderHistory().forkedAt();
         return recorded != null ? recorded : halting;
     }
 }

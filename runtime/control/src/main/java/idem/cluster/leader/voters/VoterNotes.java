@@ -107,13 +107,15 @@ public final class VoterNotes {
     }
 
     private CompletableFuture<?> raise() {
-        var note = new Request.NoteProgress(term.mark());
+        var note = new Request.NoteProgress(term.watermark());
         CompletableFuture<?> round = Quorum.among(
                         term.voter().configuration(),
                         voter -> calls.send(voter.address(), note, Timeouts.NOTE)
                                 .thenApply(Reply.Done.class::isInstance))
                 .thenRunAsync(
-                        () -> notedVersion = Math.max(notedVersion, note.mark().version()), term.loop());
+                        () -> notedVersion =
+                                Math.max(notedVersion, note.watermark().version()),
+                        term.loop());
         latestRound = round;
         return term.loop().limit(round.copy(), LATE).handle((_, failure) -> late = failure != null);
     }

@@ -186,7 +186,7 @@ public final class VoterReconfigurer {
                         && !report.held().contains(replica.id()))
                 .forEach(gone::add);
         List<String> retired = retired(report.held());
-        return new Reply.Retired(retired, term.mark());
+        return new Reply.Retired(retired, term.watermark());
     }
 
     /** May be called from any thread. */
@@ -273,7 +273,7 @@ public final class VoterReconfigurer {
                 .forEach(replica -> absentSinceMs.putIfAbsent(replica, clock.millis()));
         weak.follow(replicas, roster);
         if (changing
-                || roster.lineage().forkedAt() != null
+                || roster.leaderHistory().forkedAt() != null
                 || clock.millis() < retryAtMs
                 || term.voter().committedConfiguration().isEmpty()) {
             return;
@@ -300,12 +300,12 @@ public final class VoterReconfigurer {
             return false;
         }
         // A node that is slow, or keeps failing to take a replica, is asked only when nothing else can be done.
-        Optional<Boolean> change = seat(lost, serving, roster, FAILURES_BY_CHANCE)
+        Optional<Boolean> change = addReplica(lost, serving, roster, FAILURES_BY_CHANCE)
                 .or(() -> Optional.of(drop(lost, serving, roster)).filter(drops -> drops))
                 .or(() -> Stream.concat(failedOffers.values().stream(), Stream.of(LAST_RESORT))
                         .distinct()
                         .sorted()
-                        .flatMap(failures -> seat(lost, serving, roster, failures).stream())
+                        .flatMap(failures -> addReplica(lost, serving, roster, failures).stream())
                         .findFirst())
                 .or(() -> relieveAWeakOne(serving, roster));
         if (change.isEmpty() && replicas.size() == 1) {
@@ -379,7 +379,7 @@ public final class VoterReconfigurer {
     }
 
     /** Works towards a new replica on a node that has failed at most so often. It says whether that can be, if there is such a node. */
-    private Optional<Boolean> seat(List<VoterId> lost, List<VoterId> serving, Roster roster, int mostFailures) {
+    private Optional<Boolean> addReplica(List<VoterId> lost, List<VoterId> serving, Roster roster, int mostFailures) {
         Predicate<NodeRecord> fit = node -> isFit(node, mostFailures);
         VoterId out = Stream.concat(
                         lost.stream(), othersOf(serving).filter(replica -> isMisplaced(replica, serving, roster, fit)))

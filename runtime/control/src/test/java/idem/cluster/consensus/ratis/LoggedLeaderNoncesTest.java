@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LoggedLeaderNoncesTest {
-    private static final long DRAW = 7;
+    private static final long NONCE = 7;
 
     @TempDir
     Path folder;
@@ -39,13 +39,13 @@ class LoggedLeaderNoncesTest {
         RaftLog emptied = new MemoryRaftLog(
                 RaftGroupMemberId.valueOf(RaftPeerId.valueOf("0-0"), group), () -> -1, new RaftProperties());
         emptied.open(RaftLog.INVALID_LOG_INDEX, _ -> {});
-        var draws = new LoggedLeaderNonces();
+        var nonces = new LoggedLeaderNonces();
         snapshots.updateLatestSnapshot(snapshotAt(1, 0));
-        assertThat(draws.of(emptied, machine)).contains(DRAW);
+        assertThat(nonces.of(emptied, machine)).contains(NONCE);
 
         snapshots.updateLatestSnapshot(snapshotAt(3, 2000));
 
-        assertThat(draws.of(emptied, machine)).isEmpty();
+        assertThat(nonces.of(emptied, machine)).isEmpty();
     }
 
     private SingleFileSnapshotInfo snapshotAt(long term, long index) {
@@ -54,7 +54,7 @@ class LoggedLeaderNoncesTest {
     }
 
     private static TransactionContext firstEntry(LedgerMachine machine) {
-        byte[] proposal = LedgerMachine.PROPOSALS.encode(new LedgerMachine.Proposal(1, new Entry.TermBegun(DRAW)));
+        byte[] proposal = LedgerMachine.PROPOSALS.encode(new LedgerMachine.Proposal(1, new Entry.TermBegun(NONCE)));
         return TransactionContext.newBuilder()
                 .setServerRole(RaftPeerRole.FOLLOWER)
                 .setStateMachine(machine)

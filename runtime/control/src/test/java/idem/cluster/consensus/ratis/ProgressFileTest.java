@@ -38,7 +38,7 @@ class ProgressFileTest {
                 root.resolve("progress-0-0-127.0.0.1_1000"),
                 RecordCodec.of(LogPosition.class).encode(POSITION));
 
-        assertThat(fileIn(root, null).read().mark().log()).isEqualTo(POSITION);
+        assertThat(fileIn(root, null).read().watermark().log()).isEqualTo(POSITION);
     }
 
     /** A limit on the size of files stands for a disk that has no further block. */
@@ -61,12 +61,12 @@ class ProgressFileTest {
         String output = new String(writer.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
 
         assertThat(writer.waitFor()).as(output).isZero();
-        assertThat(fileIn(root, null).read().mark()).isEqualTo(MARK);
+        assertThat(fileIn(root, null).read().watermark()).isEqualTo(MARK);
     }
 
     public static void main(String[] folder) throws IOException {
-        Set<Long> draws = new Random(1).longs(1000).boxed().collect(Collectors.toSet());
-        fileIn(Path.of(folder[0]), null).write(new NotedProgress(MARK, draws));
+        Set<Long> nonces = new Random(1).longs(1000).boxed().collect(Collectors.toSet());
+        fileIn(Path.of(folder[0]), null).write(new NotedProgress(MARK, nonces));
     }
 
     @Test

@@ -55,7 +55,7 @@ abstract class RatisGroup {
         await(() -> leader().filter(leader -> members.stream()
                         .limit(voters)
                         .allMatch(member -> member.replicas
-                                .voters()
+                                .loaded()
                                 .anyMatch(voter -> voter.report()
                                         .log()
                                         .equals(leader.voter().applied()))))
@@ -121,7 +121,7 @@ abstract class RatisGroup {
         }
 
         Replica voter() {
-            return replicas.voters().findAny().orElseThrow();
+            return replicas.loaded().findAny().orElseThrow();
         }
 
         long end() {

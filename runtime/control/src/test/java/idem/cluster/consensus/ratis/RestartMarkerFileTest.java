@@ -21,25 +21,25 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RestartMarkerFileTest {
-    public record ReleasedMemo(@Tag(1) ReconfigurationMarker growth) {}
+    public record ReleasedRestartMarker(@Tag(1) ReconfigurationMarker reconfigurationMarker) {}
 
     @Test
     void aMarkIsKeptWhereItDoesNotStopTheBuildFromBeforeAnUpgrade(@TempDir Path memory) throws IOException {
         Address here = Address.loopback(1000);
         var file =
                 new RestartMarkerFile(memory, ClusterConfig.onLoopback(List.of(here)), here, ClusterGeneration.FIRST);
-        var mark = new CommitWatermark(new LogPosition(1, 6), 77, 6, LeaderHistory.Point.START);
-        var memo = new RestartMarker(ReconfigurationMarker.NONE, mark, null);
+        var watermark = new CommitWatermark(new LogPosition(1, 6), 77, 6, LeaderHistory.Point.START);
+        var restartMarker = new RestartMarker(ReconfigurationMarker.NONE, watermark, null);
 
-        file.write(memo);
+        file.write(restartMarker);
 
-        assertThat(file.read()).isEqualTo(memo);
+        assertThat(file.read()).isEqualTo(restartMarker);
         try (Stream<Path> files = Files.list(memory)) {
             Path shared = files.filter(path -> !path.getFileName().toString().contains("."))
                     .findAny()
                     .orElseThrow();
-            assertThat(RecordCodec.of(ReleasedMemo.class).decode(SealedFile.read(shared)))
-                    .isEqualTo(new ReleasedMemo(ReconfigurationMarker.NONE));
+            assertThat(RecordCodec.of(ReleasedRestartMarker.class).decode(SealedFile.read(shared)))
+                    .isEqualTo(new ReleasedRestartMarker(ReconfigurationMarker.NONE));
         }
         file.delete();
         assertThat(memory).isEmptyDirectory();

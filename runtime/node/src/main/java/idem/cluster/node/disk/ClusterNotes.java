@@ -98,7 +98,7 @@ public final class ClusterNotes {
         if (!settings.worker()) {
             progress.keepRoom();
         }
-        if (data.wasImported() && progress.deleteIfAbandoned(VoterFolders.markIn(data.mark()))) {
+        if (data.wasImported() && progress.deleteIfAbandoned(VoterFolders.watermarkIn(data.watermark()))) {
             new RestartMarkerFile(settings.memory(), settings.config(), settings.address(), data.generation()).delete();
         }
     }
@@ -116,7 +116,7 @@ public final class ClusterNotes {
             List<CompletableFuture<Boolean>> answers = others.stream()
                     .map(node -> calls.send(node, new Request.Survey("", null), Timeouts.SLOW_ANSWER)
                             .handle((reply, _) -> reply instanceof Reply.Surveyed disk
-                                    && !disk.mark().equals(CommitWatermark.NONE)))
+                                    && !disk.watermark().equals(CommitWatermark.NONE)))
                     .toList();
             return answers.stream().anyMatch(CompletableFuture::join);
         }

@@ -102,8 +102,8 @@ public final class DataFolder implements AutoCloseable {
             OldSpills.deleteIn(root);
             keepRoomForGeneration();
             // Without its watermark, a disk is admitted to any history.
-            if (MirroredFile.read(mark()).isEmpty()) {
-                UnnamedBlobs.unsettle(indexIn(root));
+            if (MirroredFile.read(watermark()).isEmpty()) {
+                UnnamedBlobs.forgetReconciliation(indexIn(root));
             }
         } catch (IOException e) {
             lock.close();
@@ -164,7 +164,7 @@ public final class DataFolder implements AutoCloseable {
         return controlIn(root);
     }
 
-    public Path mark() {
+    public Path watermark() {
         return root.resolve("mark");
     }
 
@@ -239,7 +239,7 @@ public final class DataFolder implements AutoCloseable {
      */
     public void enter(ClusterGeneration later) throws IOException {
         setReplicasAside();
-        VoterFolders.clearMark(mark());
+        VoterFolders.clearWatermark(watermark());
         joined(0);
         if (!MirroredFile.exists(root.resolve("era"))) {
             MirroredFile.move(root.resolve(SPARE_ERA), root.resolve("era"));
@@ -277,8 +277,8 @@ public final class DataFolder implements AutoCloseable {
     }
 
     private void setReplicasAside() throws IOException {
-        VoterFolders.giveUpReserve(control());
-        UnnamedBlobs.unsettle(indexIn(root));
+        VoterFolders.giveUpBallast(control());
+        UnnamedBlobs.forgetReconciliation(indexIn(root));
         ResultIndex index = openIndex();
         List<OfflineVoterReader> replicas = OfflineVoterReader.readAll(control());
         for (OfflineVoterReader replica : replicas) {

@@ -17,18 +17,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DataFolderTest {
-    /** A full disk can write over the mark, but could not make it again. */
+    /** A full disk can write over the watermark, but could not make it again. */
     @Test
     void aFolderThatEntersAGenerationKeepsTheRoomForItsMark(@TempDir Path root) throws IOException {
-        RecordCodec<CommitWatermark> marks = RecordCodec.of(CommitWatermark.class);
+        RecordCodec<CommitWatermark> watermarks = RecordCodec.of(CommitWatermark.class);
         try (var data = new DataFolder(root, ClusterConfig.onLoopback(List.of(Address.loopback(1))))) {
             MirroredFile.write(
-                    data.mark(),
-                    marks.encode(new CommitWatermark(new LogPosition(1, 2), 3, 4, LeaderHistory.Point.START)));
+                    data.watermark(),
+                    watermarks.encode(new CommitWatermark(new LogPosition(1, 2), 3, 4, LeaderHistory.Point.START)));
 
             data.enter(ClusterGeneration.FIRST.next());
 
-            assertThat(MirroredFile.read(data.mark()).map(marks::decode)).contains(CommitWatermark.NONE);
+            assertThat(MirroredFile.read(data.watermark()).map(watermarks::decode))
+                    .contains(CommitWatermark.NONE);
         }
     }
 }

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class HandshakeRepliesTest {
+class SurveyRepliesTest {
     private static final LogPosition OLD = new LogPosition(1, 10);
     private static final LogPosition COMMITTED = new LogPosition(2, 11);
     private static final NodeReport NO_REPLICA = new NodeReport(List.of(), CommitWatermark.NONE, LogPosition.EMPTY);
@@ -39,12 +39,12 @@ class HandshakeRepliesTest {
         VoterConfiguration configuration = new VoterConfiguration(replicas(0, 3), List.of());
         List<VoterId> replicas = configuration.all();
         VoterReport blank = new VoterReport(0, LogPosition.EMPTY, configuration, false);
-        HandshakeReplies survey = surveyBy(replicas.get(0), blank);
+        SurveyReplies survey = surveyBy(replicas.get(0), blank);
         assertThat(survey.isOfNewGroup()).isTrue();
         add(survey, replicas.get(1), new VoterReport(1, OLD, configuration, false));
         assertThat(survey.isOfNewGroup()).isFalse();
 
-        HandshakeReplies bereft = surveyBy(replicas.get(0), blank);
+        SurveyReplies bereft = surveyBy(replicas.get(0), blank);
         bereft.add(replicas.get(1).address(), NO_REPLICA);
         assertThat(bereft.isOfNewGroup()).isFalse();
     }
@@ -84,14 +84,14 @@ class HandshakeRepliesTest {
     }
 
     @Test
-    void aFounderThatHasVotedIsAWitness() {
+    void aFounderThatHasVotedIsIntact() {
         assertThat(floorWithOneLostReplicaAndAnEmpty("0-2", 1, false)).contains(new Fence.Floor(2, COMMITTED));
     }
 
     @Test
     void fourOfFiveNeverSuffice() {
         VoterConfiguration configuration = new VoterConfiguration(replicas(0, 5), List.of());
-        HandshakeReplies survey = survey(
+        SurveyReplies survey = survey(
                 configuration, 0b111, List.of(Fate.STALE, Fate.RESTARTED, Fate.SILENT, Fate.RESTARTED, Fate.RESTARTED));
         assertThat(survey.floor()).isEmpty();
         survey.add(configuration.replicas().get(2).address(), NO_REPLICA);
@@ -102,7 +102,7 @@ class HandshakeRepliesTest {
     void aLaterConfigurationInAPeersLogMustBeSurveyedToo() {
         VoterConfiguration old = new VoterConfiguration(replicas(0, 3), List.of());
         VoterConfiguration changing = new VoterConfiguration(replicas(2, 5), replicas(0, 3));
-        HandshakeReplies survey = surveyBy(old.replicas().get(0), new VoterReport(1, OLD, old, false));
+        SurveyReplies survey = surveyBy(old.replicas().get(0), new VoterReport(1, OLD, old, false));
         add(survey, old.replicas().get(1), new VoterReport(1, OLD, old, false));
         add(survey, old.replicas().get(2), new VoterReport(2, COMMITTED, changing, false));
         assertThat(survey.floor()).isEmpty();
@@ -112,7 +112,7 @@ class HandshakeRepliesTest {
     @Test
     void aMarkBeyondEveryLogKeepsTheGroupClosedThoughItsDiskHasNoReplica() {
         VoterConfiguration old = new VoterConfiguration(replicas(0, 3), List.of());
-        HandshakeReplies survey = surveyBy(old.replicas().get(0), new VoterReport(1, OLD, old, false));
+        SurveyReplies survey = surveyBy(old.replicas().get(0), new VoterReport(1, OLD, old, false));
         add(survey, old.replicas().get(1), new VoterReport(1, OLD, old, false));
         survey.add(old.replicas().get(2).address(), new NodeReport(List.of(), CommitWatermark.NONE, COMMITTED));
         assertThat(survey.floor()).isEmpty();
@@ -122,7 +122,7 @@ class HandshakeRepliesTest {
     @Test
     void aReplicaThatIsOnlyBeingFilledDoesNotRaiseTheFloor() {
         VoterConfiguration old = new VoterConfiguration(replicas(0, 3), List.of());
-        HandshakeReplies survey = survey(old, 0, List.of(Fate.RESTARTED, Fate.RESTARTED, Fate.RESTARTED));
+        SurveyReplies survey = survey(old, 0, List.of(Fate.RESTARTED, Fate.RESTARTED, Fate.RESTARTED));
         add(survey, replicas(3, 4).getFirst(), new VoterReport(2, COMMITTED, old, true));
         assertThat(survey.floor()).contains(new Fence.Floor(2, OLD));
     }
@@ -133,7 +133,7 @@ class HandshakeRepliesTest {
         VoterConfiguration old = new VoterConfiguration(replicas(0, 3), List.of());
         VoterId incoming = replicas(3, 4).getFirst();
         for (boolean elected : List.of(false, true)) {
-            HandshakeReplies survey = survey(old, 0, List.of(Fate.RESTARTED, Fate.RESTARTED, Fate.RESTARTED));
+            SurveyReplies survey = survey(old, 0, List.of(Fate.RESTARTED, Fate.RESTARTED, Fate.RESTARTED));
             var report = new VoterReport(2, COMMITTED, new VoterConfiguration(replicas(0, 4), old.replicas()), true);
             survey.add(incoming.address(), holding(new NodeReport.Held(incoming.id(), report, elected, false)));
             assertThat(survey.floor()).contains(new Fence.Floor(2, COMMITTED));
@@ -146,7 +146,7 @@ class HandshakeRepliesTest {
         List<VoterId> replicas = replicas(0, 3);
         List<Address> others =
                 List.of(replicas.get(1).address(), replicas.get(2).address());
-        HandshakeReplies survey =
+        SurveyReplies survey =
                 surveyBy(replicas.get(0), new VoterReport(1, OLD, new VoterConfiguration(replicas, List.of()), false));
         others.reversed().forEach(node -> survey.add(node, new NodeReport(List.of(), CommitWatermark.NONE, COMMITTED)));
         assertThat(survey.ahead()).isEqualTo(others);
@@ -172,8 +172,8 @@ class HandshakeRepliesTest {
     void aHistoryIsNotGivenUpForOneThatWasRecoveredAtAHigherVersionButLacksItsRecovery() {
         VoterConfiguration configuration = new VoterConfiguration(replicas(0, 3), List.of());
         List<VoterId> replicas = configuration.all();
-        HandshakeReplies survey =
-                new HandshakeReplies(replicas.get(0).address(), recovered(replicas.get(0), configuration, 3, 20), null);
+        SurveyReplies survey =
+                new SurveyReplies(replicas.get(0).address(), recovered(replicas.get(0), configuration, 3, 20), null);
         survey.add(replicas.get(1).address(), recovered(replicas.get(1), configuration, 3, 20));
         survey.add(replicas.get(2).address(), recovered(replicas.get(2), configuration, 5, 25));
 
@@ -182,19 +182,19 @@ class HandshakeRepliesTest {
     }
 
     /** The history's second leader, whose term is also its draw, ended a recovery at that version. */
-    private static NodeReport recovered(VoterId replica, VoterConfiguration configuration, long draw, long version) {
-        var log = new LogPosition(draw, 30);
+    private static NodeReport recovered(VoterId replica, VoterConfiguration configuration, long nonce, long version) {
+        var log = new LogPosition(nonce, 30);
         var held = new NodeReport.Held(
-                replica.id(), new VoterReport(draw, log, configuration, false), false, false, Set.of(1L, draw));
+                replica.id(), new VoterReport(nonce, log, configuration, false), false, false, Set.of(1L, nonce));
         return new NodeReport(
-                List.of(held), new CommitWatermark(log, draw, 30, new LeaderHistory.Point(draw, version)), log);
+                List.of(held), new CommitWatermark(log, nonce, 30, new LeaderHistory.Point(nonce, version)), log);
     }
 
     private static Optional<Fence.Floor> floorWithOneLostReplicaAndAnEmpty(String id, long term, boolean remade) {
         List<VoterId> replicas = Stream.concat(
                         replicas(0, 2).stream(), Stream.of(new VoterId(id, Address.loopback(2000))))
                 .toList();
-        HandshakeReplies survey = surveyBy(
+        SurveyReplies survey = surveyBy(
                 replicas.get(0), new VoterReport(2, COMMITTED, new VoterConfiguration(replicas, List.of()), false));
         survey.add(replicas.get(1).address(), NO_REPLICA);
         var empty = new VoterReport(term, LogPosition.EMPTY, new VoterConfiguration(List.of(), List.of()), false);
@@ -206,21 +206,21 @@ class HandshakeRepliesTest {
         return new NodeReport(List.of(replica), CommitWatermark.NONE, LogPosition.EMPTY);
     }
 
-    private static HandshakeReplies surveyBy(VoterId replica, VoterReport report) {
-        return new HandshakeReplies(
+    private static SurveyReplies surveyBy(VoterId replica, VoterReport report) {
+        return new SurveyReplies(
                 replica.address(), holding(new NodeReport.Held(replica.id(), report, false, false)), null);
     }
 
-    private static void add(HandshakeReplies survey, VoterId replica, VoterReport report) {
+    private static void add(SurveyReplies survey, VoterId replica, VoterReport report) {
         survey.add(replica.address(), holding(new NodeReport.Held(replica.id(), report, false, false)));
     }
 
-    private static HandshakeReplies survey(VoterConfiguration configuration, int holders, List<Fate> fates) {
+    private static SurveyReplies survey(VoterConfiguration configuration, int holders, List<Fate> fates) {
         IntFunction<VoterReport> report = i -> {
             LogPosition log = (holders >> i & 1) == 1 && fates.get(i) != Fate.STALE ? COMMITTED : OLD;
             return new VoterReport(log.term(), log, configuration, fates.get(i) == Fate.RUNNING);
         };
-        HandshakeReplies survey = surveyBy(configuration.replicas().getFirst(), report.apply(0));
+        SurveyReplies survey = surveyBy(configuration.replicas().getFirst(), report.apply(0));
         for (int i = 1; i < fates.size(); i++) {
             VoterId replica = configuration.replicas().get(i);
             if (fates.get(i) == Fate.WIPED) {

@@ -11,7 +11,7 @@ import idem.cluster.transport.Address;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class LoadSurveyTest {
+class LoadPollerTest {
     private static final List<NodeRecord> NODES = Ledger.EMPTY
             .apply(join(1, false))
             .apply(join(2, false))
@@ -21,13 +21,13 @@ class LoadSurveyTest {
 
     @Test
     void idleNodesForTwinsAreNoRoomForOrdinaryRuns() {
-        assertThat(LoadSurvey.sum(NODES, List.of(new Load(5, 100), new Load(7, 90), new Load(1, 0))))
+        assertThat(LoadPoller.sum(NODES, List.of(new Load(5, 100), new Load(7, 90), new Load(1, 0))))
                 .isEqualTo(new Load(7, 95));
     }
 
     @Test
     void norAreIdleOrdinaryNodesRoomForTwins() {
-        assertThat(LoadSurvey.sum(NODES, List.of(new Load(1, 10), new Load(1, 10), new Load(9, 100))))
+        assertThat(LoadPoller.sum(NODES, List.of(new Load(1, 10), new Load(1, 10), new Load(9, 100))))
                 .isEqualTo(new Load(9, 100));
     }
 

@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real nodes that restart on machines which stay up. */
 @Execution(ExecutionMode.CONCURRENT)
-class MemoTest {
+class RestartMarkerTest {
     /** Longer than a replica takes to give up on its survey and to be elected. */
     private static final Duration LONG_ENOUGH_TO_GO_WRONG = Duration.ofSeconds(10);
 
@@ -65,8 +65,8 @@ class MemoTest {
             List<Address> restored = cluster.addresses().subList(0, 2);
             for (Address node : restored) {
                 var file = new RestartMarkerFile(memory, cluster.config, node, ClusterGeneration.FIRST);
-                CachedHardState last = file.readLease();
-                file.write(new CachedHardState(last.floors(), last.draw() + 1, last.renewedNs()));
+                CachedHardState last = file.readCachedHardState();
+                file.write(new CachedHardState(last.floors(), last.nonce() + 1, last.renewedNs()));
             }
 
             startAtOnce(cluster, restored);
@@ -144,7 +144,7 @@ class MemoTest {
             List<Address> suspended = cluster.addresses().subList(0, 2);
             cluster.kill(suspended);
             InProcessCluster.await(() -> !cluster.answersWithin(Duration.ZERO));
-            try (Recovery recovery = Recovery.survey(cluster.config, List.of())) {
+            try (Recovery recovery = Recovery.inspect(cluster.config, List.of())) {
                 recovery.countAsDestroyed(suspended.subList(0, 1));
 
                 assertThatThrownBy(() -> recovery.carryOut(0))
@@ -217,7 +217,7 @@ class MemoTest {
         }
     }
 
-    /** The memo of the earlier generation went when the node left that. */
+    /** The restart marker of the earlier generation went when the node left that. */
     @Test
     void aMachineThatStaysUpDoesNotGoBackToBeforeARecovery() throws Exception {
         try (var cluster = found(1)) {
@@ -256,8 +256,8 @@ class MemoTest {
     private void startAtOnce(InProcessCluster cluster, List<Address> nodes) throws IOException {
         for (Address node : nodes) {
             var file = new RestartMarkerFile(memory, cluster.config, node, ClusterGeneration.FIRST);
-            CachedHardState last = file.readLease();
-            file.write(new CachedHardState(last.floors(), last.draw(), System.nanoTime()));
+            CachedHardState last = file.readCachedHardState();
+            file.write(new CachedHardState(last.floors(), last.nonce(), System.nanoTime()));
             cluster.start(List.of(node));
         }
     }

@@ -16,7 +16,7 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the live nodes for their load, again and again while runs are queued. Only the control thread may call it. */
-final class LoadSurvey {
+final class LoadPoller {
     private static final long LEAST_GAP_MS = 250;
     private static final long GAP_MS_PER_NODE = 2;
 
@@ -35,7 +35,7 @@ final class LoadSurvey {
     /** Counts its rounds and the times that it was told to forget, so that it can tell an answer that was on its way by then. */
     private long generation;
 
-    LoadSurvey(Calls calls, Loop loop) {
+    LoadPoller(Calls calls, Loop loop) {
         this.calls = calls;
         this.loop = loop;
     }

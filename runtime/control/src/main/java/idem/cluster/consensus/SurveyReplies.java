@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  * What the nodes of a leaderless group have said about their disks, and whether that is enough to reopen a closed replica.
  *
  * <p>A majority of the replicas hold each committed entry. If every replica's node answers, and fewer than that have a stale disk,
- * then one of the answers shows the entry. If the replicas that held it have since left the group, a mark shows that instead.
+ * then one of the answers shows the entry. If the replicas that held it have since left the group, a watermark shows that instead.
  */
-final class HandshakeReplies {
+final class SurveyReplies {
     private static final VoterReport NOTHING =
             new VoterReport(0, LogPosition.EMPTY, new VoterConfiguration(List.of(), List.of()), false);
 
@@ -35,10 +35,10 @@ final class HandshakeReplies {
     private final Map<VoterId, NodeReport.Held> reports = new LinkedHashMap<>();
 
     private final Set<VoterId> unused = new HashSet<>();
-    private final Map<Address, LogPosition> marks = new LinkedHashMap<>();
+    private final Map<Address, LogPosition> watermarks = new LinkedHashMap<>();
     private final Map<Address, LogPosition> claims = new LinkedHashMap<>();
 
-    HandshakeReplies(Address self, NodeReport own, @Nullable Address partner) {
+    SurveyReplies(Address self, NodeReport own, @Nullable Address partner) {
         this(self, own, partner, Set.of());
     }
 
@@ -46,7 +46,7 @@ final class HandshakeReplies {
      * @param partner see {@link VoterDisk#partner}
      * @param gone the nodes that a recovery has given up. Each counts as an empty disk, and so as a stale one.
      */
-    HandshakeReplies(Address self, NodeReport own, @Nullable Address partner, Set<Address> gone) {
+    SurveyReplies(Address self, NodeReport own, @Nullable Address partner, Set<Address> gone) {
         this.gone = gone;
         this.self = self;
         this.partner = partner;
@@ -60,7 +60,7 @@ final class HandshakeReplies {
         unused.clear();
         answers.forEach((at, report) -> {
             boolean foreign = isForeign(at);
-            marks.put(at, foreign ? LogPosition.EMPTY : report.committed());
+            watermarks.put(at, foreign ? LogPosition.EMPTY : report.committed());
             if (!foreign) {
                 report.replicas().forEach(held -> reports.put(new VoterId(held.id(), at), held));
                 report.unused().stream().filter(VoterId::isId).forEach(id -> unused.add(new VoterId(id, at)));
@@ -68,7 +68,7 @@ final class HandshakeReplies {
         });
     }
 
-    /** Takes the mark that a node has shown unasked. That is no answer, and counts only against a floor, and only in place of one. */
+    /** Takes the watermark that a node has shown unasked. That is no answer, and counts only against a floor, and only in place of one. */
     void claim(Address node, LogPosition committed) {
         claims.put(node, committed);
     }
@@ -165,7 +165,7 @@ final class HandshakeReplies {
     Optional<VoterId> movedFellow() {
         VoterConfiguration configuration = mostAdvanced().configuration();
         List<VoterId> silent = configuration.replicas().stream()
-                .filter(replica -> !marks.containsKey(replica.address()))
+                .filter(replica -> !watermarks.containsKey(replica.address()))
                 .toList();
         if (configuration.isChanging() || configuration.replicas().size() != 2 || silent.size() != 1) {
             return Optional.empty();
@@ -198,18 +198,19 @@ final class HandshakeReplies {
         return !showsHistory()
                 && ahead().isEmpty()
                 && electorate().stream()
-                        .allMatch(replica -> reports.containsKey(replica) || !marks.containsKey(replica.address()));
+                        .allMatch(
+                                replica -> reports.containsKey(replica) || !watermarks.containsKey(replica.address()));
     }
 
     /** Says whether a new group has a founder that would count as lost if the others began without it. */
     boolean awaitsFounders() {
         return !showsHistory()
                 && electorate().size() > 1
-                && !electorate().stream().allMatch(this::isWitness);
+                && !electorate().stream().allMatch(this::isIntact);
     }
 
     List<Address> answered() {
-        return List.copyOf(marks.keySet());
+        return List.copyOf(watermarks.keySet());
     }
 
     /** Lists the nodes whose answers count, and are missing. */
@@ -217,7 +218,7 @@ final class HandshakeReplies {
         return Stream.concat(
                         electorate().stream().map(VoterId::address),
                         Stream.ofNullable(awaitsPartner() ? partner : null))
-                .filter(node -> !marks.containsKey(node))
+                .filter(node -> !watermarks.containsKey(node))
                 .distinct()
                 .toList();
     }
@@ -226,9 +227,9 @@ final class HandshakeReplies {
     List<Address> ahead() {
         LogPosition floor = floorLog();
         Map<Address, LogPosition> known = new LinkedHashMap<>(claims);
-        known.putAll(marks);
+        known.putAll(watermarks);
         return known.entrySet().stream()
-                .filter(mark -> floor.isBefore(mark.getValue()))
+                .filter(watermark -> floor.isBefore(watermark.getValue()))
                 .map(Map.Entry::getKey)
                 .sorted(Comparator.comparing(Address::toString))
                 .toList();
@@ -271,7 +272,7 @@ final class HandshakeReplies {
         List<VoterId> replicas = mostAdvanced().configuration().replicas();
         return partner != null
                 && Objects.requireNonNull(answers.get(self)).progress().equals(LogPosition.EMPTY)
-                && !marks.containsKey(partner)
+                && !watermarks.containsKey(partner)
                 && replicas.size() == 1
                 && replicas.getFirst().address().equals(self);
     }
@@ -298,20 +299,20 @@ final class HandshakeReplies {
                     && heard.stream().filter(held -> !held.remade()).count() == replicas.size();
         }
         long current = heard.stream().filter(held -> held.report().current()).count();
-        long witnesses = replicas.stream().filter(this::isWitness).count();
+        long intact = replicas.stream().filter(this::isIntact).count();
         int minority = (replicas.size() - 1) / 2;
         boolean nobodyLeftToAsk = replicas.stream()
                 .map(VoterId::address)
-                .allMatch(node -> marks.containsKey(node) || excused.contains(node));
+                .allMatch(node -> watermarks.containsKey(node) || excused.contains(node));
         // Half of an even group is in every majority. As many replicas of an odd one elect a leader without help.
-        return (nobodyLeftToAsk && witnesses > minority) || (current > minority && replicas.size() % 2 == 0);
+        return (nobodyLeftToAsk && intact > minority) || (current > minority && replicas.size() % 2 == 0);
     }
 
     /**
      * A replica that a leader made is made only once, so its empty log is merely a short one. That of a founder may be a lost
      * disk that was formatted again, until it has taken part in a term, or is among the {@link UnusedReplicas}.
      */
-    private boolean isWitness(VoterId replica) {
+    private boolean isIntact(VoterId replica) {
         NodeReport.Held held = reports.get(replica);
         if (held == null || unused.contains(replica)) {
             return unused.contains(replica);

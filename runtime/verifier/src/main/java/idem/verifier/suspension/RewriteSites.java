@@ -17,7 +17,7 @@ import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /** Walks a suspendable method once, with the types that its own stack map gives, and lists what must be rewritten. */
-final class Survey {
+final class RewriteSites {
     private final List<Site> sites = new ArrayList<>();
     private final List<Construction> constructions = new ArrayList<>();
     private final Map<Object, Integer> allocations = new HashMap<>();
@@ -26,7 +26,7 @@ final class Survey {
     private final Liveness liveness;
     private int line = -1;
 
-    Survey(ProgramMethod method, Plan plan) {
+    RewriteSites(ProgramMethod method, Plan plan) {
         MethodNode code = method.code;
         frame = new AnalyzerAdapter(method.owner.name, code.access, code.name, code.desc, null);
         liveness = new Liveness(code);

@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 
 /** Gathers how far a running run's objects have got. Each shard answers for a moment of its own. */
-public final class HistorySurvey {
+public final class HistoryPoll {
     private static final int MOST_TURNS = 200_000;
 
     private final OutcomeCollector parts;
@@ -28,7 +28,7 @@ public final class HistorySurvey {
      */
     public record Findings(List<History> histories, List<TurnEnd> turns, IntUnaryOperator nodeOf) {}
 
-    HistorySurvey(int shards, long untilUs) {
+    HistoryPoll(int shards, long untilUs) {
         parts = new OutcomeCollector(some -> new Direction.SendHistories(some, untilUs, MOST_TURNS / shards));
     }
 

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Surveys the other nodes for one that has no leader, to find a floor for its replicas' {@link Fence}s. It is thread-safe. */
-final class RecoveryHandshake {
+final class Surveyor {
     private static final Duration ANSWER_TIMEOUT = Duration.ofMillis(1500);
     /** How long a node that has asked about this one's replicas is asked in turn. */
     private static final Duration ACQUAINTANCE = Duration.ofSeconds(10);
@@ -29,9 +29,9 @@ final class RecoveryHandshake {
     private final Calls calls;
     private final Loop loop;
     private final Map<Address, Long> askedAtNs = new LinkedHashMap<>();
-    private final Map<Address, LogPosition> claimedMarks = new LinkedHashMap<>();
+    private final Map<Address, LogPosition> claimedWatermarks = new LinkedHashMap<>();
 
-    RecoveryHandshake(Address self, Calls calls, Loop loop) {
+    Surveyor(Address self, Calls calls, Loop loop) {
         this.self = self;
         this.calls = calls;
         this.loop = loop;
@@ -44,7 +44,7 @@ final class RecoveryHandshake {
 
     synchronized void heardOf(Address node, LogPosition committed) {
         askedBy(node);
-        claimedMarks.put(node, committed);
+        claimedWatermarks.put(node, committed);
     }
 
     synchronized List<Address> acquaintances() {
@@ -58,9 +58,9 @@ final class RecoveryHandshake {
      * @param gone the nodes that a recovery has given up, which are not asked
      * @param overdue whether the group has had its time to elect a leader
      */
-    CompletableFuture<HandshakeReplies> survey(
+    CompletableFuture<SurveyReplies> survey(
             NodeReport own, @Nullable Address partner, Set<Address> gone, boolean overdue) {
-        var survey = new HandshakeReplies(self, own, partner, gone);
+        var survey = new SurveyReplies(self, own, partner, gone);
         Stream<Address> named = own.replicas().stream()
                 .flatMap(held -> held.report().configuration().all().stream())
                 .map(VoterId::address);
@@ -78,14 +78,14 @@ final class RecoveryHandshake {
         return calls.send(request.node(), request, ANSWER_TIMEOUT);
     }
 
-    private synchronized HandshakeReplies withClaims(HandshakeReplies survey) {
-        claimedMarks.keySet().retainAll(Set.copyOf(acquaintances()));
-        claimedMarks.forEach(survey::claim);
+    private synchronized SurveyReplies withClaims(SurveyReplies survey) {
+        claimedWatermarks.keySet().retainAll(Set.copyOf(acquaintances()));
+        claimedWatermarks.forEach(survey::claim);
         return survey;
     }
 
     /** An answer may name a later configuration, whose nodes must then be asked too. */
-    private CompletableFuture<Void> askTheRest(HandshakeReplies survey, List<Address> nodes, Set<Address> asked) {
+    private CompletableFuture<Void> askTheRest(SurveyReplies survey, List<Address> nodes, Set<Address> asked) {
         List<Address> rest =
                 nodes.stream().distinct().filter(node -> !asked.contains(node)).toList();
         if (rest.isEmpty()) {
@@ -96,7 +96,7 @@ final class RecoveryHandshake {
     }
 
     /** A node may be silent only because the link to it is broken. A founder is at first more likely to be still starting. */
-    private CompletableFuture<Void> askThroughOthers(HandshakeReplies survey, boolean overdue) {
+    private CompletableFuture<Void> askThroughOthers(SurveyReplies survey, boolean overdue) {
         List<Address> others =
                 survey.answered().stream().filter(node -> !node.equals(self)).toList();
         return (survey.floor().isPresent() && survey.movedFellow().isEmpty()) || (survey.isOfNewGroup() && !overdue)
@@ -105,13 +105,13 @@ final class RecoveryHandshake {
     }
 
     private CompletableFuture<Void> ask(
-            HandshakeReplies survey, List<Address> nodes, Function<Address, List<Address>> through) {
+            SurveyReplies survey, List<Address> nodes, Function<Address, List<Address>> through) {
         return CompletableFuture.allOf(nodes.stream()
                 .flatMap(node -> through.apply(node).stream().map(to -> ask(survey, node, to)))
                 .toArray(CompletableFuture<?>[]::new));
     }
 
-    private CompletableFuture<?> ask(HandshakeReplies survey, Address node, Address to) {
+    private CompletableFuture<?> ask(SurveyReplies survey, Address node, Address to) {
         return calls.send(to, new Request.SurveyNode(node, self), ANSWER_TIMEOUT)
                 .handleAsync(
                         (reply, _) -> {
