@@ -1,9 +1,5 @@
 package idem.cluster.consensus.ratis;
 
-import java.util.function.BooleanSupplier;
-import org.apache.ratis.server.leader.LogAppender;
-import org.apache.ratis.server.leader.LeaderState;
-import org.apache.ratis.server.leader.FollowerInfo;
 import idem.cluster.consensus.Fence;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.LogPosition;
@@ -23,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -47,6 +44,9 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
@@ -74,7 +74,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     private final VoterStorage files;
     private final VoteFile vote;
     private final Supplier<VoterReport> own;
-    private final Supplier<Set<Long>> draws;
+    private final Supplier<Set<Long>> nonces;
     private final UnknownCandidates unknownCandidates;
     private final AppendSerializer appendSerializer = new AppendSerializer();
     private final EntryParts parts = new EntryParts();
@@ -90,7 +90,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
             Fence fence,
             VoterStorage files,
             Supplier<VoterReport> own,
-            Supplier<Set<Long>> draws,
+            Supplier<Set<Long>> nonces,
             UnknownCandidates unknownCandidates,
             Function<RaftPeerId, Optional<Address>> configured,
             BooleanSupplier isPatient) {
@@ -101,7 +101,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
         this.files = files;
         this.vote = files.vote();
         this.own = own;
-        this.draws = draws;
+        this.nonces = nonces;
         this.unknownCandidates = unknownCandidates;
         this.configured = configured;
     }
@@ -407,7 +407,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
         Address address = Optional.ofNullable(introduced.get(peer))
                 .or(() -> configured.apply(peer))
                 .orElseThrow(() -> new IOException("replica " + peer + " has left the group"));
-        Set<Long> shown = body instanceof RequestVoteRequestProto || kind.isRelayed() ? draws.get() : Set.of();
+        Set<Long> shown = body instanceof RequestVoteRequestProto || kind.isRelayed() ? nonces.get() : Set.of();
         Request request = new Request.Raft(peer.toString(), kind, body.toByteArray(), shown);
         boolean isVote = body instanceof RequestVoteRequestProto ballot && !ballot.getPreVote();
         CompletableFuture<Reply> reply = calls.send(address, request, isVote ? Timeouts.VOTE : Timeouts.ANSWER);
