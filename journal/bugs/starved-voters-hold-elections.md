@@ -33,7 +33,7 @@ We first put longer timeouts into two of Ratis's private fields (`cf4de0a4`). `M
 | elections in spells in which all five voters stop for up to 3 s in every 3.5 | before | after |
 | --- | --- | --- |
 | simulated | 3 to 8 in 70 s, with each of 8 seeds | one in 210 s with one of 60 seeds, in its first spell, and none with the rest |
-REAL
+| five real processes on four cores, for 70 s | 5, in one trial | none in two, of which one had a run |
 
 **Cost.** A leader that is paused or cut off is replaced after up to 5 s, and not one, if half of its followers have just stalled. An idle leader that has lost its majority steps down after 3 s, as a busy one always did, and not after 2.
 
