@@ -20,8 +20,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Follows {@code docs/tutorial.md} from top to bottom: writes each file, runs each command, and compares the output.
- * Only Maven is stood in for, by javac and a jar, since it would need Idem installed in the user's own repository.
+ * Follows {@code docs/tutorial.md} from top to bottom: writes each file, runs each command, and compares the output. It does the same
+ * for the README. Only Maven is stood in for, by javac and a jar, since it would need Idem installed in the user's own repository.
  */
 class TutorialTest {
     private static final Pattern BLOCK =
@@ -55,9 +55,19 @@ class TutorialTest {
     }
 
     @Test
-    void theReadmeShowsHelloAsItIs() throws Exception {
-        String hello = Files.readString(Path.of("../../public/examples/src/main/java/idem/examples/hello/Hello.java"));
-        assertThat(Path.of("../../README.md")).content().contains(hello.substring(hello.indexOf("public final class")));
+    void theReadmeShowsItsModelAsItIsAndWhatItsCommandsPrint() throws Exception {
+        String model =
+                Files.readString(Path.of("../../public/examples/src/main/java/idem/examples/premium/Premium.java"));
+        assertThat(Path.of("../../README.md")).content().contains(model.substring(model.indexOf("public final class")));
+
+        try {
+            for (MatchResult block : blocksOf("README.md")) {
+                follow(block.group(2).replace("./idem ", "idem "));
+            }
+        } finally {
+            shell("idem cluster down");
+        }
+        assertThat(project.resolve("results/what-if/premium.txt")).isNotEmptyFile();
     }
 
     private static List<MatchResult> blocksOf(String page) throws Exception {

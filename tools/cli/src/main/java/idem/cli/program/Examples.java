@@ -10,6 +10,7 @@ import idem.examples.deals.Deals;
 import idem.examples.fanout.Fanout;
 import idem.examples.firehose.Firehose;
 import idem.examples.hello.Hello;
+import idem.examples.premium.Premium;
 import idem.examples.racy.Racy;
 import idem.examples.rollup.Rollup;
 import idem.examples.scenarios.Scenarios;
@@ -36,6 +37,7 @@ import java.util.Optional;
 final class Examples implements Iterable<String> {
     private static final List<Class<? extends Program>> PROGRAMS = List.of(
             Hello.class,
+            Premium.class,
             CatLoss.class,
             EagerCatLoss.class,
             LanesCatLoss.class,
