@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 KIT = Path(__file__).resolve().parent.parent.parent
+TICKS_PER_S = 100
 FAULT_GAP_S = 10
 FAULTS = ["lost disk", "pause", "leader killed", "cut", "publisher killed", "reset"]
 
@@ -48,7 +49,7 @@ def usage_between(samples: list[dict[str, Any]], start: float, end: float) -> Co
     within = [sample for sample in samples if start <= sample["time"] <= end]
     for before, after in zip(within, within[1:]):
         ticks = [new - old for new, old in zip(after["cpu"], before["cpu"])]
-        used.update(seconds=after["time"] - before["time"], ticks=sum(ticks), idle=ticks[3] + ticks[4], stolen=ticks[7],
+        used.update(seconds=after["time"] - before["time"], ticks=sum(ticks), idle=ticks[3] + ticks[4], iowait=ticks[4], stolen=ticks[7],
                     packets=after["packets"] - before["packets"], bytes=after["bytes"] - before["bytes"])
         used.update({"tcp " + name: count - before["tcp"][name] for name, count in after.get("tcp", {}).items()})
         used.update({"stalled " + name: ms - before["stalled_ms"][name] for name, ms in after.get("stalled_ms", {}).items()})
