@@ -101,6 +101,12 @@ final class SimulatedNode implements Machine {
         return new ModelWork(core);
     }
 
+    /** A simulated machine is as slow at this as at all else, which the test shows. */
+    @Override
+    public long wakeUpNs() {
+        return 0;
+    }
+
     @Override
     public Optional<CpuTimes> cpuTimes() {
         long nowNs = world.timeline.nowNs();

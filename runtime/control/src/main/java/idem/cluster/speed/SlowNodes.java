@@ -88,6 +88,8 @@ final class SlowNodes {
 
     private static final int FEW = 6;
 
+    private static final int NODES_PER_SILENT = 32;
+
     private static final Logger LOG = LoggerFactory.getLogger(SlowNodes.class);
 
     private final class Node {
@@ -235,13 +237,14 @@ final class SlowNodes {
 
     private void tryTheDoubted() {
         List<Node> unrated = live.stream().filter(node -> node.timing == null).toList();
-        if (unrated.size() > Math.max(1, live.size() / 8)) {
-            // So many silences are more likely lost reports than slow nodes.
+        // So many silences are more likely lost reports, or a cut, than slow nodes.
+        boolean areManyUnrated = unrated.size() > Math.clamp(live.size() / 8, 1, Math.max(FEW, live.size() / NODES_PER_SILENT));
+        if (areManyUnrated) {
             unrated.stream().filter(node -> !node.slow && isDue(node)).forEach(this::askForFirstTime);
         }
         live.stream()
                 .filter(node -> !node.slow && isBehindTheMedian(node) && isDue(node) && !trials.containsKey(node))
-                .filter(node -> node.timing != null || unrated.size() <= Math.max(1, live.size() / 8))
+                .filter(node -> node.timing != null || !areManyUnrated)
                 .sorted(Comparator.comparingLong(Node::netNs).reversed())
                 .limit(Math.max(0, roomAmong(live.size()) - trials.size()))
                 .toList()

@@ -22,6 +22,8 @@ final class StealMeter {
 
     private static final double LEAST_NEWS_SHARE = 0.25;
 
+    private static final double LEAST_NEWS_OF_WAKE_UPS = 0.2;
+
     /** A report may have been lost. */
     private static final int READINGS_PER_REPEAT = 16;
 
@@ -37,7 +39,7 @@ final class StealMeter {
     }
 
     /** Returns what to tell the leader, if anything. */
-    Optional<Steal> read(CpuTimes now) {
+    Optional<Steal> read(CpuTimes now, long wakeUpNs) {
         double total = (double) Math.max(1, now.total() - last.total());
         // Some kernels' counts jump when the machine is migrated.
         double latest = Math.clamp((double) (now.stolen() - last.stolen()) / total, 0, 1);
@@ -45,8 +47,10 @@ final class StealMeter {
         idle += (Math.clamp((double) (now.idle() - last.idle()) / total, 0, 1) - idle) * RISE;
         isSaturated = idle < (isSaturated ? AMPLE_IDLE : LEAST_IDLE);
         last = now;
-        var steal = new Steal((int) (1_000 * stolen), isSaturated);
+        var steal = new Steal((int) (1_000 * stolen), isSaturated, wakeUpNs);
         boolean isNews = isSaturated != reported.isSaturated()
+                || (double) Math.abs(wakeUpNs - reported.wakeUpNs())
+                        > LEAST_NEWS_OF_WAKE_UPS * (double) reported.wakeUpNs()
                 || Math.abs(steal.permille() - reported.permille())
                         >= Math.max(LEAST_NEWS_PERMILLE, LEAST_NEWS_SHARE * reported.permille());
         if (!isNews && (reported.equals(Steal.NONE) || ++readingsSinceReport < READINGS_PER_REPEAT)) {

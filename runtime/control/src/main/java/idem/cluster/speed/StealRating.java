@@ -10,11 +10,13 @@ import idem.cluster.transport.Label;
 import idem.cluster.transport.Linger;
 import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,6 +30,8 @@ public final class StealRating {
     /** By then a new leader has heard from every node. */
     private static final int READINGS_TO_FIRST_REVIEW = 3;
 
+    private static final int MOST_NAMED = 8;
+
     private static final Linger LINGER = Linger.upTo(300_000_000);
 
     private static final Logger LOG = LoggerFactory.getLogger(StealRating.class);
@@ -35,6 +39,7 @@ public final class StealRating {
     private final Transport transport;
     private final Directory directory;
     private final Supplier<Optional<CpuTimes>> machine;
+    private final LongSupplier wakeUpNs;
     private final Loop loop;
     private final Map<Integer, Steal> reports = new HashMap<>();
     private @Nullable StealMeter meter;
@@ -46,10 +51,16 @@ public final class StealRating {
     private volatile Steals steals = Steals.NONE;
 
     /** Takes a {@code machine} that gives nothing if its system does not count stolen time. */
-    public StealRating(Transport transport, Directory directory, Supplier<Optional<CpuTimes>> machine, Loop loop) {
+    public StealRating(
+            Transport transport,
+            Directory directory,
+            Supplier<Optional<CpuTimes>> machine,
+            LongSupplier wakeUpNs,
+            Loop loop) {
         this.transport = transport;
         this.directory = directory;
         this.machine = machine;
+        this.wakeUpNs = wakeUpNs;
         this.loop = loop;
     }
 
@@ -95,8 +106,10 @@ public final class StealRating {
         if (leading == null || meter == null) {
             return;
         }
+        StealMeter own = meter;
+        long wakingNs = directory.known().size() >= Steals.LEAST_NODES ? wakeUpNs.getAsLong() : 0;
         machine.get()
-                .flatMap(meter::read)
+                .flatMap(times -> own.read(times, wakingNs))
                 .ifPresent(steal -> send(leading.address(), new StealMessage.Lost(self, steal)));
         if (leading.address().equals(transport.self().address()) && --readingsToReview <= 0) {
             readingsToReview = READINGS_PER_REVIEW;
@@ -114,12 +127,21 @@ public final class StealRating {
         Steals before = steals;
         steals = before.review(members.stream().map(NodeRecord::node).sorted().toList(), reports);
         if (!steals.preempted().equals(before.preempted())) {
+            List<Integer> newcomers = steals.preempted().stream()
+                    .filter(node -> !before.preempted().contains(node))
+                    .sorted(Comparator.comparingInt(steals::permilleOf).reversed())
+                    .toList();
             LOG.info(
-                    "runs leave out {} nodes from which their hypervisors take most time, {} of them from now on",
+                    "runs leave out {} nodes that their hypervisors hold up most, {} of them from now on: {}",
                     steals.preempted().size(),
-                    steals.preempted().stream()
-                            .filter(node -> !before.preempted().contains(node))
-                            .count());
+                    newcomers.size(),
+                    newcomers.stream()
+                            .limit(MOST_NAMED)
+                            .map(node -> node + " " + reports.get(node))
+                            .toList());
+        }
+        // A node that has just become a voter has missed the earlier ones.
+        if (!steals.preempted().isEmpty() || !before.preempted().isEmpty()) {
             var verdicts = new StealMessage.Preempted(
                     steals.preempted().stream().sorted().toList());
             voters.stream()

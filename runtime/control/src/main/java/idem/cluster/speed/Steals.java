@@ -8,7 +8,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 
 /**
- * What the leader knows of the time that the nodes lose to their hypervisors.
+ * What the leader knows of the time that the nodes lose to their hypervisors, whether it is stolen or goes on dear wake-ups.
  *
  * <p>A machine that loses a fifth of its time does so in stalls of up to half a second. That is no case for {@link SlowNodes}, but among
  * hundreds of machines one of them is always in a stall, and a program that works in rounds waits for it while the rest are idle. So
@@ -17,8 +17,8 @@ import java.util.stream.Collectors;
 public record Steals(Map<Integer, Integer> permilleByNode, Set<Integer> preempted) {
     public static final Steals NONE = new Steals(Map.of(), Set.of());
 
-    /** A smaller cluster seldom waits for a stall, and has more need of every core. */
-    static final int LEAST_NODES = 100;
+    /** A smaller cluster seldom waits for a stall, and has more need of every core. The property is for one comparison on a fleet. */
+    static final int LEAST_NODES = Integer.getInteger("idem.preempt.from", 100);
 
     private static final int NODES_PER_PREEMPTED = 6;
 
@@ -28,7 +28,19 @@ public record Steals(Map<Integer, Integer> permilleByNode, Set<Integer> preempte
     private static final int TIMES_THE_MEDIAN = 2;
 
     /** A node that is preempted already counts as this much worse, since each change costs a round of moves. */
-    private static final double INCUMBENCY = 1.5;
+    private static final double INCUMBENCY = 2;
+
+    /** With more of the nodes saturated, the run needs every core. */
+    private static final double SATURATED_SHARE = 0.5;
+
+    /** Leaving nodes out is meant to fill the others, so they come back only if nearly all of those are full. */
+    private static final double SATURATED_SHARE_WITHOUT_THEM = 0.75;
+
+    /** A machine whose wake-ups take longer than this many of the median one's loses that excess too, on most of its work. */
+    private static final double WAKE_UPS_ALIKE = 1.15;
+
+    /** The property is for one comparison on a fleet. */
+    private static final double SHARE_LIKE_WAKE_UPS = Boolean.getBoolean("idem.preempt.stealOnly") ? 0 : 0.7;
 
     /** Returns 0 for a node that has lost too little to say so. */
     public int permilleOf(int node) {
@@ -38,16 +50,21 @@ public record Steals(Map<Integer, Integer> permilleByNode, Set<Integer> preempte
     /** Judges the {@code live} nodes afresh, by their latest reports. */
     Steals review(List<Integer> live, Map<Integer, Steal> reports) {
         List<Integer> heard = live.stream().filter(reports::containsKey).toList();
+        long[] wakeUps = heard.stream()
+                .mapToLong(node -> reports.getOrDefault(node, Steal.NONE).wakeUpNs())
+                .filter(ns -> ns > 0)
+                .sorted()
+                .toArray();
+        long usualNs = 2 * wakeUps.length > live.size() ? wakeUps[wakeUps.length / 2] : 0;
         var latest = new Steals(
                 heard.stream()
                         .collect(Collectors.toMap(
-                                node -> node,
-                                node -> reports.getOrDefault(node, Steal.NONE).permille())),
+                                node -> node, node -> lossOf(reports.getOrDefault(node, Steal.NONE), usualNs))),
                 Set.of());
         long saturated = heard.stream()
                 .filter(node -> reports.getOrDefault(node, Steal.NONE).isSaturated())
                 .count();
-        if (live.size() < LEAST_NODES || 2 * saturated > live.size()) {
+        if (live.size() < LEAST_NODES || saturated > (preempted.isEmpty() ? SATURATED_SHARE : SATURATED_SHARE_WITHOUT_THEM) * live.size()) {
             return latest;
         }
         int median = live.stream().mapToInt(latest::permilleOf).sorted().toArray()[live.size() / 2];
@@ -61,5 +78,12 @@ public record Steals(Map<Integer, Integer> permilleByNode, Set<Integer> preempte
                         .sorted(Comparator.comparingDouble(weight).reversed())
                         .limit(live.size() / NODES_PER_PREEMPTED)
                         .collect(Collectors.toSet()));
+    }
+
+    private static int lossOf(Steal steal, long usualWakeUpNs) {
+        double excess = usualWakeUpNs == 0 || steal.wakeUpNs() == 0
+                ? 0
+                : Math.max(0, 1 - WAKE_UPS_ALIKE * (double) usualWakeUpNs / (double) steal.wakeUpNs());
+        return steal.permille() + (int) (1_000 * SHARE_LIKE_WAKE_UPS * excess);
     }
 }

@@ -61,6 +61,14 @@ class SlowNodesTest {
     }
 
     @Test
+    void aNewLeaderDoesNotTakeATenthThatIsCutOffForSlow() {
+        IntStream.range(100, 150).forEach(silent::add);
+        start(500);
+
+        assertThat(everSlowWithin(8)).isEmpty();
+    }
+
+    @Test
     void twoAlarmsNeedOnlyAPanelsAnswerAndACopyOfOneIsNoSecond() {
         start(20);
         silent.add(1);

@@ -42,26 +42,47 @@ class StealsTest {
     }
 
     @Test
+    void leavingNodesOutMayFillMostOfTheOthers() {
+        List<Integer> all = IntStream.range(0, NODES).boxed().toList();
+        Map<Integer, Steal> reports = all.stream()
+                .collect(Collectors.toMap(node -> node, node -> new Steal(node < 5 ? 300 : 0, node >= 40, 0)));
+        Steals before = review(Steals.NONE, NODES, node -> node < 5 ? 300 : 0, false);
+
+        assertThat(before.review(all, reports).preempted()).hasSize(5);
+        assertThat(Steals.NONE.review(all, reports).preempted()).isEmpty();
+    }
+
+    @Test
     void onlyANodeThatIsClearlyWorseTakesAnothersPlace() {
         Steals first = review(Steals.NONE, NODES, node -> node < 20 ? 200 : 0, false);
 
         Steals next =
-                review(first, NODES, node -> node < 20 ? 200 - node : node == 20 ? 250 : node == 21 ? 350 : 0, false);
+                review(first, NODES, node -> node < 20 ? 200 - node : node == 20 ? 350 : node == 21 ? 450 : 0, false);
 
         assertThat(next.preempted()).hasSize(20).contains(21).doesNotContain(19, 20);
     }
 
     @Test
+    void aMachineWhoseWakeUpsTakeTwiceAsLongIsPreemptedThoughNothingIsStolen() {
+        List<Integer> all = IntStream.range(0, NODES).boxed().toList();
+        Map<Integer, Steal> reports = all.stream()
+                .collect(Collectors.toMap(
+                        node -> node, node -> new Steal(0, false, node == 7 ? 200_000 : 90_000 + 200L * node)));
+
+        assertThat(Steals.NONE.review(all, reports).preempted()).containsExactly(7);
+    }
+
+    @Test
     void aMeterTellsOfALossAtOnceAndOfItsEndSlowly() {
         var meter = new StealMeter(new CpuTimes(0, 0, 0));
-        assertThat(meter.read(new CpuTimes(200, 100, 1))).isEmpty();
+        assertThat(meter.read(new CpuTimes(200, 100, 1), 0)).isEmpty();
 
-        assertThat(meter.read(new CpuTimes(400, 150, 81)).orElseThrow().permille())
+        assertThat(meter.read(new CpuTimes(400, 150, 81), 0).orElseThrow().permille())
                 .isBetween(150, 170);
 
         List<Integer> later = new ArrayList<>();
         for (int reading = 1; reading <= 10; reading++) {
-            meter.read(new CpuTimes(400 + 200 * reading, 150 + 200 * reading, 81))
+            meter.read(new CpuTimes(400 + 200 * reading, 150 + 200 * reading, 81), 0)
                     .ifPresent(steal -> later.add(steal.permille()));
         }
         assertThat(later).hasSizeBetween(1, 4).allMatch(permille -> permille > 50);
@@ -72,19 +93,19 @@ class StealsTest {
         var meter = new StealMeter(new CpuTimes(0, 0, 0));
         List<Steal> told = new ArrayList<>();
         for (int reading = 1; reading <= 8; reading++) {
-            meter.read(new CpuTimes(200 * reading, 0, 0)).ifPresent(told::add);
+            meter.read(new CpuTimes(200 * reading, 0, 0), 0).ifPresent(told::add);
         }
-        assertThat(told).containsExactly(new Steal(0, true));
+        assertThat(told).containsExactly(new Steal(0, true, 0));
 
         meter.forgetReports();
 
-        assertThat(meter.read(new CpuTimes(1_800, 0, 0))).contains(new Steal(0, true));
+        assertThat(meter.read(new CpuTimes(1_800, 0, 0), 0)).contains(new Steal(0, true, 0));
     }
 
     private static Steals review(Steals before, int nodes, IntUnaryOperator permille, boolean saturated) {
         List<Integer> all = IntStream.range(0, nodes).boxed().toList();
         Map<Integer, Steal> reports = all.stream()
-                .collect(Collectors.toMap(node -> node, node -> new Steal(permille.applyAsInt(node), saturated)));
+                .collect(Collectors.toMap(node -> node, node -> new Steal(permille.applyAsInt(node), saturated, 0)));
         return before.review(all, reports);
     }
 }

@@ -113,7 +113,8 @@ public final class ClusterMember implements AutoCloseable {
         jobs = new BuildJobs(who.build(), loop, request -> begin(request, events));
         Loop speedLoop = machine.newLoop("speed");
         rating = new SpeedRating(transport, membership.directory(), machine.fixedWork(), speedLoop);
-        stealRating = new StealRating(transport, membership.directory(), machine::cpuTimes, speedLoop);
+        stealRating =
+                new StealRating(transport, membership.directory(), machine::cpuTimes, machine::wakeUpNs, speedLoop);
     }
 
     /** Returns at once. The node joins in the background, whenever it finds a leader. */

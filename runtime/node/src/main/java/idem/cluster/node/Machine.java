@@ -42,6 +42,9 @@ public interface Machine {
     /** Returns nothing if the system does not count stolen time. */
     Optional<CpuTimes> cpuTimes();
 
+    /** Returns the CPU time that waking a thread lately takes, or 0 if that is not known yet. It is measured only once this has been asked. */
+    long wakeUpNs();
+
     VoterDisk replicas();
 
     ResultIndex index();

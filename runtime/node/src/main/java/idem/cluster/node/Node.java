@@ -30,6 +30,7 @@ import idem.cluster.node.subprocess.RewireProcess;
 import idem.cluster.node.threads.ProcStat;
 import idem.cluster.node.threads.RunWorkers;
 import idem.cluster.node.threads.TimedDeflation;
+import idem.cluster.node.threads.WakeUpTimer;
 import idem.cluster.node.threads.Workers;
 import idem.cluster.node.watchdog.Watchdog;
 import idem.cluster.protocol.Calls;
@@ -85,6 +86,7 @@ public final class Node implements AutoCloseable {
     private final ReplayProcess replays = new ReplayProcess();
     private final RewireProcess rewiring = new RewireProcess();
     private final TimedDeflation fixedWork = new TimedDeflation();
+    private final WakeUpTimer wakeUps = new WakeUpTimer();
     private final NodeSettings settings;
     private final DataFolder data;
     private final Transport transport;
@@ -313,6 +315,7 @@ public final class Node implements AutoCloseable {
         transport.close();
         member.close();
         fixedWork.close();
+        wakeUps.close();
 
         workers.close();
         bucketService.close();
@@ -434,6 +437,11 @@ public final class Node implements AutoCloseable {
         @Override
         public Optional<CpuTimes> cpuTimes() {
             return isCrowded() ? Optional.empty() : ProcStat.read();
+        }
+
+        @Override
+        public long wakeUpNs() {
+            return wakeUps.meanNs();
         }
 
         @Override
