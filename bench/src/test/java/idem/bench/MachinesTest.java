@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 class MachinesTest {
     @Test
     void theirOwnTestsPass() throws Exception {
-        Process python = new ProcessBuilder("python3", "-B", "-m", "unittest", "discover", "--start-directory", "machines")
+        Process python = new ProcessBuilder(
+                        "python3", "-B", "-m", "unittest", "discover", "--start-directory", "machines")
                 .redirectErrorStream(true)
                 .start();
         String output = new String(python.getInputStream().readAllBytes(), UTF_8);

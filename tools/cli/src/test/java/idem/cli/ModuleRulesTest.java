@@ -128,6 +128,7 @@ class ModuleRulesTest {
                         "WarmUp",
                         "WarmUpRun",
                         "TimedDeflation",
+                        "WakeUpTimer",
                         "Workers",
                         "NodeRunner",
                         "MemoryGuard",

@@ -238,7 +238,8 @@ final class SlowNodes {
     private void tryTheDoubted() {
         List<Node> unrated = live.stream().filter(node -> node.timing == null).toList();
         // So many silences are more likely lost reports, or a cut, than slow nodes.
-        boolean areManyUnrated = unrated.size() > Math.clamp(live.size() / 8, 1, Math.max(FEW, live.size() / NODES_PER_SILENT));
+        boolean areManyUnrated =
+                unrated.size() > Math.clamp(live.size() / 8, 1, Math.max(FEW, live.size() / NODES_PER_SILENT));
         if (areManyUnrated) {
             unrated.stream().filter(node -> !node.slow && isDue(node)).forEach(this::askForFirstTime);
         }

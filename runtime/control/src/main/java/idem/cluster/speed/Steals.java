@@ -64,7 +64,8 @@ public record Steals(Map<Integer, Integer> permilleByNode, Set<Integer> preempte
         long saturated = heard.stream()
                 .filter(node -> reports.getOrDefault(node, Steal.NONE).isSaturated())
                 .count();
-        if (live.size() < LEAST_NODES || saturated > (preempted.isEmpty() ? SATURATED_SHARE : SATURATED_SHARE_WITHOUT_THEM) * live.size()) {
+        if (live.size() < LEAST_NODES
+                || saturated > (preempted.isEmpty() ? SATURATED_SHARE : SATURATED_SHARE_WITHOUT_THEM) * live.size()) {
             return latest;
         }
         int median = live.stream().mapToInt(latest::permilleOf).sorted().toArray()[live.size() / 2];
