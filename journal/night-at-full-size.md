@@ -70,3 +70,6 @@ Four runs at once were not timed at this size. The five fleets cost 694 core-hou
 
 ## The fourth fleet
 **Question.** Where does each machine's time go at full size, with faults and without: computing, sending, on disk or waiting, and who is last in each period? The critical path follows one chain, and can't say that.
+
+We asked for 600 machines and could have 499. The build was `53732f308`. Without faults the run took 56.5 s, with the right bytes, and [its table](where-the-time-goes.md) answers the question.
+**Under faults it failed after 44 s,** with 130 results: a sort of the disks saw one of them begin to drain halfway through, and threw. Java's sort notices that only among 32 or more, so no small cluster had shown it.
