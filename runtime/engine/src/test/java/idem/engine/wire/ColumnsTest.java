@@ -2,6 +2,7 @@ package idem.engine.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.engine.calls.Words;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,34 @@ class ColumnsTest {
     @Test
     void smallDifferencesShareAByteAndConstantsTakeNone() {
         assertThat(roundTrip(table(0, 5, 3, 0, 0), 4)).isEqualTo(4 + ROWS);
+    }
+
+    @Test
+    void stepsThatNeverFallTakeNoBitForTheirSign() {
+        int[] words = new int[2 * (1 + ROWS)];
+        Arrays.setAll(words, at -> at / 2 * (at % 2 == 0 ? 31 : 7));
+        assertThat(roundTrip(words, 2)).isEqualTo(2 + ROWS);
+
+        Arrays.setAll(words, at -> at / 2 * Integer.MAX_VALUE);
+        assertThat(roundTrip(words, 2)).isEqualTo(2 + Long.BYTES * ROWS);
+    }
+
+    @Test
+    void doublesTakeSevenBytesUnlessTheirExponentsAreFarApart() {
+        assertThat(roundTrip(doubles(1, 0x1p15), 2)).isEqualTo(5 + 7 * ROWS);
+        assertThat(roundTrip(doubles(-1, -0x1p-14), 2)).isEqualTo(5 + 7 * ROWS);
+        for (double outlier : new double[] {0x1p17, 0, -1, Double.NaN}) {
+            assertThat(roundTrip(doubles(1, outlier), 2)).isEqualTo(1 + 8 * ROWS);
+        }
+    }
+
+    /** Makes a column of doubles that are up to twice {@code least}, but for the last. */
+    private int[] doubles(double least, double last) {
+        int[] words = new int[2 * (1 + ROWS)];
+        for (int row = 0; row <= ROWS; row++) {
+            Words.setDouble(words, 2 * row, row == ROWS ? last : least * random.nextDouble(1, 2));
+        }
+        return words;
     }
 
     /** Makes columns that are constant for some rows, and then step by as much as fits in their bits, down as well as up. */
