@@ -16,6 +16,9 @@ final class Chunk {
     /** Whether it is part of a queue: it will last for some images and then go, along with those that are as old. */
     boolean queued;
 
+    /** Whether most of its array is unchanged or still zero, as when that is being filled. It will then last too. */
+    boolean lasting;
+
     /** How far back in the chain the blob that holds it is: 0 for the new blob. */
     int age;
 

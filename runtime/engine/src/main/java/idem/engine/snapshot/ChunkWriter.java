@@ -56,6 +56,7 @@ final class ChunkWriter {
     void addArray(Object array, long fromBytes, long lengthBytes) {
         heapBytes += lengthBytes;
         reserveWindow(Chunk.ARRAY_BYTES);
+        int first = arrays.size();
         for (long done = 0; done < lengthBytes; done += Chunk.ARRAY_BYTES) {
             int length = (int) Math.min(Chunk.ARRAY_BYTES, lengthBytes - done);
             ArrayBytes.copy(array, fromBytes + done, window, 0, length);
@@ -69,6 +70,10 @@ final class ChunkWriter {
             ChunkName name = ChunkName.of(window, 0, length);
             arrays.add(admit(new Chunk(name, array, fromBytes + done, length)));
         }
+        List<@Nullable Chunk> chunks = arrays.subList(first, arrays.size());
+        List<Chunk> changed =
+                chunks.stream().filter(chunk -> chunk != null && chunk.age == 0).toList();
+        changed.forEach(chunk -> chunk.lasting = 2 * changed.size() < chunks.size());
     }
 
     void addSealed(Sealed sealed) {
@@ -120,11 +125,13 @@ final class ChunkWriter {
     Image finish(long mostBlobBytes) {
         long[] liveBytes = new long[previous.length() + 1];
         long[] queuedBytes = new long[liveBytes.length];
+        long lastingBytes = 0;
         for (Chunk chunk : distinct.values()) {
+            lastingBytes += chunk.lasting ? chunk.length : 0;
             liveBytes[chunk.age] += chunk.length;
             queuedBytes[chunk.age] += chunk.queued ? chunk.length : 0;
         }
-        Compaction plan = Compaction.of(previous, liveBytes, queuedBytes);
+        Compaction plan = Compaction.of(previous, liveBytes, queuedBytes, lastingBytes);
         List<Chunk> fresh = new ArrayList<>();
         List<Chunk> survivors = new ArrayList<>();
         List<Chunk> kept = new ArrayList<>();
@@ -134,7 +141,7 @@ final class ChunkWriter {
                 chunk.age = Integer.bitCount(keptSince);
                 kept.add(chunk);
             } else {
-                ((chunk.age > 0 || chunk.queued) && plan.apart() ? survivors : fresh).add(chunk);
+                ((chunk.age > 0 || chunk.queued || chunk.lasting) && plan.apart() ? survivors : fresh).add(chunk);
             }
         }
         List<List<Chunk>> apart = plan.apart() ? cut(survivors, mostBlobBytes) : new ArrayList<>();

@@ -12,7 +12,8 @@ import java.util.List;
  * apart, they make a blob that is worth keeping, where among new chunks they would be stored again and again.
  *
  * <p>{@linkplain Chunk#queued Queued} chunks are known to last, so they are stored apart from the start. A blob that is
- * kept for them will soon go by itself, so it is not given up for being small, or for a little garbage.
+ * kept for them will soon go by itself, so it is not given up for being small, or for a little garbage. {@linkplain Chunk#lasting Lasting}
+ * chunks count as survivors from the start.
  *
  * @param kept as in {@link Image}
  * @param apart whether the survivors and the new queued chunks get a blob of their own
@@ -42,7 +43,7 @@ record Compaction(int kept, boolean apart) {
     private record Candidate(int position, long liveBytes, long storedBytes, boolean queued) {}
 
     /** Takes the bytes that the image has in common with each blob, and how many are queued, by age; those of age 0 are in none. */
-    static Compaction of(ImageChain previous, long[] liveBytes, long[] queuedBytes) {
+    static Compaction of(ImageChain previous, long[] liveBytes, long[] queuedBytes, long lastingBytes) {
         long trifleBytes = liveBytes[0] / FRESH_BYTES_PER_TRIFLE;
         long oldBytes = 0;
         List<Candidate> kept = new ArrayList<>();
@@ -64,7 +65,7 @@ record Compaction(int kept, boolean apart) {
         limitCount(kept, MOST_KEPT - queued.size());
         kept.addAll(queued);
         int bits = 0;
-        long survivorBytes = oldBytes;
+        long survivorBytes = oldBytes + lastingBytes;
         for (Candidate blob : kept) {
             bits |= 1 << blob.position;
             survivorBytes -= blob.liveBytes;

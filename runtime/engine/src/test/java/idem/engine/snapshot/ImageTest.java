@@ -248,6 +248,20 @@ class ImageTest {
     }
 
     @Test
+    void whatFillsAnArrayIsStoredOnceThoughMuchElseChanges() {
+        int rounds = 12;
+        int step = 160 * 1024;
+        int changing = 3 * step;
+        long[] filled = new long[rounds * step];
+        for (int round = 0; round < rounds; round++) {
+            System.arraycopy(random.longs(step).toArray(), 0, filled, round * step, step);
+            checkpoint(new long[][] {filled, random.longs(changing).toArray()});
+        }
+        assertThat(writtenBytes).isLessThan((long) rounds * (changing + step + step / 10) * Long.BYTES);
+        assertThat(((long[][]) restore())[0]).isEqualTo(filled);
+    }
+
+    @Test
     void aQueuesElementsAreStoredOnceThoughMuchElseChanges() {
         int rounds = 60;
         int addedEachRound = 15;
