@@ -33,8 +33,8 @@ class ColumnsTest {
         Arrays.setAll(words, at -> at / 2 * (at % 2 == 0 ? 31 : 7));
         assertThat(roundTrip(words, 2)).isEqualTo(2 + ROWS);
 
-        Arrays.setAll(words, at -> at / 2 * Integer.MAX_VALUE);
-        assertThat(roundTrip(words, 2)).isEqualTo(2 + Long.BYTES * ROWS);
+        Arrays.setAll(words, at -> at / 2 * (at % 2 == 0 ? Integer.MAX_VALUE : 1));
+        assertThat(roundTrip(words, 2)).isEqualTo(2 + Integer.BYTES * ROWS);
     }
 
     @Test
