@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import idem.cluster.consensus.ratis.SealedFile;
 import idem.cluster.logs.LogPage.Dated;
 import idem.cluster.store.BlobStore;
+import idem.cluster.time.ChangingKeys;
 import idem.cluster.transport.Sha256;
 import idem.engine.wire.MalformedException;
 import idem.engine.wire.RecordCodec;
@@ -18,7 +19,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -163,8 +163,7 @@ final class LogFolder {
 
     private List<File> latestFirst() throws IOException {
         try (Stream<Path> files = Files.list(folder)) {
-            return files.map(Path::toFile)
-                    .sorted(Comparator.comparingLong(File::lastModified).reversed())
+            return ChangingKeys.sort(files.map(Path::toFile), file -> -file.lastModified())
                     .toList();
         }
     }

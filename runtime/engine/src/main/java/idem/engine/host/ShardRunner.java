@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * threads learn how the shard stands from its {@link ShardStatus}.
  */
 final class ShardRunner implements Driver, Contention.Contender {
+    private static final System.Logger LOG = System.getLogger(ShardRunner.class.getName());
+
     /** A shard whose senders never stop must still get to run its objects. */
     private static final int EVENTS_PER_SLICE = 4096;
 
@@ -352,6 +354,7 @@ final class ShardRunner implements Driver, Contention.Contender {
     public void fail(String why, Throwable cause) {
         if (!dismissed) {
             dismissed = true;
+            LOG.log(System.Logger.Level.WARNING, "a shard fails its run: " + why, cause);
             overseer.fail(why, cause);
         }
     }

@@ -2,6 +2,7 @@ package idem.cluster.bucket;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import idem.cluster.time.ChangingKeys;
 import idem.cluster.transport.DistinctLog;
 import idem.cluster.transport.Sha256;
 import java.io.File;
@@ -10,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -65,12 +65,11 @@ final class HashMemory {
     }
 
     private void dropTheOldest() {
-        Stream.ofNullable(folder.toFile().listFiles())
-                .flatMap(Stream::of)
-                .map(file -> Map.entry(file, file.lastModified()))
-                .sorted(Map.Entry.<File, Long>comparingByValue().reversed())
+        ChangingKeys.sort(
+                        Stream.ofNullable(folder.toFile().listFiles()).flatMap(Stream::of),
+                        file -> -file.lastModified())
                 .skip(mostObjects)
-                .forEach(oldest -> oldest.getKey().delete());
+                .forEach(File::delete);
     }
 
     private Path pathOf(BucketRequest.Hash object) {

@@ -3,6 +3,7 @@ package idem.cluster.cache;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import idem.cluster.store.Folders;
+import idem.cluster.time.ChangingKeys;
 import idem.cluster.transport.DistinctLog;
 import idem.cluster.transport.Sha256;
 import java.io.File;
@@ -11,7 +12,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -120,8 +120,7 @@ final class CacheFolder {
     private SequencedMap<String, Long> sizes() {
         if (sizes == null) {
             SequencedMap<String, Long> found = new LinkedHashMap<>();
-            filesIn(root.toFile())
-                    .sorted(Comparator.comparingLong(File::lastModified))
+            ChangingKeys.sort(filesIn(root.toFile()), File::lastModified)
                     .forEach(run -> found.put(
                             run.getName(), filesIn(run).mapToLong(File::length).sum()));
             sizes = found;

@@ -1,6 +1,7 @@
 package idem.cluster.store;
 
 import idem.cluster.overlay.Grid;
+import idem.cluster.time.ChangingKeys;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Service;
@@ -43,13 +44,13 @@ final class Disks {
     private record View(List<Disk> liveList, List<Disk> knownList, Set<Integer> live, Map<Integer, Disk> known) {}
 
     /** @param distance from the ring's start, which is negative for the disks that come after its turn */
-    private record Candidate(Disk disk, int unfitness, int rank, int distance) implements Comparable<Candidate> {
+    private record Rank(int unfitness, int favour, int distance) implements Comparable<Rank> {
         @Override
-        public int compareTo(Candidate other) {
+        public int compareTo(Rank other) {
             if (unfitness != other.unfitness) {
                 return unfitness - other.unfitness;
             }
-            return rank != other.rank ? rank - other.rank : Integer.compareUnsigned(distance, other.distance);
+            return favour != other.favour ? favour - other.favour : Integer.compareUnsigned(distance, other.distance);
         }
     }
 
@@ -212,14 +213,12 @@ final class Disks {
     private List<Disk> ring(int origin, String avoidedMachine, List<Address> favoured) {
         Map<Address, Integer> ranks = new HashMap<>();
         favoured.forEach(address -> ranks.put(address, ranks.size()));
-        return view().liveList.stream()
-                .map(disk -> new Candidate(
-                        disk,
-                        unfitness(disk, avoidedMachine),
-                        ranks.getOrDefault(disk.address(), ranks.size()),
-                        disk.id() - origin - 1))
-                .sorted()
-                .map(Candidate::disk)
+        return ChangingKeys.sort(
+                        view().liveList.stream(),
+                        disk -> new Rank(
+                                unfitness(disk, avoidedMachine),
+                                ranks.getOrDefault(disk.address(), ranks.size()),
+                                disk.id() - origin - 1))
                 .toList();
     }
 

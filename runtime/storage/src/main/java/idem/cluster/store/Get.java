@@ -1,5 +1,6 @@
 package idem.cluster.store;
 
+import idem.cluster.time.ChangingKeys;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Sha256;
@@ -9,11 +10,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -58,11 +56,10 @@ final class Get {
         this.fetchProgress = fetchProgress;
         loop = disks.loop();
         content = new byte[blob.size()];
-        holders = new ArrayList<>(blob.holders());
-        Collections.shuffle(holders, loop.random());
-        Map<Integer, Integer> ranks = new HashMap<>();
-        holders.forEach(id -> ranks.put(id, rank(id)));
-        holders.sort(Comparator.comparing(ranks::get));
+        List<Integer> shuffled = new ArrayList<>(blob.holders());
+        Collections.shuffle(shuffled, loop.random());
+        holders =
+                new ArrayList<>(ChangingKeys.sort(shuffled.stream(), this::rank).toList());
     }
 
     static void start(Operation<byte[]> operation, Disks disks, BlobRef blob) {
@@ -211,9 +208,7 @@ final class Get {
         void beginRound() {
             if (!found) {
                 // A fetch may have queued since before some holders failed, and must not wait for each of those.
-                holders.stream()
-                        .sorted(Comparator.comparing(id -> rank(id) >= SHUNNED))
-                        .forEach(untried::add);
+                ChangingKeys.sort(holders.stream(), id -> rank(id) >= SHUNNED).forEach(untried::add);
                 tryNextHolder();
             }
         }

@@ -1,5 +1,6 @@
 package idem.cluster.store;
 
+import idem.cluster.time.ChangingKeys;
 import idem.engine.ports.BlobRef;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -84,12 +85,12 @@ final class LayerRepairer {
                 .collect(Collectors.toMap(Map.Entry::getKey, held -> List.copyOf(held.getValue()))));
 
         Map<Placement, Boolean> wantsMore = new HashMap<>();
-        unreviewed = layers.values().stream()
+        Stream<BlobRef> lacking = layers.values().stream()
                 .filter(layer -> wantsMore.computeIfAbsent(
                         new Placement(holders(layer), ofFallbacks.contains(layer.sha256())),
-                        _ -> targetOf(layer).wantsMoreThan(counted(layer))))
-                .sorted(Comparator.comparingInt(layer -> liveHolders(layer).size()))
-                .iterator();
+                        _ -> targetOf(layer).wantsMoreThan(counted(layer))));
+        unreviewed =
+                ChangingKeys.sort(lacking, layer -> liveHolders(layer).size()).iterator();
         copyMore();
     }
 
