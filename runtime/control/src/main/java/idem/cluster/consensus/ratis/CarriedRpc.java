@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -43,6 +44,9 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
@@ -76,6 +80,7 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     private final EntryParts parts = new EntryParts();
     private final Map<String, Long> takenBytes = new ConcurrentHashMap<>();
     private final Function<RaftPeerId, Optional<Address>> configured;
+    private final BooleanSupplier isPatient;
     /** Ratis names a replica here before it joins the configuration. */
     private final Map<RaftPeerId, Address> introduced = new ConcurrentHashMap<>();
 
@@ -87,7 +92,9 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
             Supplier<VoterReport> own,
             Supplier<Set<Long>> nonces,
             UnknownCandidates unknownCandidates,
-            Function<RaftPeerId, Optional<Address>> configured) {
+            Function<RaftPeerId, Optional<Address>> configured,
+            BooleanSupplier isPatient) {
+        this.isPatient = isPatient;
         this.replica = replica;
         this.calls = calls;
         this.fence = fence;
@@ -212,6 +219,11 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
     @Override
     public RaftServerRpc newRaftServerRpc(RaftServer server) {
         return this;
+    }
+
+    @Override
+    public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+        return PatientSender.around(LogAppender.newLogAppenderDefault(server, state, follower), isPatient);
     }
 
     @Override
@@ -365,7 +377,10 @@ final class CarriedRpc implements RaftServerRpc, ServerFactory {
         }
     }
 
-    private boolean admits(RequestVoteRequestProto request) {
+    private boolean admits(RequestVoteRequestProto request) throws IOException {
+        if (request.getPreVote() && fence.awaitsLeader()) {
+            throw new IOException("replica " + replica.id() + " has just stood still, and gives its leader longer");
+        }
         return fence.admitsCandidate(request.getCandidateTerm(), logOf(request), request.getPreVote());
     }
 

@@ -115,7 +115,8 @@ final class RatisReplica implements Replica {
                 this::report,
                 this::nonces,
                 new UnknownCandidates(replica, files.vote(), this::report, this::beforeConfiguration, System::nanoTime),
-                this::addressOf);
+                this::addressOf,
+                this::leadsUnchanged);
         this.machine = new LedgerMachine(files, () -> fence.admitsLog(report().log()), onChange);
         this.allowance = calls.lastingAllowance();
         this.server = RaftServer.newBuilder()
@@ -414,6 +415,11 @@ final class RatisReplica implements Replica {
         } catch (IOException e) {
             files.failed(e);
         }
+    }
+
+    /** Ratis is left to judge a leader that has yet to commit, and the progress of a new replica. */
+    private boolean leadsUnchanged() {
+        return wanted.isEmpty() && division.getInfo().isLeaderReady();
     }
 
     private void syncSnapshots() {
