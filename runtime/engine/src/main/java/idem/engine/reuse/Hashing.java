@@ -11,10 +11,11 @@ import java.util.List;
 public final class Hashing {
     static final int BYTES = 32;
 
-    private static final int WORDS_AT_ONCE = 512;
+    private static final int PENDING_BYTES = 2048;
 
-    private final ByteBuffer scratch =
-            ByteBuffer.allocate(Integer.BYTES * WORDS_AT_ONCE).order(ByteOrder.LITTLE_ENDIAN);
+    /** The digest is much faster for many blocks at once than for a few bytes. */
+    private final ByteBuffer pending = ByteBuffer.allocate(PENDING_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+
     private final MessageDigest digest;
 
     public Hashing() {
@@ -35,12 +36,13 @@ public final class Hashing {
     }
 
     public Hashing add(byte[] bytes) {
-        return add(bytes, 0);
-    }
-
-    Hashing add(byte[] bytes, int from) {
-        addLength(bytes.length - from);
-        digest.update(bytes, from, bytes.length - from);
+        addLength(bytes.length);
+        if (bytes.length <= pending.remaining()) {
+            pending.put(bytes);
+        } else {
+            flush();
+            digest.update(bytes);
+        }
         return this;
     }
 
@@ -50,10 +52,11 @@ public final class Hashing {
 
     public Hashing add(int[] words, int start, int end) {
         addLength(end - start);
-        for (int from = start; from < end; from += WORDS_AT_ONCE) {
-            int count = Math.min(WORDS_AT_ONCE, end - from);
-            scratch.asIntBuffer().put(words, from, count);
-            digest.update(scratch.array(), 0, Integer.BYTES * count);
+        for (int from = start; from < end; ) {
+            int count = Math.min(roomInWords(), end - from);
+            pending.asIntBuffer().put(words, from, count);
+            pending.position(pending.position() + Integer.BYTES * count);
+            from += count;
         }
         return this;
     }
@@ -67,10 +70,25 @@ public final class Hashing {
 
     /** Returns the hash, and begins anew. */
     public byte[] finish() {
+        flush();
         return digest.digest();
     }
 
     private void addLength(int length) {
-        digest.update(scratch.putInt(0, length).array(), 0, Integer.BYTES);
+        var _ = roomInWords();
+        pending.putInt(length);
+    }
+
+    /** Makes room for one word at least. */
+    private int roomInWords() {
+        if (pending.remaining() < Integer.BYTES) {
+            flush();
+        }
+        return pending.remaining() / Integer.BYTES;
+    }
+
+    private void flush() {
+        digest.update(pending.array(), 0, pending.position());
+        pending.clear();
     }
 }

@@ -1,6 +1,8 @@
 package idem.engine.reuse;
 
 import idem.engine.ports.CacheDisk;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers the replies of all a host's shards into segments. It is thread-safe. */
@@ -16,18 +18,21 @@ final class Recorder {
         this.disk = disk;
     }
 
-    void add(Query task, SealedReply reply) {
-        Segment full = null;
+    /** Keeps them side by side, since they are likely to be asked for together. */
+    void add(List<StoredReply> replies) {
+        List<Segment> full = new ArrayList<>(0);
         synchronized (this) {
-            if (open == null) {
-                open = new Segment();
-            }
-            open.add(task, reply);
-            if (open.isFull()) {
-                full = take();
+            for (StoredReply reply : replies) {
+                if (open == null) {
+                    open = new Segment();
+                }
+                open.add(reply);
+                if (open.isFull()) {
+                    full.add(take());
+                }
             }
         }
-        store(full);
+        full.forEach(this::store);
     }
 
     void tick() {

@@ -2,6 +2,7 @@ package idem.engine.reuse;
 
 import idem.engine.ports.CacheDisk;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,16 +14,20 @@ import java.util.function.IntPredicate;
  * Finds the replies of a run's bases on one disk. It is an open-addressed table of two longs for each, and never changes once it is made.
  *
  * <pre>
- * key's prefix: 64 bits | file: 20 bits, position: 22, words: 22
+ * key's prefix: 64 bits | 0 | file: 19 bits, position: 22, words: 22
  * </pre>
  */
 final class ReplyIndex {
     private static final int FIELD_BITS = 22;
     private static final int FIELD = (1 << FIELD_BITS) - 1;
-    private static final int MOST_FILES = 1 << 20;
+    private static final int MOST_FILES = 1 << 19;
     private static final int MOST_SLOTS = 1 << 28;
     private static final int SLOT_BYTES = 2 * Long.BYTES;
     private static final int FULL_ANSWER_BYTES = 1 << 19;
+
+    /** Copying so much takes about as long as one more call to the operating system. */
+    private static final int BYTES_WORTH_A_READ = 12 << 10;
+
     private static final byte[] NOTHING = {};
 
     private final List<String> files = new ArrayList<>();
@@ -59,11 +64,21 @@ final class ReplyIndex {
     }
 
     CacheMessage.Answer answer(CacheMessage.Question question, CacheDisk.Bases disk) {
-        List<byte[]> replies = new ArrayList<>();
-        for (int bytes = 0; replies.size() < question.prefixes().length && bytes < FULL_ANSWER_BYTES; ) {
-            long place = table[slotOf(question.prefixes()[replies.size()]) + 1];
-            replies.add(place == 0 ? NOTHING : read(place, disk));
-            bytes += replies.getLast().length;
+        long[] places = new long[question.prefixes().length];
+        int count = 0;
+        for (int bytes = 0; count < places.length && bytes < FULL_ANSWER_BYTES; count++) {
+            places[count] = table[slotOf(question.prefixes()[count]) + 1];
+            bytes += bytesOf(places[count]);
+        }
+        long[] sorted = Arrays.copyOf(places, count);
+        Arrays.sort(sorted);
+        byte[][] read = new byte[count][];
+        for (int from = 0; from < count; ) {
+            from = readNeighbours(sorted, from, read, disk);
+        }
+        List<byte[]> replies = new ArrayList<>(count);
+        for (int at = 0; at < count; at++) {
+            replies.add(read[Arrays.binarySearch(sorted, places[at])]);
         }
         return new CacheMessage.Answer(question.number(), replies);
     }
@@ -74,11 +89,42 @@ final class ReplyIndex {
                 | (row.bytes() / Integer.BYTES);
     }
 
-    private byte[] read(long place, CacheDisk.Bases disk) {
-        return disk.read(
-                files.get((int) (place >>> (2 * FIELD_BITS))),
-                (place >>> FIELD_BITS) & FIELD,
-                Integer.BYTES * (int) (place & FIELD));
+    private static int fileOf(long place) {
+        return (int) (place >>> (2 * FIELD_BITS));
+    }
+
+    private static int startOf(long place) {
+        return (int) (place >>> FIELD_BITS) & FIELD;
+    }
+
+    private static int bytesOf(long place) {
+        return Integer.BYTES * (int) (place & FIELD);
+    }
+
+    /** Reads one reply, and at once those after it that are small and lie close by. Returns the number of the first that it has left. */
+    private int readNeighbours(long[] places, int from, byte[][] replies, CacheDisk.Bases disk) {
+        if (places[from] == 0) {
+            replies[from] = NOTHING;
+            return from + 1;
+        }
+        int start = startOf(places[from]);
+        int end = start + bytesOf(places[from]);
+        int to = from + 1;
+        while (to < places.length && areNeighbours(places[to - 1], places[to])) {
+            end = Math.max(end, startOf(places[to]) + bytesOf(places[to]));
+            to++;
+        }
+        byte[] all = disk.read(files.get(fileOf(places[from])), start, end - start);
+        for (int at = from; at < to; at++) {
+            int offset = startOf(places[at]) - start;
+            int after = offset + bytesOf(places[at]);
+            replies[at] = after > all.length ? NOTHING : to == from + 1 ? all : Arrays.copyOfRange(all, offset, after);
+        }
+        return to;
+    }
+
+    private static boolean areNeighbours(long place, long next) {
+        return fileOf(place) == fileOf(next) && startOf(next) + bytesOf(next) - startOf(place) <= BYTES_WORTH_A_READ;
     }
 
     private boolean makeRoom(int more) {

@@ -30,10 +30,8 @@ final class Segment {
 
     record Head(Map<Long, Long> costNsByFunction, List<Row> rows) {}
 
-    private record Entry(long prefix, int caller, SealedReply reply) {}
-
     private final Map<Long, Long> costNsByFunction = new TreeMap<>();
-    private final List<Entry> entries = new ArrayList<>();
+    private final List<StoredReply> entries = new ArrayList<>();
     private int replyBytes;
 
     /** Is empty if the file is no segment, or its head makes no sense. */
@@ -69,10 +67,10 @@ final class Segment {
         return Optional.of(head);
     }
 
-    void add(Query task, SealedReply reply) {
-        costNsByFunction.merge(task.function(), reply.costNs(), Long::sum);
-        entries.add(new Entry(task.prefix(), task.caller(), reply));
-        replyBytes += reply.bytes().length;
+    void add(StoredReply entry) {
+        costNsByFunction.merge(entry.query().function(), entry.reply().costNs(), Long::sum);
+        entries.add(entry);
+        replyBytes += entry.reply().bytes().length;
     }
 
     boolean isFull() {
@@ -86,11 +84,13 @@ final class Segment {
         out.putInt(costNsByFunction.size()).putInt(entries.size());
         costNsByFunction.forEach((function, costNs) -> out.putLong(function).putLong(costNs));
         long name = 0;
-        for (Entry entry : entries) {
-            out.putLong(entry.prefix).putInt(entry.caller).putInt(entry.reply.bytes().length);
-            name = 31 * name + entry.prefix + entry.caller;
+        for (StoredReply entry : entries) {
+            out.putLong(entry.query().prefix())
+                    .putInt(entry.query().caller())
+                    .putInt(entry.reply().bytes().length);
+            name = 31 * name + entry.query().prefix() + entry.query().caller();
         }
-        entries.forEach(entry -> out.put(entry.reply.bytes()));
+        entries.forEach(entry -> out.put(entry.reply().bytes()));
         disk.add(HexFormat.of().toHexDigits(name) + ENDING, out.array());
     }
 }

@@ -84,18 +84,9 @@ public final class TaskCache {
         return costNs >= settings.leastTaskNs() * words / WORDS_PER_LEAST_TASK && settings.remembers();
     }
 
-    /** Stores the {@link ReplyPieces} of a task's reply. */
-    public void remember(Query task, TaskKeys.Key key, List<int[]> pieces, long costNs, TaskKeys keys) {
-        tally.remembered.increment();
-        for (int piece = 0; piece < pieces.size(); piece++) {
-            TaskKeys.Key its = keys.ofPiece(key, piece);
-            recorder.add(task.withKey(its), keys.seal(its, pieces.get(piece), costNs));
-        }
-    }
-
-    /** Stores a piece of a tape. */
-    public void keep(Query piece, SealedReply words) {
-        recorder.add(piece, words);
+    /** Stores the replies that a shard has gathered in one turn, or a piece of a tape. */
+    public void keep(List<StoredReply> replies) {
+        recorder.add(replies);
     }
 
     public TapeBudget tapeBudget() {
@@ -151,8 +142,9 @@ public final class TaskCache {
         missesOf(task.function()).incrementAndGet();
     }
 
-    public void computed(long tasks) {
+    public void computed(long tasks, long remembered) {
         tally.computed.add(tasks);
+        tally.remembered.add(remembered);
     }
 
     public void receive(int fromNode, CacheMessage message) {

@@ -78,12 +78,12 @@ public final class TaskKeys {
 
     /** Binds a reply to its key. */
     public SealedReply seal(Key key, int[] reply, long costNs) {
-        return SealedReply.of(key.sha256, reply, reply.length, costNs, hashing);
+        return SealedReply.of(key.sha256, reply, reply.length, costNs);
     }
 
     /** Says whether a reply was sealed with this very key, and is unchanged. */
     public boolean opens(Key key, SealedReply reply) {
-        return reply.isSealedWith(key.sha256, hashing);
+        return reply.isSealedWith(key.sha256);
     }
 
     /** No argument is empty, so a large one's hash can't pass for a small one's words. */

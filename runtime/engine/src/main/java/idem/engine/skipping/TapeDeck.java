@@ -6,6 +6,7 @@ import idem.engine.reuse.Hashing;
 import idem.engine.reuse.Lookup;
 import idem.engine.reuse.Query;
 import idem.engine.reuse.SealedReply;
+import idem.engine.reuse.StoredReply;
 import idem.engine.reuse.TaskCache;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,7 @@ public final class TapeDeck {
     private final byte[] salt;
     private final Executor shard;
     private final Consumer<String> failure;
+    private final Hashing hashing = new Hashing();
     private int fetches;
     private int[] scratch = {};
 
@@ -94,12 +96,12 @@ public final class TapeDeck {
     void store(String object, Tape tape, int piece, int[] words, int count) {
         if (cache != null) {
             byte[] key = keyOf(object, tape, piece);
-            cache.keep(queryOf(object, key), SealedReply.of(key, words, count, 0, new Hashing()));
+            cache.keep(List.of(new StoredReply(queryOf(object, key), SealedReply.of(key, words, count, 0))));
         }
     }
 
     /** Hands the first few of some pieces to an action, later and as the shard's thread. It gives up if one is lost. */
-    void fetch(String object, Tape tape, int first, int count, Consumer<List<int[]>> action) {
+    void fetch(String object, Tape tape, int first, int count, Consumer<List<SealedReply>> action) {
         if (cache == null) {
             giveUp("a node has no cache for the run");
             return;
@@ -120,25 +122,22 @@ public final class TapeDeck {
     }
 
     /** This runs where the answer has come, since the shard's thread may be the run's critical path. An answer always reaches the first key. */
-    private static List<int[]> open(List<byte[]> keys, Lookup lookup) {
-        var hashing = new Hashing();
-        int[] @Nullable [] found = new int[keys.size()][];
+    private static List<SealedReply> open(List<byte[]> keys, Lookup lookup) {
+        @Nullable SealedReply[] found = new SealedReply[keys.size()];
         for (Lookup.Offer offer : lookup.offers()) {
-            if (found[offer.place()] == null && offer.reply().isSealedWith(keys.get(offer.place()), hashing)) {
-                found[offer.place()] = offer.reply().words();
+            if (found[offer.place()] == null && offer.reply().isSealedWith(keys.get(offer.place()))) {
+                found[offer.place()] = offer.reply();
             }
         }
-        List<int[]> pieces = new ArrayList<>();
+        List<SealedReply> pieces = new ArrayList<>();
         while (pieces.size() < found.length && found[pieces.size()] != null) {
             pieces.add(found[pieces.size()]);
         }
-
         return pieces;
     }
 
     private byte[] keyOf(String object, Tape tape, int piece) {
-        return new Hashing()
-                .add(requireNonNull(cache).build())
+        return hashing.add(requireNonNull(cache).build())
                 .add(salt)
                 .add(object)
                 .add(tape.name())

@@ -1,5 +1,6 @@
 package idem.engine.skipping;
 
+import idem.engine.reuse.SealedReply;
 import idem.engine.reuse.Zeros;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -33,7 +34,7 @@ public final class TapeReader {
     private int end;
 
     /** The pieces that have come, and are not yet among the words, by their numbers. */
-    private final Map<Integer, int[]> arrived = new HashMap<>();
+    private final Map<Integer, SealedReply> arrived = new HashMap<>();
 
     private int nextPiece;
 
@@ -164,7 +165,7 @@ public final class TapeReader {
     /** Says whether the entry that starts so many words after the position has come. It may move the words. */
     private boolean hasEntryAfter(int offset) {
         while (at + offset + Tape.HEAD_WORDS > end || after(at + offset) > end) {
-            int[] piece = arrived.remove(nextPiece);
+            SealedReply piece = arrived.remove(nextPiece);
             if (piece == null) {
                 fetchUpTo(position + (end - at) + 1 + aheadWords);
                 return false;
@@ -174,16 +175,17 @@ public final class TapeReader {
         return true;
     }
 
-    private void append(int[] piece) {
-        if (end + piece.length > words.length) {
-            int[] larger = end - at + piece.length > words.length ? new int[2 * (end - at) + piece.length] : words;
+    private void append(SealedReply piece) {
+        int count = piece.wordCount();
+        if (end + count > words.length) {
+            int[] larger = end - at + count > words.length ? new int[2 * (end - at) + count] : words;
             System.arraycopy(words, at, larger, 0, end - at);
             words = larger;
             end -= at;
             at = 0;
         }
-        System.arraycopy(piece, 0, words, end, piece.length);
-        end += piece.length;
+        piece.copyWords(words, end);
+        end += count;
         at += passed;
         passed = 0;
         nextPiece++;
@@ -203,7 +205,7 @@ public final class TapeReader {
     private void fetch(int first, int after) {
         deck.fetch(object, tape, first, after - first, pieces -> {
             int next = first;
-            for (int[] piece : pieces) {
+            for (SealedReply piece : pieces) {
                 arrived.put(next++, piece);
             }
             if (next < after) {

@@ -6,6 +6,7 @@ import idem.engine.reuse.Lookup;
 import idem.engine.reuse.Query;
 import idem.engine.reuse.ReplyPieces;
 import idem.engine.reuse.SealedReply;
+import idem.engine.reuse.StoredReply;
 import idem.engine.reuse.TaskCache;
 import idem.engine.reuse.TaskKeys;
 import idem.engine.run.RunState;
@@ -67,7 +68,12 @@ public final class Recall {
     private boolean doLargeTasksPay = true;
 
     private List<Sought> asked = List.of();
+
+    // These three are of this turn.
+
+    private final List<StoredReply> unstored = new ArrayList<>();
     private long computed;
+    private long remembered;
 
     /**
      * Makes it, for {@link TaskQueue#use}.
@@ -108,8 +114,11 @@ public final class Recall {
     /** Hears that the shard is about to give its thread back. */
     void endTurn(boolean mayFinishTasks) {
         if (computed > 0) {
-            cache.computed(computed);
+            cache.keep(unstored);
+            cache.computed(computed, remembered);
+            unstored.clear();
             computed = 0;
+            remembered = 0;
         }
         isWorthAsking.clear();
         if (mayFinishTasks && asked.isEmpty() && held() > 0) {
@@ -122,9 +131,9 @@ public final class Recall {
         computed++;
         cache.tapeBudget().worked(costNs);
         Held large = TaskKeys.isLarge(task.argumentWords) ? takeLargeKey(task, costNs) : null;
-        int[] remembered = expected.isEmpty() ? null : expected.remove(task);
-        if (remembered != null) {
-            if (!Arrays.equals(remembered, reply)) {
+        int[] earlier = expected.isEmpty() ? null : expected.remove(task);
+        if (earlier != null) {
+            if (!Arrays.equals(earlier, reply)) {
                 failure.accept("a spot check repeated a remembered task, "
                         + LoadedProgram.shortName(task.function.getName()) + ", which returned another value than in"
                         + " the run that is being reused" + RunState.EITHER_IS_WRONG);
@@ -148,7 +157,11 @@ public final class Recall {
         if (cache.isWorthRemembering(costNs, argumentWords, replyWords)) {
             Held keyed = made == null ? keyed(task) : made;
             if (keyed != null) {
-                cache.remember(keyed.query, keyed.key, pieces, costNs, keys);
+                remembered++;
+                for (int piece = 0; piece < pieces.size(); piece++) {
+                    TaskKeys.Key key = keys.ofPiece(keyed.key, piece);
+                    unstored.add(new StoredReply(keyed.query.withKey(key), keys.seal(key, pieces.get(piece), costNs)));
+                }
             }
         }
     }

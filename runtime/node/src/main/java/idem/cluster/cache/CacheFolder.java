@@ -7,6 +7,7 @@ import idem.cluster.transport.DistinctLog;
 import idem.cluster.transport.Sha256;
 import java.io.File;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,8 +55,10 @@ final class CacheFolder {
             return;
         }
         sizes().merge(nameOf(run), (long) content.length, Long::sum);
-        try {
-            Files.write(Files.createDirectories(root.resolve(nameOf(run))).resolve(name), content);
+        // Files.write would make a call for each 8 KiB.
+        try (OutputStream out = Files.newOutputStream(
+                Files.createDirectories(root.resolve(nameOf(run))).resolve(name))) {
+            out.write(content);
         } catch (IOException e) {
             log.report("can't remember tasks in " + root + ": " + e.getClass().getSimpleName());
         }

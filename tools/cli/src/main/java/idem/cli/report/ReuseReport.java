@@ -31,9 +31,11 @@ public record ReuseReport(Reuse reuse, SkipReport skipping, Collection<Map<Strin
     }
 
     public String text() {
-        return reuse.isGranted()
-                ? tasks() + "; " + objects()
-                : "nothing is reused, since " + Table.printable(reuse.whyNot());
+        if (!reuse.isGranted()) {
+            return "nothing is reused, since " + Table.printable(reuse.whyNot());
+        }
+        boolean ranNoTasks = isCounted() && sum(Tally.REUSED) + sum(Tally.COMPUTED) == 0;
+        return ranNoTasks && skipping.whyNot().isEmpty() ? objects() : tasks() + "; " + objects();
     }
 
     /** Lists the first few objects that differ from the base's, a line each. */
