@@ -32,8 +32,16 @@ final class Model {
     private static final List<Part> PARTS_TO_EDIT = List.of(
             Part.CODE, Part.CODE, Part.CODE, Part.SETTINGS, Part.FILES, Part.GRAPH, Part.GRAPH, Part.TERMS, Part.TERMS);
 
-    private static final List<Part> PARTS_OF_PLAIN_GRAPHS =
-            List.of(Part.GRAPH, Part.GRAPH, Part.GRAPH, Part.TERMS, Part.SETTINGS);
+    private static final List<Part> PARTS_OF_PLAIN_GRAPHS = List.of(
+            Part.GRAPH,
+            Part.GRAPH,
+            Part.GRAPH,
+            Part.GRAPH,
+            Part.TERMS,
+            Part.SETTINGS,
+            Part.CODE,
+            Part.CODE,
+            Part.FILES);
 
     final List<Edit> edits;
     final String source;
