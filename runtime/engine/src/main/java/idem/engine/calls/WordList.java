@@ -12,6 +12,9 @@ public final class WordList extends WordWriter {
 
     private final List<NamedFuture<?>> futures = new ArrayList<>(0);
 
+    /** What the last value took, with some to spare. A large one is mostly followed by its like, which need not grow step by step. */
+    private int expectedWords;
+
     public int size() {
         return end;
     }
@@ -27,6 +30,7 @@ public final class WordList extends WordWriter {
         if (words.length > MOST_KEPT_WORDS) {
             words = new int[0];
         }
+        expectedWords = end + end / 16;
         end = 0;
         futures.clear();
         return taken;
@@ -35,7 +39,10 @@ public final class WordList extends WordWriter {
     @Override
     protected void makeRoom(int more) {
         ValueTooLargeError.requireFits(endAfter(more));
-        words = Arrays.copyOf(words, Math.clamp(2L * end + 16, endAfter(more), ValueTooLargeError.MOST_WORDS));
+        boolean seemsAlike = end > Math.max(MOST_KEPT_WORDS, expectedWords / 4) && endAfter(more) <= expectedWords;
+        words = Arrays.copyOf(
+                words,
+                Math.clamp(seemsAlike ? expectedWords : 2L * end + 16, endAfter(more), ValueTooLargeError.MOST_WORDS));
     }
 
     @Override
