@@ -26,7 +26,7 @@ class FoundLoopsTest {
     private static final String PROGRAM = """
             package programs;
             public class Model implements idem.api.Program {
-                double total;
+                double total, shape;
                 static class Other extends Model { double shape(double x) { return -x; } }
                 public void wire(idem.api.Wiring wiring) { run(1, 2, new double[1], new Other()); }
                 double shape(double x) { return x; }
@@ -72,6 +72,10 @@ class FoundLoopsTest {
                 "for (double value : values) { sum += Math.log(value); second += value * value; }",
                 "for (int i = 0; i < values.length; i++) values[i] = Math.floor(values[i] / n);",
                 "while (sum < n) { a ^= a << 13; a ^= a >>> 7; sum = 0.5 * sum + Math.cos(a); }",
+                "for (int i = 0; i < n; i++) sum += Math.tan(shape(i));",
+                "for (int i = 0; i < n; i++) a ^= (i * 85L + n) / 100 * (i * 7L % 1000) + i * 3L / 7;",
+                "Model[] all = {this, other}; for (Model each : all) each.total += Math.exp(a * each.shape);",
+                "for (double value : java.util.List.of(1.0, 2.0, 3.0)) sum += Math.log(value);",
                 "for (int i = 0; i < n; i++) values[(int) Math.pow(i, 0.3)]++;"
             })
     void isVectorized(String loop) {
@@ -83,8 +87,7 @@ class FoundLoopsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            for (int i = 0; i < n; i++) sum += shape(i);                  | it calls Model.shape (Model.java:10)
-            for (int i = 0; i < n; i++) sum += Math.tan(i);               | it calls StrictMath.tan
+            for (Model m : new Model[] {this, other}) sum += m.shape(a);  | it calls Model.shape (Model.java:10)
             for (int i = 0; i < n; i++) sum += new double[] {i}[0];       | it makes an array
             for (int i = 0; i < n; i++) sum += ("" + i).length();         | it joins strings
             for (int i = 0; i < n; i++) sum = Math.exp(-sum);             | depends on earlier iterations

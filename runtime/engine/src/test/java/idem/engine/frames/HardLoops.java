@@ -22,7 +22,7 @@ final class HardLoops {
     /** The high words, less their exponents, at which fdlibm takes another way. */
     private static final long[] THRESHOLDS = {
         0, 0x62E42, 0x0A2B2, 0x6A09C, 0x6147A, 0x6B851, 0x921FB, 0x2D97C, 0x33333, 0x90000, 0x3988E, 0xBB67A, 0x62000,
-        0x75000
+        0x75000, 0x59428
     };
 
     private HardLoops() {}
@@ -45,6 +45,10 @@ final class HardLoops {
                         "log(ds[i])",
                         "sin(ds[i])",
                         "cos(ds[i])",
+                        "tan(ds[i])",
+                        // A shift makes an angle look random, which leaves those near an axis to the scalar loop.
+                        "sin(ds[i] * (1 + (i >>> 31)))",
+                        "tan(ds[i] * (1 + (i >>> 31)))",
                         "pow(ds[i], es[i])",
                         "pow(ds[i], i % 13 * 0.5 - 3)",
                         "pow(2, ds[i])")

@@ -28,6 +28,12 @@ final class RandomLoops {
     /** And these from {@code waste.txt}. */
     static final long FIRST_SEED_WITH_WASTE = 3_000_000;
 
+    /** These add only {@code objects.txt}. */
+    static final long FIRST_SEED_WITH_OBJECTS = 4_000_000;
+
+    /** The million seeds from here on draw from {@code elements.txt} alone, and later ones from all the other files. */
+    static final long FIRST_SEED_OF_ELEMENTS = 5_000_000;
+
     private static final int DEPTH = 5;
     private static final Pattern RULE = Pattern.compile("<([a-z]+)>");
     private static final NavigableMap<Long, Map<String, List<String>>> BY_FIRST_SEED = new TreeMap<>(Map.of(
@@ -38,7 +44,13 @@ final class RandomLoops {
             FIRST_SEED_WITH_STORES,
             readGrammar("loops.txt", "guards.txt", "stores.txt"),
             FIRST_SEED_WITH_WASTE,
-            readGrammar("loops.txt", "guards.txt", "stores.txt", "waste.txt")));
+            readGrammar("loops.txt", "guards.txt", "stores.txt", "waste.txt"),
+            FIRST_SEED_WITH_OBJECTS,
+            readGrammar("loops.txt", "objects.txt"),
+            FIRST_SEED_OF_ELEMENTS,
+            readGrammar("elements.txt"),
+            FIRST_SEED_OF_ELEMENTS + 1_000_000,
+            readGrammar("loops.txt", "guards.txt", "stores.txt", "waste.txt", "objects.txt")));
 
     private static final String PROGRAM = """
             package programs;
@@ -75,6 +87,23 @@ final class RandomLoops {
                         return true;
                     }
                 }
+                static final class Cell { double value; float level; int hits; byte tag; boolean isOn; Cell other; }
+                interface Shape { double at(double t); }
+                record Decay(double rate) implements Shape {
+                    public double at(double t) { return StrictMath.exp(-rate * StrictMath.abs(t)); }
+                }
+                record Steps(double[] levels) implements Shape {
+                    public double at(double t) { return levels[(int) t & 7] + unit((long) t); }
+                }
+                static final class Counting implements Shape {
+                    int calls;
+                    public double at(double t) { return unit(++calls) * t; }
+                }
+                Shape[] shapes;
+                Shape shape, otherShape;
+                Cell[] cells;
+                Cell cell;
+                java.util.List<Cell> list;
                 double scale = 0.375, total;
                 double[] table = {0, 0.1, 0.2, 0.45, 0.5, 0.8, 0.95, 1};
                 double[][] grid = {table, {1, 2, 3, 4}};
@@ -126,6 +155,33 @@ final class RandomLoops {
                     twin = a %% 5 == 0 ? own : new Generator(a);
                     rows = new double[][] {null, ds, table, {}};
                     things = new Object[] {is, ds, null, own};
+                    shapes = new Shape[] {new Decay(0.5), new Steps(table), new Counting(), null};
+                    shape = shapes[(int) (mix(a) & 15) %% 7 %% 4];
+                    otherShape = shapes[(int) (mix(a) >>> 60) %% 3];
+                    cells = new Cell[ds == null ? 0 : ds.length];
+                    beginCells(a, ds);
+                }
+                void beginCells(long a, double[] ds) {
+                    cell = new Cell();
+                    for (int n = 0; n < cells.length; n++) {
+                        int luck = (int) (mix(a + n) >>> 56);
+                        if (luck < 32 && n > 0) cells[n] = cells[n - 1 - luck %% n];
+                        else if (luck < 40) cells[n] = cell;
+                        else if (luck > 40 || a %% 4 != 0) cells[n] = new Cell();
+                        if (cells[n] != null) { cells[n].value = ds[n]; cells[n].other = cells[n - (n & luck & 1)]; }
+                    }
+                    list = new java.util.ArrayList<>(java.util.Arrays.asList(cells));
+                    if (a %% 3 == 0) list = list.stream().toList();
+                    else if (a %% 7 == 0) list = new java.util.LinkedList<>(list);
+                }
+                int hashOfObjects() {
+                    int hash = ((Counting) shapes[2]).calls;
+                    for (int n = -1; n < cells.length; n++) {
+                        Cell each = n < 0 ? cell : cells[n];
+                        if (each != null) hash = (int) mix(hash + Double.doubleToLongBits(each.value)
+                            + mix(Float.floatToIntBits(each.level)) + each.hits * 257L + each.tag * 3 + (each.isOn ? 1 : 0));
+                    }
+                    return hash;
                 }
                 double[] end(double sum, double second, float single, int count, long state, int i, RuntimeException thrown) {
                     long drawn = state ^ random.nextLong() ^ classic.nextLong() ^ own.state ^ twin.state * 3;
@@ -133,7 +189,7 @@ final class RandomLoops {
                     double field = total;
                     total = 0;
                     return new double[] {sum, second, single, field, count, i, ending, (int) drawn, drawn >> 32,
-                        level, statistics.getMax()};
+                        level, statistics.getMax(), hashOfObjects()};
                 }
             %s}
             """;

@@ -57,6 +57,22 @@ class VectorizedLoopsTest {
                 .isGreaterThan(80);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {WIDEST, AVX2})
+    void soDoThoseOverListsAndObjects(String width) throws Exception {
+        assertThat(Integer.parseInt(run(width, LoopFuzzer.class, "" + RandomLoops.FIRST_SEED_WITH_OBJECTS, "100")))
+                .as("loops that ran in vectors")
+                .isGreaterThan(40);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {WIDEST, AVX2})
+    void soDoShortOnesOverElementsOfOneSize(String width) throws Exception {
+        assertThat(Integer.parseInt(run(width, LoopFuzzer.class, "" + RandomLoops.FIRST_SEED_OF_ELEMENTS, "200")))
+                .as("loops that ran in vectors")
+                .isGreaterThan(80);
+    }
+
     /** The second run goes back and forth between kernels and scalar code, as a node does. */
     @ParameterizedTest
     @ValueSource(strings = {WIDEST, AVX2 + " " + WastefulLoops.OPTIONS})

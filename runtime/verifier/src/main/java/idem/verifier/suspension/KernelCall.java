@@ -28,9 +28,10 @@ import org.objectweb.asm.tree.MethodNode;
  * The code at a vectorized loop's head, which lets its {@link Kernel} take whole iterations. Between those the loop's frame
  * is as it would be anyway, so no checkpoint shows whether a kernel ran or how wide it was.
  *
+ * @param plans each has a kernel, and those are offered the loop until one takes some of it
  * @param range code that gives the loop's counter and its bound, or nothing if the loop does not begin so
  */
-record KernelCall(LoopPlan plan, List<AbstractInsnNode> range) {
+record KernelCall(List<LoopPlan> plans, List<AbstractInsnNode> range) {
     private static final String KERNEL = Type.getInternalName(Kernel.class);
     private static final String WORKSPACE = Type.getDescriptor(Workspace.class);
     private static final Handle LINK = new Handle(
@@ -46,6 +47,15 @@ record KernelCall(LoopPlan plan, List<AbstractInsnNode> range) {
      * @param poll where to go if the kernel has more to do, and from where the loop comes back here
      */
     InsnList write(SiteWriter.Slots slots, Loops.@Nullable Counter counter, LabelNode poll) {
+        var code = new InsnList();
+        var served = new LabelNode();
+        plans.forEach(plan -> code.add(writeOffer(plan, slots, counter, poll, served)));
+        code.add(served);
+        return code;
+    }
+
+    private InsnList writeOffer(
+            LoopPlan plan, SiteWriter.Slots slots, Loops.@Nullable Counter counter, LabelNode poll, LabelNode served) {
         int kernel = slots.spare();
         int taken = kernel + 1;
         var done = new LabelNode();
@@ -72,7 +82,7 @@ record KernelCall(LoopPlan plan, List<AbstractInsnNode> range) {
 
         code.visitVarInsn(Opcodes.ALOAD, kernel);
         code.dup();
-        callCode(code, slots);
+        callCode(plan, code, slots);
         code.dup();
         code.store(taken, Type.INT_TYPE);
         loadWorkspace(code, slots);
@@ -80,9 +90,9 @@ record KernelCall(LoopPlan plan, List<AbstractInsnNode> range) {
         code.load(taken, Type.INT_TYPE);
         method.instructions.add(new JumpInsnNode(Opcodes.IFEQ, done));
 
-        readResults(code, slots);
+        readResults(plan, code, slots);
         code.load(taken, Type.INT_TYPE);
-        method.instructions.add(new JumpInsnNode(Opcodes.IFGT, done));
+        method.instructions.add(new JumpInsnNode(Opcodes.IFGT, served));
         code.visitVarInsn(Opcodes.ALOAD, slots.context());
         method.instructions.add(Instructions.onContext("pollSoon", "()V"));
         method.instructions.add(new JumpInsnNode(Opcodes.GOTO, poll));
@@ -102,7 +112,7 @@ record KernelCall(LoopPlan plan, List<AbstractInsnNode> range) {
     }
 
     /** Takes the kernel from the stack, and leaves what its code returns. */
-    private void callCode(InstructionAdapter code, SiteWriter.Slots slots) {
+    private static void callCode(LoopPlan plan, InstructionAdapter code, SiteWriter.Slots slots) {
         Type handle = Type.getType(MethodHandle.class);
         code.invokevirtual(KERNEL, "code", Type.getMethodDescriptor(handle), false);
         loadWorkspace(code, slots);
@@ -110,7 +120,7 @@ record KernelCall(LoopPlan plan, List<AbstractInsnNode> range) {
         code.invokevirtual(handle.getInternalName(), "invokeExact", KernelWriter.descriptorOf(plan.body()), false);
     }
 
-    private void readResults(InstructionAdapter code, SiteWriter.Slots slots) {
+    private static void readResults(LoopPlan plan, InstructionAdapter code, SiteWriter.Slots slots) {
         int word = Layout.FIRST_RESULT;
         for (Node local : plan.body().results()) {
             loadWorkspace(code, slots);

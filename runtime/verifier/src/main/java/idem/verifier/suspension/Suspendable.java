@@ -112,7 +112,7 @@ public final class Suspendable {
 
     private static void useScalarFunctions(MethodInsnNode call) {
         if (call.owner.equals("java/lang/StrictMath")
-                && Set.of("exp", "log", "sin", "cos", "pow").contains(call.name)) {
+                && Set.of("exp", "log", "sin", "cos", "tan", "pow").contains(call.name)) {
             call.owner = Type.getInternalName(ScalarFunctions.class);
         }
     }

@@ -92,15 +92,15 @@ final class VectorizedLoops {
             AbstractInsnNode head = Instructions.executable(back.label);
             List<AbstractInsnNode> range = loops.rangeOf(back);
             LoopVerdict verdict = judge.apply(back.label);
-            if (verdict instanceof Vectorized(LoopPlan plan)
+            if (verdict instanceof Vectorized(List<LoopPlan> plans)
                     && (polls.contains(head) || !loops.isCounted(back))
                     && range.isEmpty()
-                    && plan.cost() < LEAST_COST_OF_UNCOUNTED) {
+                    && plans.stream().allMatch(plan -> plan.cost() < LEAST_COST_OF_UNCOUNTED)) {
                 verdict = new Scalar("its iterations are short, and it is not of the form for (int i = a; i < b; i++)");
             }
             report.add(new LoopReport(named.toString(), named.location(head), verdict));
             if (verdict instanceof Vectorized vectorized) {
-                byPoll.put(polls.contains(head) ? head : back, new KernelCall(vectorized.plan(), range));
+                byPoll.put(polls.contains(head) ? head : back, new KernelCall(vectorized.plans(), range));
             }
         }
     }

@@ -9,6 +9,7 @@ import idem.verifier.rewrite.Lambdas;
 import idem.verifier.vectorizer.ir.Budget;
 import idem.verifier.vectorizer.ir.NotVectorizable;
 import idem.verifier.vectorizer.plan.LoopPlan;
+import idem.verifier.vectorizer.trace.Guesses;
 import idem.verifier.vectorizer.trace.LoopTracer;
 import idem.verifier.vectorizer.trace.Methods;
 import java.util.ArrayList;
@@ -81,7 +82,8 @@ public record LanesCall(Method caller, MethodInsnNode call, Method loop) {
         var live = new TreeMap<>(
                 Map.of(COUNT, Type.INT_TYPE, KERNEL, Type.getObjectType(loop.owner().name), LANE, Type.INT_TYPE));
         try {
-            if (!LoopPlan.isLaneWise(LoopTracer.trace(methods, loop, back.label, live, new Budget(MOST_STEPS)))) {
+            if (!LoopPlan.isLaneWise(
+                    LoopTracer.trace(methods, loop, back.label, live, new Guesses(1), new Budget(MOST_STEPS)))) {
                 throw new NotVectorizable("one lane may see another, or an operation has no form in vectors");
             }
         } catch (NotVectorizable reason) {

@@ -17,13 +17,18 @@ public final class ScalarFunctions {
     }
 
     public static double sin(double x) {
-        double common = ElementaryFunctions.sin(x);
+        double common = ElementaryFunctions.sin(x, true);
         return Double.isNaN(common) ? StrictMath.sin(x) : common;
     }
 
     public static double cos(double x) {
-        double common = ElementaryFunctions.cos(x);
+        double common = ElementaryFunctions.cos(x, true);
         return Double.isNaN(common) ? StrictMath.cos(x) : common;
+    }
+
+    public static double tan(double x) {
+        double common = ElementaryFunctions.tan(x, true);
+        return Double.isNaN(common) ? StrictMath.tan(x) : common;
     }
 
     public static double pow(double x, double y) {

@@ -108,7 +108,7 @@ final class KernelClass {
         Lookup trusted = RawFields.trustedLookup();
         try {
             // An initializer must not run, or fail, in a kernel on behalf of a path that no lane takes.
-            trusted.ensureInitialized(owner);
+            Class.forName(owner.getName(), true, owner.getClassLoader());
             MethodHandle handle;
             if (sets) {
                 handle = trusted.findSetter(owner, field.name(), type);

@@ -15,6 +15,7 @@ import idem.verifier.vectorizer.plan.Layout;
 import idem.verifier.vectorizer.plan.LoopPlan;
 import idem.verifier.vectorizer.plan.Meter;
 import idem.verifier.vectorizer.plan.Stage;
+import idem.verifier.vectorizer.x86.ElementwiseLoop;
 import idem.verifier.vectorizer.x86.OrderedSum;
 import idem.verifier.vectorizer.x86.VectorLoop;
 import idem.verifier.vectorizer.x86.Width;
@@ -254,7 +255,12 @@ public final class KernelWriter {
     private void planBlock() {
         Meter first = meters.getFirst();
         if (meters.size() == 1) {
-            code.push(first.varies() || !first.stage().outputs().isEmpty() ? Layout.BLOCK : mostIterations());
+            code.push(
+                    first.varies()
+                                    || (!first.isPacked()
+                                            && !first.stage().outputs().isEmpty())
+                            ? Layout.BLOCK
+                            : mostIterations());
         } else {
             code.loadLocal(taken);
             code.push(2);
@@ -285,7 +291,10 @@ public final class KernelWriter {
             first.compute(parameter);
             first.writeWord(() -> code.push(layout.parameter(parameter)), parameter);
         }
-        owner.invoke(VectorLoop.compile(meter, layout, width), () -> {
+        MethodHandle function = ElementwiseLoop.suits(meter)
+                ? ElementwiseLoop.compile(meter, layout, width)
+                : VectorLoop.compile(meter, layout, width);
+        owner.invoke(function, () -> {
             loadFromWorkspace("segment", MemorySegment.class);
             loadCount();
             stage.arrays().forEach((array, type) -> {
@@ -355,7 +364,11 @@ public final class KernelWriter {
         values.load(sum);
         values.loadWords();
         code.push(layout.column(sum));
-        code.loadLocal(count);
+        if (meters.getLast().isPacked() && meters.getLast().stage().outputs().contains(sum)) {
+            code.push(width.lanes());
+        } else {
+            code.loadLocal(count);
+        }
         switch (homeOf(sum).variableType().getSort()) {
             case Type.INT -> owner.invokeStatic(Subroutines.class, "addInts", "(J[JII)J");
             case Type.LONG -> owner.invokeStatic(Subroutines.class, "addLongs", "(J[JII)J");
@@ -382,11 +395,7 @@ public final class KernelWriter {
             if (home.is(Operation.LOCAL)) {
                 values.writeWord(() -> code.push(Layout.FIRST_RESULT + results.indexOf(home)), variable);
             } else {
-                owner.invoke(owner.setter(home), () -> {
-                    values.load(home.operand(0));
-                    values.load(variable);
-                    code.cast(ScalarCode.typeOf(variable), home.variableType());
-                });
+                values.setField(home, variable);
             }
         }
     }

@@ -143,6 +143,15 @@ final class ScalarCode {
         }
     }
 
+    /** Sets the field that a node names, in the object that is its first operand. */
+    void setField(Node access, Node value) {
+        owner.invoke(owner.setter(access), () -> {
+            load(access.operand(0));
+            load(value);
+            code.cast(typeOf(value), access.variableType());
+        });
+    }
+
     /** Pushes the array and the index of a load or a store. */
     void loadElement(Node access) {
         load(access.operand(0));
@@ -265,7 +274,8 @@ final class ScalarCode {
     }
 
     private void readField(Node field) {
-        owner.invoke(owner.getter(field), () -> field.operands().forEach(this::load));
+        owner.invoke(
+                owner.getter(field), () -> field.operands().stream().limit(1).forEach(this::load));
         widen(field.variableType());
     }
 

@@ -140,7 +140,7 @@ final class ScalarStage {
                 values.load(node.operand(0));
                 values.store(node);
             }
-            case SUM, STORE, STORE_NEXT -> {}
+            case SUM, STORE, STORE_NEXT, STORE_FIELD -> {}
             default -> values.compute(node);
         }
     }
@@ -193,10 +193,14 @@ final class ScalarStage {
     private void store(Node store) {
         Label skip = code.newLabel();
         values.jumpIf(false, store.operand(3), skip);
-        values.loadElement(store);
-        values.load(store.operand(2));
-        code.cast(ScalarCode.typeOf(store.operand(2)), store.elementType());
-        code.arrayStore(store.elementType());
+        if (store.is(Operation.STORE_FIELD)) {
+            values.setField(store, store.operand(2));
+        } else {
+            values.loadElement(store);
+            values.load(store.operand(2));
+            code.cast(ScalarCode.typeOf(store.operand(2)), store.elementType());
+            code.arrayStore(store.elementType());
+        }
         code.mark(skip);
     }
 

@@ -112,7 +112,12 @@ public final class Node implements Comparable<Node> {
     }
 
     public boolean isStore() {
-        return is(STORE) || is(STORE_NEXT);
+        return is(STORE) || is(STORE_NEXT) || is(Operation.STORE_FIELD);
+    }
+
+    /** {@return whether this quotient or remainder is of longs, with a constant divisor above 1} */
+    public boolean dividesByConstant() {
+        return kind == Kind.LONG && operand(1).is(CONSTANT) && operand(1).value > 1;
     }
 
     /** {@return whether this is a variable that the vectorized loop passes from one iteration to the next} */

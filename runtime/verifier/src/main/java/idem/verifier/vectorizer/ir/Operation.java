@@ -17,7 +17,7 @@ public enum Operation {
     CONSTANT,
     /** A local variable as the kernel is entered. The value is its slot, and the symbol its descriptor. */
     LOCAL,
-    /** (object) A {@link FieldName field} as the kernel is entered. */
+    /** (object) A {@link FieldName field} as the kernel is entered. With the iteration too, it is one that has a {@link #STORE_FIELD}, as that iteration begins. */
     FIELD,
     STATIC,
     /** (real value, {@code StaticField}) The running object's own value of a static field. */
@@ -99,6 +99,8 @@ public enum Operation {
     STORE(VOID),
     /** The same, with an index like that of {@link #LOAD_NEXT}. */
     STORE_NEXT(VOID),
+    /** The same for a field, with an object for the array, and 0 for the index. */
+    STORE_FIELD(VOID),
     /** (variable, term, iteration) Adds to a variable that nothing else in the loop reads. */
     SUM(VOID);
 

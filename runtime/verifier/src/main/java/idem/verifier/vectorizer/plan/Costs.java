@@ -10,7 +10,7 @@ import idem.verifier.vectorizer.ir.Node;
 import java.util.Collection;
 
 /** Estimates the time that one iteration spends on nodes, in simple scalar instructions, of which a core does 10 to 25 in a nanosecond. */
-record Costs(int lanes) {
+record Costs(int lanes, boolean isPacked) {
     /** Of writing a value in one stage, or reading it in another. */
     private static final double COLUMN = 2;
 
@@ -26,8 +26,9 @@ record Costs(int lanes) {
 
     /** {@return what a stage gains by being in vectors} */
     double saving(Stage stage) {
+        var own = new Costs(lanes, Packing.suits(stage));
         double inVectors = stage.nodes().stream()
-                .mapToDouble(node -> vector(node) * frequency(node, true))
+                .mapToDouble(node -> own.vector(node) * frequency(node, true))
                 .sum();
         return scalar(stage.nodes()) - inVectors - columns(stage);
     }
@@ -45,7 +46,7 @@ record Costs(int lanes) {
         return switch (node.operation()) {
             case ITERATION, PHI, RESULT, NOT, STOP, LONG_TO_INT, DOUBLE_TO_FLOAT -> 0;
             case ADD, SUBTRACT, MULTIPLY -> node.kind() == Kind.DOUBLE ? 2 : 1;
-            case STORE, STORE_NEXT, FROM_BITS, TO_BITS, LONG_TO_DOUBLE, SMALL_TO_DOUBLE -> 2;
+            case STORE, STORE_NEXT, STORE_FIELD, FROM_BITS, TO_BITS, LONG_TO_DOUBLE, SMALL_TO_DOUBLE -> 2;
             // A selection stands for a branch, which C2 keeps as one and which may be mispredicted.
             case SELECT -> 12;
             case LOAD, MIN, MAX, DOUBLE_TO_INT, DOUBLE_TO_LONG -> 4;
@@ -57,7 +58,9 @@ record Costs(int lanes) {
     }
 
     double vector(Node node) {
-        if (node.is(LOAD) && !Stage.isUniform(node)) {
+        if (isPacked) {
+            return packed(node) * VECTOR_INSTRUCTION / (2 * lanes);
+        } else if (node.is(LOAD) && !Stage.isUniform(node)) {
             return GATHERED_LANE;
         } else if (node.is(SUM)) {
             return SUMMED_TERM;
@@ -72,11 +75,21 @@ record Costs(int lanes) {
             case DOUBLE_TO_LONG -> isEmulated ? 16 : 7;
             case EQUAL, LESS, AT_MOST, SMALL_TO_DOUBLE, SHIFT_RIGHT -> 2;
             case MIN, MAX, DOUBLE_TO_FLOAT, OUT_OF_BOUNDS -> 4;
-            case DIVIDE, DOUBLE_TO_INT -> 7;
+            case DIVIDE, REMAINDER -> node.kind() == Kind.LONG ? 22 : 7;
+            case DOUBLE_TO_INT -> 7;
             case DIVIDE_INTS, SQRT -> 14;
             default -> 1;
         };
         return instructions * VECTOR_INSTRUCTION / lanes;
+    }
+
+    private static double packed(Node node) {
+        return switch (node.operation()) {
+            case LONG_TO_INT, DOUBLE_TO_FLOAT -> 0;
+            case MIN, MAX -> 4;
+            case DIVIDE, SQRT -> 7;
+            default -> 1;
+        };
     }
 
     /** {@return a guess at how often a node runs} A vector stays in a loop for as long as any of its lanes does. */

@@ -8,6 +8,7 @@ import static idem.verifier.vectorizer.ir.Operation.STORE;
 import idem.verifier.vectorizer.ir.Kind;
 import idem.verifier.vectorizer.ir.LoopBody;
 import idem.verifier.vectorizer.ir.Node;
+import idem.verifier.vectorizer.ir.Operation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,7 +31,7 @@ final class Dependences {
 
     Dependences(LoopBody body) {
         stores = body.where(Node::isStore);
-        accesses = body.where(node -> node.isStore() || node.is(LOAD) || node.is(LOAD_NEXT));
+        accesses = body.where(node -> node.isStore() || node.is(LOAD) || node.is(LOAD_NEXT) || isScattered(node));
         for (Node node : body.where(Dependences::varies)) {
             members.computeIfAbsent(node.unit(), _ -> new ArrayList<>()).add(node);
             for (Node operand : node.operands()) {
@@ -92,7 +93,15 @@ final class Dependences {
         return ordered;
     }
 
+    private static boolean isScattered(Node access) {
+        return access.is(Operation.STORE_FIELD)
+                || (access.is(Operation.FIELD) && access.operands().size() > 1);
+    }
+
     private boolean isOrdered(Node access) {
+        if (isScattered(access)) {
+            return true;
+        }
         Node array = access.operand(0);
         return stores.stream().anyMatch(store -> store.operand(0).equals(array))
                 && accesses.stream()
@@ -104,8 +113,9 @@ final class Dependences {
 
     private static boolean hasVectorForm(Node node) {
         return switch (node.operation()) {
-            case FIELD, OWN_STATIC, LENGTH, SAME, INSTANCE_OF, HAS_CLASS, REMAINDER, DRAW, STORE -> false;
-            case DIVIDE -> node.kind() == Kind.DOUBLE;
+            case FIELD, OWN_STATIC, LENGTH, SAME, INSTANCE_OF, HAS_CLASS, DRAW, STORE, STORE_FIELD -> false;
+            case DIVIDE -> node.kind() == Kind.DOUBLE || node.dividesByConstant();
+            case REMAINDER -> node.dividesByConstant();
             // Native code can't be handed an array of booleans.
             case LOAD, LOAD_NEXT ->
                 node.operand(0).isInvariant()

@@ -30,7 +30,7 @@ public record LoopPlan(LoopBody body, List<Stage> stages, double cost, double sa
     private static final int UNKNOWN_COUNT_FACTOR = 1024;
 
     public static LoopPlan of(LoopBody body, int lanes, Budget budget) {
-        var costs = new Costs(lanes);
+        var costs = new Costs(lanes, false);
         LoopBody repeated =
                 LoopBody.of(body.where(node -> node.isCarried() || (node.kind() == Kind.VOID && !node.is(LIMIT))));
         List<Stage> stages = new Distribution(repeated, costs, budget).stages();
@@ -75,8 +75,12 @@ public record LoopPlan(LoopBody body, List<Stage> stages, double cost, double sa
     /** {@return a meter for each stage, in order} */
     public List<Meter> meters(int lanes) {
         var branches = new Branches(body);
+        // A packed stage adds up its whole block, so no later one may cut that short.
         return stages.stream()
-                .map(stage -> new Meter(stage, new Costs(lanes), branches))
+                .map(stage -> new Meter(
+                        stage,
+                        new Costs(lanes, stage.isVector() && stage.equals(stages.getLast()) && Packing.suits(stage)),
+                        branches))
                 .toList();
     }
 }

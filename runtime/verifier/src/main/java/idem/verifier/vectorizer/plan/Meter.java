@@ -57,6 +57,11 @@ public final class Meter {
         return stage;
     }
 
+    /** {@return whether the stage runs in {@linkplain Packing lanes of 32 bits}} Its sums then leave one vector of ints in their columns. */
+    public boolean isPacked() {
+        return costs.isPacked() && !varies();
+    }
+
     /** {@return whether iterations may replace different amounts of work} If so, the stage counts the surplus in a column. */
     public boolean varies() {
         return !stage.where(Node::isLoop).isEmpty() || !ofIteration().branches().isEmpty();

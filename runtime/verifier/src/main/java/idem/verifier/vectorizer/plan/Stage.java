@@ -34,8 +34,29 @@ import org.objectweb.asm.Type;
  */
 public record Stage(
         boolean isVector, List<Node> nodes, List<Node> invariants, List<Node> inputs, SortedSet<Node> outputs) {
+    /** In a longer stage the arithmetic takes more time than the loads and stores. */
+    private static final int MOST_SHORT_NODES = 64;
+
     public List<Node> where(Predicate<Node> test) {
         return nodes.stream().filter(test).toList();
+    }
+
+    /** {@return whether it has few nodes, and shares no column with another stage} */
+    boolean isShortAndSelfContained() {
+        return nodes.size() <= MOST_SHORT_NODES
+                && inputs.isEmpty()
+                && outputs.stream().allMatch(output -> output.is(Operation.SUM));
+    }
+
+    /** {@return whether it only computes elements of arrays of longs or doubles from such elements, in a few steps} */
+    public boolean isElementwise() {
+        return isShortAndSelfContained()
+                && nodes.stream().anyMatch(Node::isStore)
+                && nodes.stream().allMatch(node -> switch (node.operation()) {
+                    case LOAD_NEXT, STORE_NEXT -> node.elementType().getSize() == 2;
+                    case LOAD, PHI, LOOP, REPEAT, STOP, SUM -> false;
+                    default -> true;
+                });
     }
 
     /** {@return what it computes directly in an inner loop, apart from that loop's own value and phis} */

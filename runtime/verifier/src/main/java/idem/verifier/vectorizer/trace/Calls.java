@@ -21,6 +21,7 @@ import idem.verifier.classes.Hierarchy;
 import idem.verifier.vectorizer.ir.FieldName;
 import idem.verifier.vectorizer.ir.Graph;
 import idem.verifier.vectorizer.ir.Kind;
+import idem.verifier.vectorizer.ir.LoopBody;
 import idem.verifier.vectorizer.ir.Node;
 import idem.verifier.vectorizer.ir.NotVectorizable;
 import idem.verifier.vectorizer.ir.Operation;
@@ -54,7 +55,8 @@ record Calls(Walker walker, State state, Effects effects) {
             Map.entry("rint(D)D", RINT),
             Map.entry("fma(DDD)D", FMA));
 
-    private static final Set<String> ELEMENTARY_FUNCTIONS = Set.of("exp", "log", "pow", "sin", "cos");
+    private static final Set<String> ELEMENTARY_FUNCTIONS = Set.of("exp", "log", "pow");
+    private static final Set<String> CIRCULAR_FUNCTIONS = Set.of("sin", "cos", "tan");
 
     Symbol trace(MethodInsnNode call, List<? extends Symbol> arguments) {
         try {
@@ -76,10 +78,23 @@ record Calls(Walker walker, State state, Effects effects) {
         Operation instruction = INSTRUCTIONS.get(call.name + call.desc);
         if (instruction != null) {
             return apply(instruction, call, arguments);
+        } else if (CIRCULAR_FUNCTIONS.contains(call.name)) {
+            Symbol angle = arguments.getFirst();
+            Symbol isThorough = walker.arithmetic.zeroOrOne(walker.graph.constant(!looksRandom(angle.node())));
+            return costly(
+                    new MethodInsnNode(call.getOpcode(), Methods.FUNCTIONS, call.name, "(DZ)D"),
+                    List.of(angle, isThorough));
         }
         return ELEMENTARY_FUNCTIONS.contains(call.name)
                 ? costly(new MethodInsnNode(call.getOpcode(), Methods.FUNCTIONS, call.name, call.desc), arguments)
                 : null;
+    }
+
+    /** A random angle is seldom near an axis, but one from a counter or a table may often be. Every generator has such a shift. */
+    private boolean looksRandom(Node angle) {
+        List<Node> sources = LoopBody.of(List.of(angle)).nodes();
+        walker.graph.budget.spend(sources.size());
+        return sources.stream().anyMatch(node -> node.is(Operation.SHIFT_RIGHT_UNSIGNED) || node.is(Operation.DRAW));
     }
 
     private @Nullable Symbol intrinsic(MethodInsnNode call, List<? extends Symbol> arguments) {
@@ -200,7 +215,7 @@ record Calls(Walker walker, State state, Effects effects) {
     }
 
     private Symbol enter(MethodInsnNode call, List<? extends Symbol> arguments) {
-        Methods.Target target = walker.methods.target(call, arguments);
+        Methods.Target target = walker.methods.target(call, arguments, walker.guesses);
         List<Symbol> passed = new ArrayList<>(arguments);
         if (target.receiver() != null) {
             passed.set(0, guessed(arguments.getFirst(), target.receiver()));

@@ -11,9 +11,9 @@ import idem.verifier.vectorizer.ir.Graph;
 import idem.verifier.vectorizer.ir.Kind;
 import idem.verifier.vectorizer.ir.Node;
 import idem.verifier.vectorizer.ir.NotVectorizable;
+import idem.verifier.vectorizer.ir.Operation;
 import java.util.ArrayList;
 import java.util.List;
-import org.objectweb.asm.Type;
 
 /** The stops and the stores of one iteration, either of the vectorized loop or of a loop inside it. */
 final class Effects {
@@ -120,15 +120,27 @@ final class Effects {
         stopIf(isNullOrOfAnotherClass, state);
     }
 
-    void store(Type type, Node array, Node index, Node value, State state) {
+    void store(Operation operation, String symbol, Node holder, Node index, Node value, State state) {
         // Stores take effect in the order of their nodes, so none may be a node of an earlier trace.
         // The serial number keeps apart the canonical copies of two that are alike.
         roots.add(graph.append(
-                STORE,
-                Kind.VOID,
-                roots.size(),
-                type.getDescriptor(),
-                List.of(array, index, value, state.condition(), scope)));
+                operation, Kind.VOID, roots.size(), symbol, List.of(holder, index, value, state.condition(), scope)));
+    }
+
+    /** {@return what a scattered field holds, in view of the stores so far in this iteration} */
+    Node forwardFieldStores(Node load) {
+        graph.budget.spend(roots.size());
+        Node value = load;
+        for (Node store : roots) {
+            if (store.is(Operation.STORE_FIELD) && store.symbol().equals(load.symbol())) {
+                Node hits = store.operand(0).equals(load.operand(0))
+                        ? store.operand(3)
+                        : graph.apply(
+                                AND, store.operand(3), graph.apply(Operation.SAME, store.operand(0), load.operand(0)));
+                value = graph.apply(SELECT, hits, store.operand(2), value);
+            }
+        }
+        return value;
     }
 
     /** {@return what a load gives, in view of the stores so far in this iteration} */

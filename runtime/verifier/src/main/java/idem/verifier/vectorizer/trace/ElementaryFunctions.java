@@ -32,6 +32,12 @@ public final class ElementaryFunctions {
     /** The least double whose high word is above that of a quarter of pi. */
     private static final double FIRST_REDUCED = 0x1.921fcp-1;
 
+    /** The first two are also the right angles by which a function is ahead of the sine. */
+    private static final int SINE = 0;
+
+    private static final int COSINE = 1;
+    private static final int TANGENT = 2;
+
     private ElementaryFunctions() {}
 
     public static double exp(double x) {
@@ -80,12 +86,17 @@ public final class ElementaryFunctions {
         return twos * LN2_HIGH - (correction - f);
     }
 
-    public static double sin(double x) {
-        return timesSign(shiftedSine(abs(x), 0), x);
+    /** @param isThorough whether angles very near an axis are covered too, which takes vectors half as long again */
+    public static double sin(double x, boolean isThorough) {
+        return timesSign(circular(SINE, abs(x), isThorough), x);
     }
 
-    public static double cos(double x) {
-        return shiftedSine(abs(x), 1);
+    public static double cos(double x, boolean isThorough) {
+        return circular(COSINE, abs(x), isThorough);
+    }
+
+    public static double tan(double x, boolean isThorough) {
+        return timesSign(circular(TANGENT, abs(x), isThorough), x);
     }
 
     public static double pow(double x, double y) {
@@ -117,8 +128,8 @@ public final class ElementaryFunctions {
         return vanishes ? 0 : flipped(power, doubleToRawLongBits(x) & signIfOdd);
     }
 
-    /** {@return the sine of an angle that is not negative, plus so many right angles} */
-    private static double shiftedSine(double angle, long rightAngles) {
+    /** Takes whole right angles off an angle that is not negative, and applies a function to the rest. */
+    private static double circular(int function, double angle, boolean isThorough) {
         if (!(angle < 0x1.921fcp20)) {
             return rare();
         }
@@ -129,12 +140,63 @@ public final class ElementaryFunctions {
         double x = rough - excess;
         // So close to a right angle, more digits of pi are needed.
         if (!(abs(x) >= angle * 0x1p-16)) {
-            return rare();
+            if (!isThorough) {
+                return rare();
+            }
+            if (quadrants < 32 ? head(angle) == head(quadrants * (Math.PI / 2)) : lostBits(angle, x) > 16) {
+                double second = rough - quadrants * 0x1.0b4611a6p-34;
+                excess = quadrants * 0x1.3198a2e037073p-69 - ((rough - second) - quadrants * 0x1.0b4611a6p-34);
+                rough = second;
+                if (quadrants > 1 && lostBits(angle, second - excess) > 49) {
+                    rough = second - quadrants * 0x1.3198a2ep-69;
+                    excess = quadrants * 0x1.b839a252049c1p-104 - ((second - rough) - quadrants * 0x1.3198a2ep-69);
+                }
+                x = rough - excess;
+            }
         }
         double tail = (rough - x) - excess;
-        long quadrant = doubleToRawLongBits(quadrants + SHIFTER) + rightAngles;
-        double value = (quadrant & 1) == 0 ? reducedSine(x, tail, isSmall) : reducedCosine(x, tail);
+        long quadrant = doubleToRawLongBits(quadrants + SHIFTER) + function;
+        if (function == TANGENT) {
+            return reducedTangent(x, tail, (quadrant & 1) != 0);
+        }
+        double value;
+        if ((quadrant & 1) != 0) {
+            value = reducedCosine(x, tail);
+        } else {
+            value = isThorough && abs(x) < 0x1p-27 ? x : reducedSine(x, tail, isSmall);
+        }
         return flipped(value, (quadrant << 62) & SIGN);
+    }
+
+    private static long lostBits(double angle, double rest) {
+        return (doubleToRawLongBits(angle) >>> 52) - (doubleToRawLongBits(abs(rest)) >>> 52);
+    }
+
+    /** @param isTurned whether an odd number of right angles has been taken off */
+    private static double reducedTangent(double rest, double restTail, boolean isTurned) {
+        boolean isWide = abs(rest) >= 0x1.59428p-1;
+        double x = isWide ? (Math.PI / 4 - abs(rest)) + (0x1.1a62633145c07p-55 - timesSign(restTail, rest)) : rest;
+        double tail = isWide ? 0 : restTail;
+        double z = x * x;
+        double w = z * z;
+        double lateOdd = 0x1.344d8f2f26501p-11 + w * (0x1.47e88a03792a6p-14 + w * -0x1.375cbdb605373p-16);
+        double odd = 0x1.111111110fe7ap-3 + w * (0x1.664f48406d637p-6 + w * (0x1.d6d22c9560328p-9 + w * lateOdd));
+        double lateEven = 0x1.026f71a8d1068p-12 + w * (0x1.2b80f32f0a7e9p-14 + w * 0x1.b2a7074bf7ad4p-16);
+        double even =
+                z * (0x1.ba1ba1bb341fep-5 + w * (0x1.226e3e96e8493p-7 + w * (0x1.7dbc8fee08315p-10 + w * lateEven)));
+        double cube = z * x;
+        boolean isTiny = abs(rest) < 0x1p-28;
+        double excess = isTiny ? tail : tail + z * (cube * (odd + even) + tail) + 0x1.5555555555563p-2 * cube;
+        double tangent = x + excess;
+        double one = isTurned ? -1 : 1;
+        double quotient = (isWide ? tangent * tangent : -1) / (isWide ? tangent + one : tangent);
+        if (isWide) {
+            return timesSign(one - 2 * (x - (quotient - excess)), rest);
+        } else if (!isTurned) {
+            return isTiny ? x : tangent;
+        }
+        double error = 1 + head(quotient) * head(tangent) + head(quotient) * (excess - (head(tangent) - x));
+        return head(quotient) + quotient * error;
     }
 
     private static double reducedSine(double x, double tail, boolean isExact) {

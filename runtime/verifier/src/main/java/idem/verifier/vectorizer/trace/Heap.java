@@ -10,18 +10,23 @@ import idem.verifier.vectorizer.ir.Graph;
 import idem.verifier.vectorizer.ir.Kind;
 import idem.verifier.vectorizer.ir.Node;
 import idem.verifier.vectorizer.ir.NotVectorizable;
+import idem.verifier.vectorizer.ir.Operation;
 import idem.verifier.vectorizer.trace.Symbol.Computed;
 import idem.verifier.vectorizer.trace.Symbol.Temporary;
 import idem.verifier.vectorizer.trace.Symbol.Unknown;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.objectweb.asm.Type;
 
 /**
- * Traces what a loop does with objects and arrays. It may change only numbers, and only in those that are the same in every
+ * Traces what a loop does with objects and arrays. It may change only numbers, and only in arrays that are the same in every
  * iteration. Different nodes are taken for different objects, and the kernel stops where that matters and is not so.
+ *
+ * <p>A field that the loop sets is a variable, unless it is <i>scattered</i>, which means that its object may differ between
+ * iterations. Such a field is loaded and stored in every object that has it, much as an array's elements are.
  */
 final class Heap {
     private static final String MANY_ELEMENTS =
@@ -36,7 +41,11 @@ final class Heap {
     /** It is kept from one trace of the loop to the next, so that the last knows of a write before it comes to it. */
     private final Set<Written> written = new LinkedHashSet<>();
 
+    /** This is kept too. */
+    private final Set<FieldName> scattered = new HashSet<>();
+
     private int temporaries;
+    private boolean hasRefusedInInnerLoop;
 
     Heap(Graph graph) {
         this.graph = graph;
@@ -45,6 +54,15 @@ final class Heap {
 
     int knownWrites() {
         return written.size();
+    }
+
+    int scatteredFields() {
+        return scattered.size();
+    }
+
+    /** {@return whether a trace has ended at a store that could be traced outside an inner loop} */
+    boolean hasRefusedInInnerLoop() {
+        return hasRefusedInInnerLoop;
     }
 
     /** {@return the serial number of the next temporary} */
@@ -74,14 +92,40 @@ final class Heap {
     }
 
     Symbol getField(Symbol object, FieldName field, State state, Effects effects) {
-        return state.get(placeOf(object, field, state, effects));
+        if (object instanceof Temporary || !scattered.contains(field)) {
+            return state.get(placeOf(object, field, state, effects));
+        }
+        requireNonNull(object, state, effects);
+        Node load = graph.node(
+                Operation.FIELD, Kind.of(field.type()), 0, field.symbol(), List.of(object.node(), graph.iteration()));
+        return new Computed(field.type(), effects.forwardFieldStores(load));
     }
 
     void putField(Symbol object, FieldName field, Symbol value, State state, Effects effects) {
         if (!(object instanceof Temporary)) {
+            if (Kind.of(field.type()) != Kind.REFERENCE
+                    && (!object.node().isInvariant() || scattered.contains(field))) {
+                scatter(object, field, value, state, effects);
+                return;
+            }
             noteWrite(object.node(), field.symbol(), field.type());
         }
         state.set(placeOf(object, field, state, effects), arithmetic.assigned(field.type(), value));
+    }
+
+    private void scatter(Symbol object, FieldName field, Symbol value, State state, Effects effects) {
+        if (effects.scope().isLoop()) {
+            throw refusalInInnerLoop("a loop inside it changes a field of many objects");
+        }
+        scattered.add(field);
+        requireNonNull(object, state, effects);
+        Node stored = arithmetic.assigned(field.type(), value).node();
+        effects.store(Operation.STORE_FIELD, field.symbol(), object.node(), graph.constant(0), stored, state);
+    }
+
+    private NotVectorizable refusalInInnerLoop(String reason) {
+        hasRefusedInInnerLoop = true;
+        return new NotVectorizable(reason);
     }
 
     Node length(Symbol array, State state, Effects effects) {
@@ -101,11 +145,11 @@ final class Heap {
         noteWrite(array.node(), array.type().getDescriptor(), componentOf(array));
         Symbol stored = arithmetic.assigned(componentOf(array), value);
         if (!effects.scope().isLoop()) {
-            effects.store(array.type(), array.node(), index, stored.node(), state);
+            effects.store(Operation.STORE, array.type().getDescriptor(), array.node(), index, stored.node(), state);
         } else if (index.depth() <= 1) {
             state.set(elementOf(array, index, state, effects), stored);
         } else {
-            throw new NotVectorizable(MANY_ELEMENTS);
+            throw refusalInInnerLoop(MANY_ELEMENTS);
         }
     }
 
@@ -132,10 +176,10 @@ final class Heap {
     }
 
     /** Two indexes may be equal, so they can't be two variables. */
-    private static void requireOnly(State.Element element, State state) {
+    private void requireOnly(State.Element element, State state) {
         Node array = element.array().node();
         if (state.elements().stream().anyMatch(other -> other.array().node().equals(array) && !other.equals(element))) {
-            throw new NotVectorizable(MANY_ELEMENTS);
+            throw refusalInInnerLoop(MANY_ELEMENTS);
         }
     }
 
@@ -159,7 +203,7 @@ final class Heap {
         if (Kind.of(type) == Kind.REFERENCE) {
             throw new NotVectorizable("it stores an object");
         } else if (!holder.isInvariant()) {
-            throw new NotVectorizable("it changes another object or array in each iteration");
+            throw new NotVectorizable("it changes another array in each iteration");
         }
         written.add(new Written(holder, part));
     }

@@ -39,8 +39,15 @@ import org.jspecify.annotations.Nullable;
  * @param inner those of one iteration of it
  */
 record InnerLoop(Graph graph, Node loop, State entry, Effects outer, Effects inner) {
+    private static final int MOST_UNROLLED_TURNS = 16;
+
     /** {@return the edges by which the lanes leave the loop at {@code head}} */
     static List<Edge> trace(Walker walker, ControlFlow flow, int head, State entry, Effects effects) {
+        List<Edge> unrolled =
+                walker.unrolls && !effects.scope().isLoop() ? unroll(walker, flow, head, entry, effects) : null;
+        if (unrolled != null) {
+            return unrolled;
+        }
         var variables = new LoopVariables(walker, entry);
         while (true) {
             Node entered = walker.graph.apply(AND, entry.condition(), walker.graph.apply(NOT, effects.thrown()));
@@ -50,6 +57,7 @@ record InnerLoop(Graph graph, Node loop, State entry, Effects outer, Effects inn
             SortedMap<Integer, State> ends =
                     ControlFlow.merge(walker.walk(flow, head, Walker.Region.INNER_LOOP, variables.begin(loop), inner));
             State next = ends.remove(head);
+            walker.hasMetConstantBound |= ends.isEmpty();
             if (next != null && variables.end(next)) {
                 return new InnerLoop(walker.graph, loop, entry, effects, inner).close(next, ends);
             }
@@ -59,6 +67,24 @@ record InnerLoop(Graph graph, Node loop, State entry, Effects outer, Effects inn
                 return walker.walk(flow, head, Walker.Region.INNER_LOOP, entry, effects);
             }
         }
+    }
+
+    /** {@return the edges that leave a loop which all lanes leave after the same few turns, or null if it is no such loop} */
+    private static @Nullable List<Edge> unroll(
+            Walker walker, ControlFlow flow, int head, State entry, Effects effects) {
+        int roots = effects.roots().size();
+        State state = entry.copy();
+        for (int turn = 0; turn <= MOST_UNROLLED_TURNS; turn++) {
+            List<Edge> edges = walker.walk(flow, head, Walker.Region.INNER_LOOP, state, effects);
+            if (edges.stream().noneMatch(edge -> edge.target() == head)) {
+                return edges;
+            } else if (edges.stream().anyMatch(edge -> edge.target() != head)) {
+                break;
+            }
+            state = State.merge(edges.stream().map(Edge::state).toList());
+        }
+        effects.roots().subList(roots, effects.roots().size()).clear();
+        return null;
     }
 
     private List<Edge> close(State next, SortedMap<Integer, State> exits) {

@@ -28,8 +28,24 @@ public final class LoopTracer {
      * @throws NotVectorizable with the place in the source at which tracing had to end
      */
     public static LoopBody trace(
-            Methods methods, Method method, LabelNode head, SortedMap<Integer, Type> live, Budget budget) {
-        var walker = new Walker(methods, budget);
+            Methods methods,
+            Method method,
+            LabelNode head,
+            SortedMap<Integer, Type> live,
+            Guesses guesses,
+            Budget budget) {
+        var walker = new Walker(methods, guesses, false, budget);
+        try {
+            return trace(walker, method, head, live);
+        } catch (NotVectorizable reason) {
+            if (!walker.hasMetConstantBound || !walker.heap.hasRefusedInInnerLoop()) {
+                throw reason;
+            }
+            return trace(new Walker(methods, guesses, true, budget), method, head, live);
+        }
+    }
+
+    private static LoopBody trace(Walker walker, Method method, LabelNode head, SortedMap<Integer, Type> live) {
         var entry = new State(walker.graph, Walker.emptyFrame(method));
         live.forEach((slot, type) -> entry.frame.setLocal(
                 slot,
@@ -38,8 +54,8 @@ public final class LoopTracer {
                         walker.graph.node(Operation.LOCAL, Kind.of(type), slot, type.getDescriptor(), List.of()))));
         LoopBody body;
         try {
-            ControlFlow flow = methods.flowOf(method);
-            body = Canonicalizer.canonicalize(trace(walker, flow, flow.indexOf(head), entry), budget);
+            ControlFlow flow = walker.methods.flowOf(method);
+            body = Canonicalizer.canonicalize(trace(walker, flow, flow.indexOf(head), entry), walker.graph.budget);
         } catch (NotVectorizable reason) {
             Site site = walker.lastSite();
             throw site == null ? reason : new NotVectorizable(reason.getMessage() + " (" + site.location() + ")");
@@ -55,11 +71,15 @@ public final class LoopTracer {
         while (true) {
             var effects = new Effects(walker.graph);
             int knownWrites = walker.heap.knownWrites();
+            int scattered = walker.heap.scatteredFields();
             State start = variables.begin(effects.scope());
             State next = ControlFlow.merge(walker.walk(flow, head, Walker.Region.VECTORIZED_LOOP, start, effects))
                     .get(head);
             if (next == null) {
                 throw new NotVectorizable("it never repeats");
+            } else if (walker.heap.scatteredFields() != scattered) {
+                // Earlier traces have taken such a field for a variable.
+                variables = new LoopVariables(walker, entry);
             } else if (variables.end(next) && walker.heap.knownWrites() == knownWrites) {
                 effects.roots().addAll(variables.phis());
                 return LoopBody.of(effects.roots());

@@ -45,6 +45,8 @@ public final class Methods {
             "java/lang/FdLibm",
             "java/util/Objects",
             "java/util/Arrays",
+            "java/util/ArrayList",
+            "java/util/ImmutableCollections",
             "java/util/DoubleSummaryStatistics",
             "java/util/Random",
             SPLITTABLE_RANDOM,
@@ -55,6 +57,17 @@ public final class Methods {
             "idem/verifier/runtime/Constants",
             "idem/verifier/runtime/Draws",
             "idem/verifier/runtime/Indexes");
+
+    private static final String LIST_OF = "java/util/ImmutableCollections$ListN";
+    private static final String ITERATOR_OF = "java/util/ImmutableCollections$ListItr";
+
+    /** The classes that these interfaces are guessed to have. */
+    private static final Map<String, List<String>> USUAL_CLASSES = Map.of(
+            "java/util/List", List.of("java/util/ArrayList", LIST_OF),
+            "java/util/Iterator", List.of("java/util/ArrayList$Itr", ITERATOR_OF));
+
+    /** All that is traced of lists and their iterators. */
+    private static final Set<String> READS_OF_LISTS = Set.of("get", "size", "isEmpty", "hasNext", "next");
 
     /** What a user wrote, where a rewrite has put a call of one of Idem's classes. */
     private static final Map<String, String> REWRITES = Map.of(
@@ -111,7 +124,7 @@ public final class Methods {
         return new FieldName(field.owner().name, access.name, Type.getType(access.desc));
     }
 
-    Target target(MethodInsnNode call, List<? extends Symbol> arguments) {
+    Target target(MethodInsnNode call, List<? extends Symbol> arguments, Guesses guesses) {
         if (call.owner.equals(FUNCTIONS)) {
             return new Target(read(FUNCTIONS, call.name, call.desc), null);
         }
@@ -121,7 +134,10 @@ public final class Methods {
             // Its receiver is most likely another active object.
             throw refusal(call);
         }
-        Method named = isTraced(call.owner) ? hierarchy.resolve(call) : null;
+        boolean isOfList = USUAL_CLASSES.containsKey(call.owner) || call.owner.equals("java/util/ArrayList");
+        boolean isTraced =
+                isOfList ? READS_OF_LISTS.contains(call.name) || call.name.equals("elementData") : isTraced(call.owner);
+        Method named = isTraced ? hierarchy.resolve(call) : null;
         if (named == null || named.is(Opcodes.ACC_STATIC) != (call.getOpcode() == Opcodes.INVOKESTATIC)) {
             throw refusal(call);
         } else if (!named.isVirtual() || named.is(Opcodes.ACC_FINAL) || call.getOpcode() == Opcodes.INVOKESPECIAL) {
@@ -132,25 +148,29 @@ public final class Methods {
         if (receiver instanceof Symbol.Temporary) {
             return new Target(withCode(hierarchy.select(declared, named), call), null);
         }
-        return virtualTarget(call, named, isSubtype(declared, call.owner) ? declared : call.owner);
-    }
-
-    private Target virtualTarget(MethodInsnNode call, Method named, String type) {
-        List<String> classes = concreteClasses.computeIfAbsent(type, this::findConcreteClasses);
+        String type = isSubtype(declared, call.owner) ? declared : call.owner;
+        boolean isUnderIterator =
+                receiver instanceof Symbol.Computed list && list.node().symbol().startsWith(ITERATOR_OF + '.');
+        List<String> classes =
+                isUnderIterator ? List.of(LIST_OF) : concreteClasses.computeIfAbsent(type, this::findConcreteClasses);
         Set<@Nullable Method> targets = new HashSet<>();
-        classes.forEach(receiver -> targets.add(hierarchy.select(receiver, named)));
+        classes.forEach(each -> targets.add(hierarchy.select(each, named)));
         boolean isClosed = isProgramClass(type);
-        if (targets.size() != 1 || (!isClosed && classes.size() != 1)) {
+        if (targets.size() == 1 && (isClosed || classes.size() == 1)) {
+            return new Target(withCode(targets.iterator().next(), call), isClosed ? null : classes.getFirst());
+        }
+        String guess = receiver instanceof Symbol.Computed ? guesses.choose(receiver.node(), classes) : null;
+        if (guess == null) {
             throw refusal(call);
         }
-        return new Target(withCode(targets.iterator().next(), call), isClosed ? null : classes.getFirst());
+        return new Target(withCode(hierarchy.select(guess, named), call), guess);
     }
 
     private List<String> findConcreteClasses(String type) {
         if (type.equals(RANDOM_GENERATOR)) {
             return List.of(SPLITTABLE_RANDOM);
         } else if (Hierarchy.isPlatform(type) && !isFunction(type)) {
-            return List.of(type);
+            return USUAL_CLASSES.getOrDefault(type, List.of(type));
         }
         return program.stream()
                 .filter(other -> (other.access & Opcodes.ACC_ABSTRACT) == 0 && isSubtype(other.name, type))

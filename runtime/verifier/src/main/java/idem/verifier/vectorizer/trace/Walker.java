@@ -42,11 +42,13 @@ final class Walker {
     private static final int MOST_NESTED_CALLS = 40;
 
     /**
-     * These draw again only for a few of 2^31 values, and such an iteration is left to the program's own loop. So each lane
+     * These seldom draw again, unless the bound is huge, and such an iteration is left to the program's own loop. So each lane
      * knows its generator's state without waiting for the lane before it.
      */
-    private static final Set<String> REJECTION_SAMPLERS =
-            Set.of("java/util/Random.nextInt", "jdk/internal/util/random/RandomSupport.boundedNextInt");
+    private static final Set<String> REJECTION_SAMPLERS = Set.of(
+            "java/util/Random.nextInt",
+            "jdk/internal/util/random/RandomSupport.boundedNextInt",
+            "jdk/internal/util/random/RandomSupport.boundedNextLong");
 
     /** What a stretch of code is. */
     enum Region {
@@ -60,16 +62,25 @@ final class Walker {
     final Arithmetic arithmetic;
     final Heap heap;
     final Methods methods;
+    final Guesses guesses;
+
+    /** Whether inner loops of a few turns, whose bounds are constants, are traced turn by turn. */
+    final boolean unrolls;
+
+    /** Whether there may have been such a loop. */
+    boolean hasMetConstantBound;
 
     private final Deque<Method> callers = new ArrayDeque<>();
     private int instructions;
     private @Nullable Site lastSite;
 
-    Walker(Methods methods, Budget budget) {
+    Walker(Methods methods, Guesses guesses, boolean unrolls, Budget budget) {
         graph = new Graph(budget);
         arithmetic = new Arithmetic(graph);
         heap = new Heap(graph);
         this.methods = methods;
+        this.guesses = guesses;
+        this.unrolls = unrolls;
     }
 
     /** {@return the last instruction of the program's own that was traced} */

@@ -136,6 +136,11 @@ final class Assembler {
         int32(value);
     }
 
+    void shiftRight(int register, int count) {
+        general(0xC1, 5, new Register(register));
+        bytes(count);
+    }
+
     void multiply(int register, Operand operand, int factor) {
         general(0x69, register, operand);
         int32(factor);

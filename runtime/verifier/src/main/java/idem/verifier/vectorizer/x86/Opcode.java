@@ -57,7 +57,27 @@ enum Opcode {
     VPBLENDD(0x3A02),
     VPTESTMQ(0x3827),
     VPMOVM2Q(0x3838, Prefix.XF3, true),
-    KMOVW_TO_GENERAL(0x93, Prefix.NONE, false);
+    KMOVW_TO_GENERAL(0x93, Prefix.NONE, false),
+
+    // The rest are for lanes of 32 bits.
+    VMOVUPS_LOAD(0x10, Prefix.NONE, false),
+    VMASKMOVPS_LOAD(0x382C),
+    VPADDD(0xFE, Prefix.X66, false),
+    VPSUBD(0xFA, Prefix.X66, false),
+    SHIFT_INTS(0x72, Prefix.X66, false),
+    VADDPS(0x58, Prefix.NONE, false),
+    VSUBPS(0x5C, Prefix.NONE, false),
+    VMULPS(0x59, Prefix.NONE, false),
+    VDIVPS(0x5E, Prefix.NONE, false),
+    VSQRTPS(0x51, Prefix.NONE, false),
+    VMINPS(0x5D, Prefix.NONE, false),
+    VMAXPS(0x5F, Prefix.NONE, false),
+    VCVTDQ2PS(0x5B, Prefix.NONE, false),
+    VCMPPS(0xC2, Prefix.NONE, false),
+    VPCMPEQD(0x76, Prefix.X66, false),
+    VPCMPGTD(0x66, Prefix.X66, false),
+    VPTESTMD(0x3827, Prefix.X66, false),
+    VPMOVM2D(0x3838, Prefix.XF3, false);
 
     private static final class Prefix {
         static final int NONE = 0;

@@ -42,6 +42,7 @@ import idem.verifier.vectorizer.ir.Node;
 import idem.verifier.vectorizer.ir.Operation;
 import idem.verifier.vectorizer.x86.Instruction.Form;
 import idem.verifier.vectorizer.x86.Operand.Register;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -52,8 +53,8 @@ record VectorArithmetic(Routine code) {
     static final int EQUAL = 0;
 
     static final int LESS = 1;
-    private static final int AT_MOST = 2;
-    private static final int UNORDERED = 3;
+    static final int AT_MOST = 2;
+    static final int UNORDERED = 3;
 
     /** The modes of {@link Opcode#VROUNDPD}. */
     private static final int TO_NEAREST = 8;
@@ -74,7 +75,10 @@ record VectorArithmetic(Routine code) {
             case SUBTRACT -> code.binary(isDouble ? VSUBPD : VPSUBQ, x, y);
             case MULTIPLY -> isDouble ? code.binary(VMULPD, x, y) : multiply(x, y);
             case MULTIPLY_INTS -> code.binary(VPMULDQ, x, y);
-            case DIVIDE -> code.binary(VDIVPD, x, y);
+            case DIVIDE ->
+                isDouble ? code.binary(VDIVPD, x, y) : divide(x, node.operand(1).value());
+            case REMAINDER ->
+                code.binary(VPSUBQ, x, multiply(divide(x, node.operand(1).value()), y));
             // A quotient of ints that is not whole is too far from a whole number to be rounded to one.
             case DIVIDE_INTS -> truncate(code.binary(VDIVPD, smallToDouble(x), smallToDouble(y)));
             case AND -> code.binary(VPAND, x, y);
@@ -155,13 +159,18 @@ record VectorArithmetic(Routine code) {
     }
 
     Vector compare(Opcode opcode, Vector left, Vector right, int... predicate) {
+        return compare(opcode, VPMOVM2Q, left, right, predicate);
+    }
+
+    /** @param widening what makes a vector of AVX-512's mask, which depends on the size of the lanes */
+    Vector compare(Opcode opcode, Opcode widening, Vector left, Vector right, int... predicate) {
         if (!isWide()) {
             return code.binary(opcode, left, right, predicate);
         }
         return code.compute(Form.LAST_ANYWHERE, List.of(left, right), at -> {
             code.assembler.vector(opcode, Assembler.K1, at.register(0), at.last());
             code.assembler.bytes(predicate);
-            code.assembler.vector(VPMOVM2Q, at.result(), 0, new Register(Assembler.K1));
+            code.assembler.vector(widening, at.result(), 0, new Register(Assembler.K1));
         });
     }
 
@@ -182,6 +191,35 @@ record VectorArithmetic(Routine code) {
                 VPADDQ, code.binary(VPADDQ, ofLows, upper), shift(Operation.SHIFT_LEFT, crossed, Integer.SIZE));
     }
 
+    /**
+     * Multiplies the dividend's magnitude by the reciprocal of a divisor above 1, which is rounded up to 64 bits. That adds less than
+     * one part in the divisor to any quotient of up to 2^63, and so never reaches the next whole number.
+     */
+    private Vector divide(Vector x, long divisor) {
+        int bits = Long.SIZE - Long.numberOfLeadingZeros(divisor - 1);
+        long reciprocal = BigInteger.ONE
+                .shiftLeft(Long.SIZE - 1 + bits)
+                .add(BigInteger.valueOf(divisor - 1))
+                .divide(BigInteger.valueOf(divisor))
+                .longValue();
+        Vector sign = compare(VPCMPGTQ, code.constant(0), x);
+        Vector size = negatedIf(sign, x);
+        Vector low = code.constant(reciprocal);
+        Vector high = code.constant(reciprocal >>> Integer.SIZE);
+        Vector sizeHigh = highHalf(size);
+        Vector first =
+                code.binary(VPADDQ, code.binary(VPMULUDQ, sizeHigh, low), highHalf(code.binary(VPMULUDQ, size, low)));
+        Vector second = code.binary(
+                VPADDQ, code.binary(VPMULUDQ, size, high), code.binary(VPAND, first, code.constant(0xFFFF_FFFFL)));
+        Vector carries = code.binary(VPADDQ, highHalf(first), highHalf(second));
+        Vector product = code.binary(VPADDQ, code.binary(VPMULUDQ, sizeHigh, high), carries);
+        return negatedIf(sign, shift(Operation.SHIFT_RIGHT_UNSIGNED, product, bits - 1));
+    }
+
+    private Vector negatedIf(Vector mask, Vector x) {
+        return code.binary(VPSUBQ, code.binary(VPXOR, x, mask), mask);
+    }
+
     Vector multiplyAdd(Vector x, Vector y, Vector addend) {
         return overwrite(VFMADD213PD, List.of(x, y, addend));
     }
@@ -190,17 +228,17 @@ record VectorArithmetic(Routine code) {
         if (shift == Operation.SHIFT_RIGHT && !isWide()) {
             return extendSign(shift(Operation.SHIFT_RIGHT_UNSIGNED, x, count), code.constant(Long.MIN_VALUE >>> count));
         }
+        return shift(shift == Operation.SHIFT_RIGHT ? ARITHMETIC_SHIFT : LOGICAL_SHIFT, shift, x, count);
+    }
+
+    Vector shift(Opcode opcode, Operation shift, Vector x, int count) {
         int direction = switch (shift) {
             case SHIFT_LEFT -> 6;
             case SHIFT_RIGHT -> 4;
             default -> 2;
         };
         return code.compute(Form.REGISTERS, List.of(x), at -> {
-            code.assembler.vector(
-                    shift == Operation.SHIFT_RIGHT ? ARITHMETIC_SHIFT : LOGICAL_SHIFT,
-                    direction,
-                    at.result(),
-                    at.last());
+            code.assembler.vector(opcode, direction, at.result(), at.last());
             code.assembler.bytes(count);
         });
     }

@@ -36,6 +36,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 
@@ -50,6 +51,9 @@ final class VectorArrays {
     /** Where the System V convention has the arguments that follow the words and the count. The rest are on the stack. */
     private static final int[] ARGUMENTS = {RDX, RCX, R8, R9};
 
+    /** RBX and R12 to R15, which a function must leave as it has found them. */
+    private static final int[] SPARE = {3, 12, 13, 14, 15};
+
     private final Routine code;
     private final Assembler assembler;
     private final VectorArithmetic arithmetic;
@@ -57,6 +61,15 @@ final class VectorArrays {
 
     /** Where that of each array is kept, and that of each contiguous access's first element. */
     private final Map<Node, Memory> addresses = new HashMap<>();
+
+    /**
+     * The registers that hold those of the first few contiguous accesses, by array and index. If a store's address had to be loaded,
+     * each later load would wait for that on a processor that does not speculate past stores.
+     */
+    private final Map<List<Node>, Integer> registers = new HashMap<>();
+
+    /** Where those registers' own values are meanwhile. */
+    private final Map<Integer, Memory> saved = new TreeMap<>();
 
     /** Where a vector of indexes is taken apart. */
     private final Memory indexes;
@@ -82,6 +95,34 @@ final class VectorArrays {
         }
         stage.where(node -> node.is(Operation.LOAD_NEXT) || node.is(Operation.STORE_NEXT))
                 .forEach(this::saveFirstAddress);
+        stage.where(Node::isStore).forEach(this::keepInRegister);
+        if (!registers.isEmpty()) {
+            stage.where(node -> node.is(Operation.LOAD_NEXT)).forEach(this::keepInRegister);
+        }
+    }
+
+    private void keepInRegister(Node access) {
+        if (registers.size() == SPARE.length || registers.containsKey(placeOf(access))) {
+            return;
+        }
+        int register = SPARE[registers.size()];
+        Memory slot = code.newSlot();
+        registers.put(placeOf(access), register);
+        saved.put(register, slot);
+        code.scalar(() -> {
+            assembler.general(General.STORE, register, slot);
+            assembler.general(General.LOAD, register, Objects.requireNonNull(addresses.get(access)));
+        });
+    }
+
+    private static List<Node> placeOf(Node access) {
+        return access.operands().subList(0, 2);
+    }
+
+    /** Writes code that restores the caller's registers, and returns. */
+    void leave() {
+        saved.forEach((register, slot) -> assembler.general(General.LOAD, register, slot));
+        assembler.leave();
     }
 
     private void saveFirstAddress(Node access) {
@@ -217,9 +258,12 @@ final class VectorArrays {
     }
 
     /** Writes code that finds the address of a contiguous access. */
-    private Memory next(Node access, int ahead) {
-        assembler.general(General.LOAD, RAX, Objects.requireNonNull(addresses.get(access)));
-        return new Memory(RAX, ahead * bytesOf(access)).indexed(VectorLoop.ITERATION, bytesOf(access));
+    Memory next(Node access, int ahead) {
+        int base = registers.getOrDefault(placeOf(access), RAX);
+        if (base == RAX) {
+            assembler.general(General.LOAD, RAX, Objects.requireNonNull(addresses.get(access)));
+        }
+        return new Memory(base, ahead * bytesOf(access)).indexed(VectorLoop.ITERATION, bytesOf(access));
     }
 
     private void loadAddress(Node access) {

@@ -39,7 +39,7 @@ public final class VectorLoop {
     static final int ITERATION = RDX;
     static final int FUEL = R9;
 
-    private static final int COUNT = RSI;
+    static final int COUNT = RSI;
 
     private static final int MOST_VECTORS = 4;
 
@@ -161,7 +161,7 @@ public final class VectorLoop {
             assembler.bind(done);
             assembler.general(General.STORE, FUEL, Routine.word(Layout.FUEL));
             assembler.general(General.LOAD, RAX, COUNT);
-            assembler.leave();
+            arrays.leave();
         });
     }
 
@@ -231,6 +231,10 @@ public final class VectorLoop {
 
     /** {@return one of the stage's parameters or constants, in every lane} */
     Vector parameter(Node node) {
+        return parameter(node, code, layout);
+    }
+
+    static Vector parameter(Node node, Routine code, Layout layout) {
         return node.is(Operation.CONSTANT)
                 ? code.constant(node.value())
                 : new Vector(Routine.word(layout.parameter(node)).broadcast());
