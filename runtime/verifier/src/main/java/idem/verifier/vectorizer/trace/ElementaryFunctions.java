@@ -86,7 +86,7 @@ public final class ElementaryFunctions {
         return twos * LN2_HIGH - (correction - f);
     }
 
-    /** @param isThorough whether angles very near an axis are covered too, which takes vectors half as long again */
+    /** If {@code isThorough}, this and the next two also cover angles very near an axis, which gives vectors about 30 more steps. */
     public static double sin(double x, boolean isThorough) {
         return timesSign(circular(SINE, abs(x), isThorough), x);
     }

@@ -126,7 +126,7 @@ public final class ElementwiseLoop {
         // Each 32 bits of this have the number of the lane that they are in.
         List<Long> numbers = LongStream.range(0, code.width.lanes())
                 .mapToObj(word ->
-                        meter.isPacked() ? 2 * word + (2 * word + 1 << Integer.SIZE) : word + (word << Integer.SIZE))
+                        meter.isPacked() ? 2 * word + ((2 * word + 1) << Integer.SIZE) : word + (word << Integer.SIZE))
                 .toList();
         writeBody(
                 0,
