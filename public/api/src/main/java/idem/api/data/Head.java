@@ -94,6 +94,10 @@ enum Head {
             int place = !right.hasMore()
                     ? left.place()
                     : !left.hasMore() ? right.place() : Math.min(left.place(), right.place());
+            if (isJoin() && right.hasOneKeyAt(place)) {
+                feedMatches(left, right, place, sink);
+                continue;
+            }
             Map<Object, CoGroup<Object, Object, Object>> groups = new LinkedHashMap<>(2);
             int firstLeft = left.next;
             left.moveInto(groups, place, true);
@@ -113,11 +117,25 @@ enum Head {
         }
     }
 
+    /** Nearly every hash has one key at most, and then needs no map. */
+    private void feedMatches(Side left, Side right, int place, Sink sink) {
+        int first = right.next;
+        right.skip(place);
+        if (left.isAt(place)) {
+            List<Object> matches = Arrays.asList(right.values).subList(first, right.next);
+            for (; left.isAt(place); left.next++) {
+                boolean isMatch = !matches.isEmpty() && Objects.equals(left.keys[left.next], right.keys[first]);
+                feedPairs(left.values[left.next], isMatch ? matches : List.of(), sink);
+            }
+        }
+    }
+
     private void feedPairs(Object left, List<Object> matches, Sink sink) {
         if (matches.isEmpty() && this == LEFT_JOIN) {
             sink.accept(new Keyed<>(left, Optional.empty()));
         }
-        for (Object match : matches) {
+        for (int at = 0; at < matches.size(); at++) {
+            Object match = matches.get(at);
             sink.accept(new Keyed<>(left, this == JOIN ? match : Optional.ofNullable(match)));
         }
     }
@@ -146,9 +164,29 @@ enum Head {
             return places[next];
         }
 
+        boolean isAt(int place) {
+            return hasMore() && place() == place;
+        }
+
+        void skip(int place) {
+            while (isAt(place)) {
+                next++;
+            }
+        }
+
+        /** Also holds if it has none. */
+        boolean hasOneKeyAt(int place) {
+            for (int row = next + 1; row < places.length && places[row] == place; row++) {
+                if (!Objects.equals(keys[row], keys[next])) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
         void moveInto(Map<Object, CoGroup<Object, Object, Object>> groups, int place, boolean isLeft) {
             CoGroup<Object, Object, Object> group = null;
-            for (; hasMore() && place() == place; next++) {
+            for (; isAt(place); next++) {
                 Object key = keys[next];
                 if (group == null || !Objects.equals(group.key(), key)) {
                     group = groups.get(key);

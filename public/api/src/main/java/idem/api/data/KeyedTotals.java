@@ -1,52 +1,88 @@
 package idem.api.data;
 
 import idem.api.spi.Columns;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 
-/** Reduces the values of each key from left to right. */
+/** Reduces the values of each key from left to right. Keys stay in the order in which they first came. */
 final class KeyedTotals {
-    private static final class Total {
-        Object value;
-
-        Total(Object value) {
-            this.value = value;
-        }
-    }
+    private static final int FIRST_KEYS = 1 << 10;
 
     private final Fn.Binary<Object, Object, Object> reducer;
-    private final boolean mayBeShared;
-    private final Map<Object, Total> totals = new LinkedHashMap<>();
+    private final PlaceIndex index = new PlaceIndex(FIRST_KEYS);
+    private final List<Object> keys = new ArrayList<>();
+    private final List<Object> totals = new ArrayList<>();
 
-    /** @param mayBeShared whether anything else may hold the values, which the reducer must then not be given to change */
-    KeyedTotals(Fn.Binary<Object, Object, Object> reducer, boolean mayBeShared) {
-        this.mayBeShared = mayBeShared;
+    KeyedTotals(Fn.Binary<Object, Object, Object> reducer) {
         this.reducer = reducer;
     }
 
+    /** Something else may hold the value, so a key's first is copied before the reducer can change it. */
     void add(Object key, Object value) {
-        Total total = totals.get(key);
-        if (total == null) {
-            totals.put(key, new Total(mayBeShared ? Columns.copy(value) : value));
-        } else {
-            total.value = reducer.apply(total.value, value);
+        int place = Keys.placeOf(key);
+        int entry = index.find(place);
+        while (entry != PlaceIndex.NONE && !Objects.equals(key, keys.get(entry))) {
+            entry = index.findBefore(entry);
         }
-    }
-
-    void addAll(Rows rows) {
-        Object[] keys = Columns.values(rows.keys());
-        Object[] values = Columns.values(rows.values());
-        for (int row = 0; row < values.length; row++) {
-            add(keys[row], values[row]);
+        if (entry == PlaceIndex.NONE) {
+            index.add(place);
+            keys.add(key);
+            totals.add(Columns.copy(value));
+        } else {
+            totals.set(entry, reducer.apply(totals.get(entry), value));
         }
     }
 
     Rows toRows() {
-        Object[] values = new Object[totals.size()];
-        int row = 0;
-        for (Total total : totals.values()) {
-            values[row++] = total.value;
+        return Keys.hashed(keys.toArray(), totals.toArray());
+    }
+
+    /** Does the same for rows, which have their places already, and whose values nothing else holds. */
+    static Rows of(Rows rows, Fn.Binary<Object, Object, Object> reducer) {
+        var index = new PlaceIndex(rows.count());
+        var keys = new KeyColumn(rows.keys());
+        Object[] totals = Columns.values(rows.values());
+        int[] places = rows.places();
+        int[] firstRows = new int[rows.count()];
+        for (int row = 0; row < firstRows.length; row++) {
+            int entry = index.find(places[row]);
+            while (entry != PlaceIndex.NONE && !keys.areEqual(row, firstRows[entry])) {
+                entry = index.findBefore(entry);
+            }
+            // No entry is beyond its first row, so totals overwrite only values that have been used.
+            if (entry == PlaceIndex.NONE) {
+                entry = index.add(places[row]);
+                firstRows[entry] = row;
+                totals[entry] = totals[row];
+            } else {
+                totals[entry] = reducer.apply(totals[entry], totals[row]);
+            }
         }
-        return Keys.hashed(totals.keySet().toArray(), values);
+        int[] kept = Arrays.copyOf(firstRows, index.size());
+        return new Rows(
+                kept.length,
+                (int[]) Columns.gather(places, kept),
+                Columns.gather(rows.keys(), kept),
+                Columns.of(Arrays.copyOf(totals, kept.length)));
+    }
+
+    /** Compares whole numbers without boxing them. */
+    private static final class KeyColumn {
+        private final Object keys;
+
+        KeyColumn(Object column) {
+            keys = column instanceof long[] || column instanceof int[] ? column : Columns.values(column);
+        }
+
+        boolean areEqual(int row, int other) {
+            if (keys instanceof long[] longs) {
+                return longs[row] == longs[other];
+            } else if (keys instanceof int[] ints) {
+                return ints[row] == ints[other];
+            }
+            return Objects.equals(((Object[]) keys)[row], ((Object[]) keys)[other]);
+        }
     }
 }

@@ -18,7 +18,7 @@ final class Keys {
         List<Class<?>> tried = new ArrayList<>();
         for (int row = 0; row < keys.length; row++) {
             Object key = keys[row];
-            if (key != null && !tried.contains(key.getClass())) {
+            if (key != null && !isPlain(key) && !tried.contains(key.getClass())) {
                 tried.add(key.getClass());
                 if (!key.equals(Columns.copy(key))) {
                     throw new IllegalArgumentException(
@@ -26,9 +26,17 @@ final class Keys {
                                     + " does not equal its own copy, as an array or a record with one does not; use a List");
                 }
             }
-            places[row] = mix(Objects.hashCode(key)) >>> (Integer.SIZE - HASH_BITS);
+            places[row] = placeOf(key);
         }
         return Rows.keyed(places, keys, values);
+    }
+
+    static int placeOf(@Nullable Object key) {
+        return mix(Objects.hashCode(key)) >>> (Integer.SIZE - HASH_BITS);
+    }
+
+    private static boolean isPlain(Object key) {
+        return key instanceof Long || key instanceof Integer || key instanceof String;
     }
 
     /** Puts null first, and compares the lists that stand for several keys element by element. */

@@ -62,13 +62,10 @@ final class Pile {
             packed.add(Rows.concat(loose));
             packedBytes += looseBytes;
         } else {
-            var totals = new KeyedTotals(reducer.newReducer(), false);
             packed.addAll(loose);
-            for (Rows rows : packed) {
-                totals.addAll(rows);
-            }
+            Rows totals = KeyedTotals.of(Rows.concat(packed), reducer.newReducer());
             packed.clear();
-            packed.add(totals.toRows());
+            packed.add(totals);
             packedBytes = packed.getFirst().bytes();
         }
         loose.clear();

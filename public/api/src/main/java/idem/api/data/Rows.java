@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param keys none if there are no places
  */
 record Rows(int count, int[] places, Object keys, Object values) {
+    /** Two such digits cover all the bits in which the places of one bucket can differ. */
+    private static final int DIGIT_BITS = 13;
+
     static Rows none() {
         return unkeyed(0, List.of());
     }
@@ -67,16 +70,32 @@ record Rows(int count, int[] places, Object keys, Object values) {
 
     /** Rows of one place keep their order. */
     Rows sortedByPlace() {
-        long[] packed = new long[count];
-        for (int row = 0; row < count; row++) {
-            packed[row] = (long) places[row] << Integer.SIZE | row;
-        }
-        Arrays.sort(packed);
         int[] order = new int[count];
-        for (int at = 0; at < count; at++) {
-            order[at] = (int) packed[at];
+        int differing = 0;
+        for (int row = 0; row < count; row++) {
+            order[row] = row;
+            differing |= places[row] ^ places[0];
+        }
+        for (int shift = 0; shift < Keys.HASH_BITS && differing >>> shift != 0; shift += DIGIT_BITS) {
+            order = sortedByDigit(order, shift);
         }
         return gather(order);
+    }
+
+    private int[] sortedByDigit(int[] order, int shift) {
+        int mask = (1 << DIGIT_BITS) - 1;
+        int[] starts = new int[mask + 2];
+        for (int place : places) {
+            starts[(place >>> shift & mask) + 1]++;
+        }
+        for (int digit = 0; digit < mask; digit++) {
+            starts[digit + 1] += starts[digit];
+        }
+        int[] sorted = new int[order.length];
+        for (int row : order) {
+            sorted[starts[places[row] >>> shift & mask]++] = row;
+        }
+        return sorted;
     }
 
     /** Returns the first row from {@code from} on whose place is above {@code place}, or {@code to}. */

@@ -73,7 +73,7 @@ sealed interface Tail {
             implements Tail {
         @Override
         public Output open() {
-            var totals = new KeyedTotals(reducer, true);
+            var totals = new KeyedTotals(reducer);
             return new Output() {
                 @Override
                 public void accept(Object element) {
