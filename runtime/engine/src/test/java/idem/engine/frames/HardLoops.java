@@ -46,9 +46,10 @@ final class HardLoops {
                         "sin(ds[i])",
                         "cos(ds[i])",
                         "tan(ds[i])",
-                        // A shift makes an angle look random, which leaves those near an axis to the scalar loop.
-                        "sin(ds[i] * (1 + (i >>> 31)))",
-                        "tan(ds[i] * (1 + (i >>> 31)))",
+                        // Only vectors whose angles come from a counter take those that are near an axis.
+                        "sin(i * (Math.PI / 12) + sum)",
+                        "cos((i - 999) * (Math.PI / 2) + sum)",
+                        "tan(i * (Math.PI / 4) + sum)",
                         "pow(ds[i], es[i])",
                         "pow(ds[i], i % 13 * 0.5 - 3)",
                         "pow(2, ds[i])")
@@ -59,7 +60,9 @@ final class HardLoops {
                 .toList();
         assertThat(LoopFuzzer.compare(loops, 0, calls, seed -> {
                     var random = new SplittableRandom(seed);
-                    return arguments(() -> nearAThreshold(random), 0);
+                    return arguments(
+                            () -> nearAThreshold(random),
+                            Math.scalb(random.nextDouble(-1, 1), -random.nextInt(10, 70)));
                 }))
                 .isEqualTo(loops.size() / 2);
     }

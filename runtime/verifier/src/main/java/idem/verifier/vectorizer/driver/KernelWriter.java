@@ -147,7 +147,7 @@ public final class KernelWriter {
                     requireCopy(node, declined);
                     values.compute(node);
                 }
-                case LIMIT -> {}
+                case LIMIT, HOISTED -> {}
                 default -> values.compute(node);
             }
         }
@@ -197,7 +197,7 @@ public final class KernelWriter {
     private void writeBlocks() {
         code.push(0);
         code.storeLocal(taken);
-        code.push((long) LoopPlan.CALL);
+        code.push((long) LoopPlan.CALL + LoopPlan.hoistedWork(body));
         code.storeLocal(spent);
         code.push(0L);
         code.storeLocal(replaced);
@@ -235,7 +235,8 @@ public final class KernelWriter {
     private void countReplaced(Meter meter) {
         addTo(replaced, () -> {
             loadCount();
-            code.push((long) meter.ofIteration().replaced());
+            code.push((long) meter.ofIteration().replaced()
+                    + (meter.equals(meters.getFirst()) ? LoopPlan.hoistedWork(body) : 0));
             code.visitInsn(Opcodes.LMUL);
         });
         if (meter.varies()) {

@@ -72,7 +72,10 @@ public final class Canonicalizer {
             }
         }
         close(traced.nodes());
-        traced.where(node -> node.isCarried() || node.isStore() || node.is(Operation.OWN_STATIC))
+        traced.where(node -> node.isCarried()
+                        || node.isStore()
+                        || node.is(Operation.OWN_STATIC)
+                        || node.is(Operation.HOISTED))
                 .forEach(root -> roots.add(copyOf(root)));
         for (Node variable :
                 traced.where(Node::isCarried).stream().map(this::copyOf).toList()) {

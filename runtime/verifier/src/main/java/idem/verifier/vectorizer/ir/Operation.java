@@ -93,6 +93,8 @@ public enum Operation {
 
     /** (condition) The kernel leaves this iteration, and all after it, to the program's own loop. */
     STOP(VOID),
+    /** (value) An invariant for which the program's own loop calls a long function in every iteration. It serves only for estimates. */
+    HOISTED(VOID),
     /** (count) The kernel takes at most as many iterations as this says in the first. */
     LIMIT(VOID),
     /** (array, index, value, condition, iteration) Stores take effect in their order, as the iteration ends. */

@@ -7,6 +7,7 @@ import static idem.verifier.vectorizer.ir.Operation.SUM;
 
 import idem.verifier.vectorizer.ir.Kind;
 import idem.verifier.vectorizer.ir.Node;
+import idem.verifier.vectorizer.ir.Operation;
 import java.util.Collection;
 
 /** Estimates the time that one iteration spends on nodes, in simple scalar instructions, of which a core does 10 to 25 in a nanosecond. */
@@ -81,6 +82,13 @@ record Costs(int lanes, boolean isPacked) {
             default -> 1;
         };
         return instructions * VECTOR_INSTRUCTION / lanes;
+    }
+
+    /** AVX2 takes as many instructions for each lane of a quotient of longs as scalar code does. */
+    boolean isFasterInScalars(Node node) {
+        return lanes < LoopPlan.MOST_LANES
+                && node.kind() == Kind.LONG
+                && (node.is(Operation.DIVIDE) || node.is(Operation.REMAINDER));
     }
 
     private static double packed(Node node) {

@@ -46,6 +46,8 @@ final class Distribution {
         this.dependences = new Dependences(body);
         this.costs = costs;
         serial = dependences.serialUnits();
+        body.where(node -> Dependences.varies(node) && costs.isFasterInScalars(node))
+                .forEach(node -> serial.add(node.unit()));
         last = dependences.unitsOrderedByMemory();
         serial.addAll(last);
         last.addAll(body.where(Node::isStore));

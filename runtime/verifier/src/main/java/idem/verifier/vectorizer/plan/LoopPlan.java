@@ -20,6 +20,9 @@ public record LoopPlan(LoopBody body, List<Stage> stages, double cost, double sa
     /** The cost of entering a kernel, and of each call of native code. */
     public static final int CALL = 400;
 
+    /** The cost of {@code exp} or {@code log}, which the JIT leaves in a loop even if its argument is invariant. */
+    private static final int LONG_FUNCTION = 120;
+
     /** The estimates are too rough to act on a smaller share. */
     private static final double LEAST_SAVING = 0.2;
 
@@ -38,7 +41,13 @@ public record LoopPlan(LoopBody body, List<Stage> stages, double cost, double sa
                 .filter(Stage::isVector)
                 .mapToDouble(costs::saving)
                 .sum();
-        return new LoopPlan(body, stages, costs.scalar(repeated.nodes()), saving);
+        int hoisted = hoistedWork(body);
+        return new LoopPlan(body, stages, costs.scalar(repeated.nodes()) + hoisted, saving + hoisted);
+    }
+
+    /** {@return the work that the program does in each iteration, and a kernel once in a call} */
+    public static int hoistedWork(LoopBody body) {
+        return LONG_FUNCTION * body.where(node -> node.is(Operation.HOISTED)).size();
     }
 
     /** {@return whether all of a loop could run in one vector stage} */
@@ -55,7 +64,7 @@ public record LoopPlan(LoopBody body, List<Stage> stages, double cost, double sa
                         .filter(stage -> !stage.isVector())
                         .mapToInt(stage -> stage.nodes().size())
                         .sum();
-        return saving > LEAST_SAVING * cost && scalarNodes <= MOST_SCALAR_NODES;
+        return !stages.isEmpty() && saving > LEAST_SAVING * cost && scalarNodes <= MOST_SCALAR_NODES;
     }
 
     /** {@return the cost by which to judge when compiling is due} It errs on the high side, since waiting loses more. */

@@ -21,7 +21,6 @@ import idem.verifier.classes.Hierarchy;
 import idem.verifier.vectorizer.ir.FieldName;
 import idem.verifier.vectorizer.ir.Graph;
 import idem.verifier.vectorizer.ir.Kind;
-import idem.verifier.vectorizer.ir.LoopBody;
 import idem.verifier.vectorizer.ir.Node;
 import idem.verifier.vectorizer.ir.NotVectorizable;
 import idem.verifier.vectorizer.ir.Operation;
@@ -80,7 +79,7 @@ record Calls(Walker walker, State state, Effects effects) {
             return apply(instruction, call, arguments);
         } else if (CIRCULAR_FUNCTIONS.contains(call.name)) {
             Symbol angle = arguments.getFirst();
-            Symbol isThorough = walker.arithmetic.zeroOrOne(walker.graph.constant(!looksRandom(angle.node())));
+            Symbol isThorough = walker.arithmetic.zeroOrOne(walker.graph.constant(walker.isThorough(angle.node())));
             return costly(
                     new MethodInsnNode(call.getOpcode(), Methods.FUNCTIONS, call.name, "(DZ)D"),
                     List.of(angle, isThorough));
@@ -88,13 +87,6 @@ record Calls(Walker walker, State state, Effects effects) {
         return ELEMENTARY_FUNCTIONS.contains(call.name)
                 ? costly(new MethodInsnNode(call.getOpcode(), Methods.FUNCTIONS, call.name, call.desc), arguments)
                 : null;
-    }
-
-    /** A random angle is seldom near an axis, but one from a counter or a table may often be. Every generator has such a shift. */
-    private boolean looksRandom(Node angle) {
-        List<Node> sources = LoopBody.of(List.of(angle)).nodes();
-        walker.graph.budget.spend(sources.size());
-        return sources.stream().anyMatch(node -> node.is(Operation.SHIFT_RIGHT_UNSIGNED) || node.is(Operation.DRAW));
     }
 
     private @Nullable Symbol intrinsic(MethodInsnNode call, List<? extends Symbol> arguments) {
@@ -180,9 +172,14 @@ record Calls(Walker walker, State state, Effects effects) {
     /** Enters a long function of doubles. Under a branch, it is skipped whenever no lane takes that branch. */
     private Symbol costly(MethodInsnNode call, List<? extends Symbol> arguments) {
         boolean isUnderBranch = state.path.stream().anyMatch(condition -> !condition.isLoop());
-        if (!isUnderBranch
-                || arguments.stream().allMatch(argument -> argument.node().isInvariant())) {
-            return enter(call, arguments);
+        boolean isInvariant =
+                arguments.stream().allMatch(argument -> argument.node().isInvariant());
+        if (!isUnderBranch || isInvariant) {
+            Symbol result = enter(call, arguments);
+            if (isInvariant && state.path.isEmpty() && !result.node().is(Operation.CONSTANT)) {
+                effects.roots().add(walker.graph.apply(Operation.HOISTED, result.node()));
+            }
+            return result;
         }
         Graph graph = walker.graph;
         Node once = graph.open(LOOP, effects.scope(), state.condition());

@@ -159,13 +159,8 @@ public final class ElementaryFunctions {
         if (function == TANGENT) {
             return reducedTangent(x, tail, (quadrant & 1) != 0);
         }
-        double value;
-        if ((quadrant & 1) != 0) {
-            value = reducedCosine(x, tail);
-        } else {
-            value = isThorough && abs(x) < 0x1p-27 ? x : reducedSine(x, tail, isSmall);
-        }
-        return flipped(value, (quadrant << 62) & SIGN);
+        double sine = isThorough && abs(x) < 0x1p-27 ? x : reducedSine(x, tail, isSmall);
+        return flipped(chosen(-(quadrant & 1), reducedCosine(x, tail), sine), (quadrant << 62) & SIGN);
     }
 
     private static long lostBits(double angle, double rest) {
@@ -217,7 +212,7 @@ public final class ElementaryFunctions {
                 z * (0x1.555555555554cp-5 + z * (-0x1.6c16c16c15177p-10 + z * (0x1.a01a019cb159p-16 + z * late)));
         double size = longBitsToDouble(doubleToRawLongBits(x) & (HIGH_WORD & ~SIGN));
         double quarter = size > 0.78125 ? 0.28125 : 0.25 * size;
-        double split = size < 0x1.33333p-2 ? 0 : quarter;
+        double split = chosen(isBelow(size, 0x1.33333p-2), 0, quarter);
         return (1 - split) - ((0.5 * z - split) - (z * series - x * tail));
     }
 
@@ -299,6 +294,17 @@ public final class ElementaryFunctions {
 
     private static double timesSign(double x, double signed) {
         return flipped(x, doubleToRawLongBits(signed) & SIGN);
+    }
+
+    /** Scalar code would mispredict a branch for this. The mask is all ones or zero. */
+    private static double chosen(long mask, double ifSet, double otherwise) {
+        long other = doubleToRawLongBits(otherwise);
+        return longBitsToDouble(other ^ (mask & (other ^ doubleToRawLongBits(ifSet))));
+    }
+
+    /** {@return a mask, for numbers that are not negative} */
+    private static long isBelow(double x, double bound) {
+        return (doubleToRawLongBits(x) - doubleToRawLongBits(bound)) >> 63;
     }
 
     private static double flipped(double x, long sign) {

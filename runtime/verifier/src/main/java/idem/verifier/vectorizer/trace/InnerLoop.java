@@ -44,7 +44,9 @@ record InnerLoop(Graph graph, Node loop, State entry, Effects outer, Effects inn
     /** {@return the edges by which the lanes leave the loop at {@code head}} */
     static List<Edge> trace(Walker walker, ControlFlow flow, int head, State entry, Effects effects) {
         List<Edge> unrolled =
-                walker.unrolls && !effects.scope().isLoop() ? unroll(walker, flow, head, entry, effects) : null;
+                walker.manner == Walker.Manner.UNROLLED && !effects.scope().isLoop()
+                        ? unroll(walker, flow, head, entry, effects)
+                        : null;
         if (unrolled != null) {
             return unrolled;
         }

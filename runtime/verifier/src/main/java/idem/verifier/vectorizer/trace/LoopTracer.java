@@ -19,6 +19,8 @@ public final class LoopTracer {
     /** Of a constant in a class file. */
     private static final int MOST_CHARACTERS = 0xFFFF;
 
+    private static final String TOO_LONG = "it is too long";
+
     private LoopTracer() {}
 
     /**
@@ -34,14 +36,16 @@ public final class LoopTracer {
             SortedMap<Integer, Type> live,
             Guesses guesses,
             Budget budget) {
-        var walker = new Walker(methods, guesses, false, budget);
+        var walker = new Walker(methods, guesses, Walker.Manner.USUAL, budget);
         try {
             return trace(walker, method, head, live);
         } catch (NotVectorizable reason) {
-            if (!walker.hasMetConstantBound || !walker.heap.hasRefusedInInnerLoop()) {
-                throw reason;
+            if (walker.hasMetConstantBound && walker.heap.hasRefusedInInnerLoop()) {
+                return trace(new Walker(methods, guesses, Walker.Manner.UNROLLED, budget), method, head, live);
+            } else if (walker.hasBeenThorough && TOO_LONG.equals(reason.getMessage())) {
+                return trace(new Walker(methods, guesses, Walker.Manner.BRIEF, budget), method, head, live);
             }
-            return trace(new Walker(methods, guesses, true, budget), method, head, live);
+            throw reason;
         }
     }
 
@@ -61,7 +65,7 @@ public final class LoopTracer {
             throw site == null ? reason : new NotVectorizable(reason.getMessage() + " (" + site.location() + ")");
         }
         if (body.encode().length() > MOST_CHARACTERS) {
-            throw new NotVectorizable("it is too long");
+            throw new NotVectorizable(TOO_LONG);
         }
         return body;
     }

@@ -8,6 +8,7 @@ import idem.verifier.classes.Method;
 import idem.verifier.classes.Site;
 import idem.verifier.vectorizer.ir.Budget;
 import idem.verifier.vectorizer.ir.Graph;
+import idem.verifier.vectorizer.ir.LoopBody;
 import idem.verifier.vectorizer.ir.Node;
 import idem.verifier.vectorizer.ir.NotVectorizable;
 import idem.verifier.vectorizer.trace.ControlFlow.Edge;
@@ -58,29 +59,39 @@ final class Walker {
         VECTORIZED_LOOP
     }
 
+    /** A loop is traced in the usual manner, and then in one of the others if that may help. */
+    enum Manner {
+        USUAL,
+        /** Inner loops of a few turns, whose bounds are constants, are traced turn by turn. */
+        UNROLLED,
+        /** No angle is reduced thoroughly. */
+        BRIEF
+    }
+
     final Graph graph;
     final Arithmetic arithmetic;
     final Heap heap;
     final Methods methods;
     final Guesses guesses;
 
-    /** Whether inner loops of a few turns, whose bounds are constants, are traced turn by turn. */
-    final boolean unrolls;
+    final Manner manner;
 
-    /** Whether there may have been such a loop. */
+    /** Whether there may have been an inner loop that can be unrolled. */
     boolean hasMetConstantBound;
+
+    boolean hasBeenThorough;
 
     private final Deque<Method> callers = new ArrayDeque<>();
     private int instructions;
     private @Nullable Site lastSite;
 
-    Walker(Methods methods, Guesses guesses, boolean unrolls, Budget budget) {
+    Walker(Methods methods, Guesses guesses, Manner manner, Budget budget) {
         graph = new Graph(budget);
         arithmetic = new Arithmetic(graph);
         heap = new Heap(graph);
         this.methods = methods;
         this.guesses = guesses;
-        this.unrolls = unrolls;
+        this.manner = manner;
     }
 
     /** {@return the last instruction of the program's own that was traced} */
@@ -91,6 +102,22 @@ final class Walker {
 
     boolean isExhausted() {
         return instructions > MOST_INSTRUCTIONS || graph.budget.isExhausted();
+    }
+
+    /** {@return whether an angle may often be near an axis} One that is a multiple of a counter is, unlike one that is drawn or loaded. */
+    boolean isThorough(Node angle) {
+        if (manner == Manner.BRIEF) {
+            return false;
+        }
+        LoopBody sources = LoopBody.of(List.of(angle));
+        graph.budget.spend(sources.nodes().size());
+        boolean isCounted = sources.where(node -> !node.isInvariant()).stream()
+                .noneMatch(node -> switch (node.operation()) {
+                    case LOAD, FIELD, DRAW, SHIFT_RIGHT_UNSIGNED -> true;
+                    default -> false;
+                });
+        hasBeenThorough |= isCounted;
+        return isCounted;
     }
 
     static Frame<Symbol> emptyFrame(Method method) {
