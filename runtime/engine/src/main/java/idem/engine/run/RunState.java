@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -80,75 +81,19 @@ public record RunState(
     }
 
     public RunState along(PlacementOrder firstLine) {
-        return new RunState(
-                phase,
-                plan,
-                packs,
-                firstLine,
-                execution,
-                results,
-                trace,
-                outcome,
-                error,
-                openChunks,
-                input,
-                wiringInput,
-                outOfOrder,
-                skipping);
+        return edited(draft -> draft.line = firstLine);
     }
 
     public RunState withTrace(RunTrace nextTrace) {
-        return new RunState(
-                phase,
-                plan,
-                packs,
-                line,
-                execution,
-                results,
-                nextTrace,
-                outcome,
-                error,
-                openChunks,
-                input,
-                wiringInput,
-                outOfOrder,
-                skipping);
+        return edited(draft -> draft.trace = nextTrace);
     }
 
     public RunState withInput(List<BlobRef> chunks) {
-        return new RunState(
-                phase,
-                plan,
-                packs,
-                line,
-                execution,
-                results,
-                trace,
-                outcome,
-                error,
-                openChunks,
-                chunks,
-                wiringInput,
-                outOfOrder,
-                skipping);
+        return edited(draft -> draft.input = chunks);
     }
 
     public RunState withWiringInput(List<BlobRef> blobs) {
-        return new RunState(
-                phase,
-                plan,
-                packs,
-                line,
-                execution,
-                results,
-                trace,
-                outcome,
-                error,
-                openChunks,
-                input,
-                blobs,
-                outOfOrder,
-                skipping);
+        return edited(draft -> draft.wiringInput = blobs);
     }
 
     public RunState with(Skipping next) {
@@ -157,21 +102,10 @@ public record RunState(
 
     /** Gives a run that has not begun a plan with the same packs. */
     public RunState with(BlobRef nextPlan, Skipping next) {
-        return new RunState(
-                phase,
-                nextPlan,
-                packs,
-                line,
-                execution,
-                results,
-                trace,
-                outcome,
-                error,
-                openChunks,
-                input,
-                wiringInput,
-                outOfOrder,
-                next);
+        return edited(draft -> {
+            draft.plan = nextPlan;
+            draft.skipping = next;
+        });
     }
 
     /** Has a run that has not begun skip nothing, for a reason. */
@@ -183,21 +117,14 @@ public record RunState(
 
     /** Takes the run back to its beginning, with another plan. Its results stay, so what it publishes is compared with them. */
     public RunState rewired(BlobRef nextPlan, List<BlobRef> nextPacks, int shards, PlacementOrder nextLine) {
-        return new RunState(
-                phase,
-                nextPlan,
-                nextPacks,
-                nextLine,
-                execution.restarted(shards),
-                results,
-                trace,
-                outcome,
-                error,
-                Map.of(),
-                input,
-                wiringInput,
-                outOfOrder,
-                skipping.rewired());
+        return edited(draft -> {
+            draft.plan = nextPlan;
+            draft.packs = nextPacks;
+            draft.line = nextLine;
+            draft.execution = execution.restarted(shards);
+            draft.openChunks = Map.of();
+            draft.skipping = skipping.rewired();
+        });
     }
 
     /** Returns the state in which the run would be submitted with its present plan, with other references to the same bytes. */
@@ -222,21 +149,10 @@ public record RunState(
 
     /** Notes how a running run has already finished once. */
     public RunState foreseeing(@Nullable BlobRef finalOutcome, String trouble) {
-        return new RunState(
-                phase,
-                plan,
-                packs,
-                line,
-                execution,
-                results,
-                trace,
-                finalOutcome,
-                trouble,
-                openChunks,
-                input,
-                wiringInput,
-                outOfOrder,
-                skipping);
+        return edited(draft -> {
+            draft.outcome = finalOutcome;
+            draft.error = trouble;
+        });
     }
 
     /** Says whether a result or the outcome has no holder, which is how a recovery marks what it did not find. */
@@ -262,21 +178,14 @@ public record RunState(
         List<SavedResult> next = ResultList.of(results).withBlobs(change);
         Map<String, BlobRef> open = new HashMap<>(openChunks);
         open.replaceAll((_, chunk) -> change.apply(chunk));
-        return new RunState(
-                phase,
-                plan,
-                packs,
-                line,
-                execution,
-                next,
-                trace,
-                outcome == null ? null : change.apply(outcome),
-                error,
-                open,
-                input.stream().map(change).toList(),
-                wiringInput.stream().map(change).toList(),
-                outOfOrder,
-                skipping.withBlobs(change));
+        return edited(draft -> {
+            draft.results = next;
+            draft.outcome = outcome == null ? null : change.apply(outcome);
+            draft.openChunks = open;
+            draft.input = input.stream().map(change).toList();
+            draft.wiringInput = wiringInput.stream().map(change).toList();
+            draft.skipping = skipping.withBlobs(change);
+        });
     }
 
     /** Takes the run off all nodes. A coordinator places it again, from its checkpoints. */
@@ -291,21 +200,12 @@ public record RunState(
 
     /** Makes a run that has stopped, of which nothing else is left. */
     public static RunState stopped(Phase phase, List<SavedResult> results, @Nullable BlobRef outcome, String error) {
-        return new RunState(
-                phase,
-                new BlobRef("", 0, List.of()),
-                List.of(),
-                PlacementOrder.EMPTY,
-                ExecutionState.unplaced(0),
-                results,
-                RunTrace.EMPTY,
-                outcome,
-                error,
-                Map.of(),
-                List.of(),
-                List.of(),
-                Set.of(),
-                Skipping.NONE);
+        return submitted(new BlobRef("", 0, List.of()), List.of(), 0).edited(draft -> {
+            draft.phase = phase;
+            draft.results = results;
+            draft.outcome = outcome;
+            draft.error = error;
+        });
     }
 
     /**
@@ -427,75 +327,40 @@ public record RunState(
             open = open.plus(
                     chunk.sha256(), open.getOrDefault(chunk.sha256(), chunk).alsoOn(chunk.holders()));
         }
-        open = open.minusAll(removed.stream().map(BlobRef::sha256).toList());
-        return new RunState(
-                phase,
-                plan,
-                packs,
-                line,
-                execution,
-                results,
-                trace,
-                outcome,
-                error,
-                open,
-                input,
-                wiringInput,
-                outOfOrder,
-                skipping);
+        PMap<String, BlobRef> left =
+                open.minusAll(removed.stream().map(BlobRef::sha256).toList());
+        return edited(draft -> draft.openChunks = left);
     }
 
     private RunState with(ExecutionState nextExecution, List<SavedResult> nextResults) {
-        return new RunState(
-                phase,
-                plan,
-                packs,
-                line,
-                nextExecution,
-                nextResults,
-                trace,
-                outcome,
-                error,
-                openChunks,
-                input,
-                wiringInput,
-                outOfOrder,
-                skipping);
+        return edited(draft -> {
+            draft.execution = nextExecution;
+            draft.results = nextResults;
+        });
     }
 
     private RunState withOutOfOrder(Set<String> names) {
-        return new RunState(
-                phase,
-                plan,
-                packs,
-                line,
-                execution,
-                results,
-                trace,
-                outcome,
-                error,
-                openChunks,
-                input,
-                wiringInput,
-                names,
-                skipping);
+        return edited(draft -> draft.outOfOrder = names);
     }
 
     private RunState stop(Phase last, @Nullable BlobRef finalOutcome, String why) {
-        return new RunState(
-                last,
-                plan,
-                List.of(),
-                PlacementOrder.EMPTY,
-                execution.withoutShards(),
-                results,
-                trace,
-                finalOutcome,
-                why,
-                Map.of(),
-                input,
-                List.of(),
-                Set.of(),
-                skipping.stopped(skipping.profiles()));
+        return edited(draft -> {
+            draft.phase = last;
+            draft.packs = List.of();
+            draft.line = PlacementOrder.EMPTY;
+            draft.execution = execution.withoutShards();
+            draft.outcome = finalOutcome;
+            draft.error = why;
+            draft.openChunks = Map.of();
+            draft.wiringInput = List.of();
+            draft.outOfOrder = Set.of();
+            draft.skipping = skipping.stopped(skipping.profiles());
+        });
+    }
+
+    private RunState edited(Consumer<Draft> edit) {
+        var draft = new Draft(this);
+        edit.accept(draft);
+        return draft.toState();
     }
 }

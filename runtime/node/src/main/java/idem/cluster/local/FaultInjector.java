@@ -118,10 +118,6 @@ public final class FaultInjector {
         resume(toPause);
     }
 
-    public boolean hasBackup(LocalNode node) {
-        return Files.exists(backupOf(node));
-    }
-
     /** Kills a node, and deletes its data folder. */
     public void wipe(LocalNode node) throws IOException, InterruptedException {
         kill(List.of(node));
