@@ -1,6 +1,6 @@
 # A move drops the tasks that a shard has run ahead
 
-**The work is no longer dropped.** Most of what seemed to be left was noise, but a lender that moves may still lose time.
+**The work is no longer dropped.** What seemed to be left was noise, and [does not show when the lender moves](../tests-that-decide.md).
 
 **Found by** an independent review, which saw that `TasksTest` ran without the shortcuts that every real node takes.
 

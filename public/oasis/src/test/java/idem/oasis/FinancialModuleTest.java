@@ -205,7 +205,7 @@ class FinancialModuleTest {
      * first item has room for only 50, and the second for its 200. Oasis shares those 1,350 as if each had got 150 back.
      */
     @Test
-    void aMaximumDeductibleGivesBackOnlyWhatTheLimitsBelowAllow() throws Exception {
+    void aMaximumDeductibleGivesBackOnlyTheRoomBelowAndMayShareItBeyondAnItemsLimit() throws Exception {
         losses(1000, 500);
         programme(
                 "",

@@ -7,6 +7,7 @@ import idem.bugs.OpenBug;
 import idem.testkit.simulation.Errands;
 import idem.testkit.simulation.Workload;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class GatheredRingTest {
@@ -14,9 +15,13 @@ class GatheredRingTest {
 
     /** It has one request under way, so it can't use a second core, and every hop between nodes is as much slower. */
     @Test
-    @OpenBug(name = "gathered-ring-is-spread-again", symptom = NODES, sometimes = true)
+    @OpenBug(name = "gathered-ring-is-spread-again", symptom = NODES)
     void itStaysOnItsNodeWhenEveryMachineSlowsDown() {
-        var scene = new Scene(Workload.sized(Errands.class).subject(), 7, 1);
+        LongStream.rangeClosed(1, 4).forEach(GatheredRingTest::assertItStays);
+    }
+
+    private static void assertItStays(long seed) {
+        var scene = new Scene(Workload.sized(Errands.class).subject(), 7, seed);
         scene.await("the gathering", 60, () -> owners(scene) == 1);
 
         scene.world.servers.forEach(server -> server.slowness *= 4);

@@ -34,9 +34,9 @@ public class TasksTest {
     private static final String LOST = "the time after a stall";
 
     /** How much later the last results came: the median of them, and the very last, which ends the user's wait. */
-    private record Loss(long medianNs, long lastNs) {}
+    private record Loss(long medianNs, long lastNs, boolean movedInBoth) {}
 
-    private record Times(long resumedNs, long[] savedNs) {}
+    private record Times(long resumedNs, long[] savedNs, boolean hasMoved) {}
 
     /** Who may borrow the worker's tasks. */
     private enum Borrowers {
@@ -71,22 +71,23 @@ public class TasksTest {
     /** The last tasks can't begin until the stall ends. Beyond their time on three nodes, a quarter of the stall may be lost, as above. */
     @Test
     void onlyTheTasksThatCouldNotBeginAreLeftAfterTheStallOfABorrower() {
-        assertOnlyLateTasksAreLeft(WORK);
+        assertOnlyLateTasksAreLeft(WORK, 1);
     }
 
+    /** One schedule in four is lucky, so it takes several to decide. */
     @Test
-    @OpenBug(name = "burst-of-tasks-is-lent-unevenly", symptom = LOST, sometimes = true)
+    @OpenBug(name = "burst-of-tasks-is-lent-unevenly", symptom = LOST)
     void thatHoldsForLongerTasksToo() {
-        assertOnlyLateTasksAreLeft(2 * WORK);
+        LongStream.rangeClosed(1, 12).forEach(seed -> assertOnlyLateTasksAreLeft(2 * WORK, seed));
     }
 
-    private static void assertOnlyLateTasksAreLeft(int work) {
-        long[] aloneNs =
-                timesOf(STEPS / 2, 0, Borrowers.NOBODY, false, work, 1, false).savedNs();
+    private static void assertOnlyLateTasksAreLeft(int work, long seed) {
+        long[] aloneNs = timesOf(STEPS / 2, 0, Borrowers.NOBODY, false, work, seed, false)
+                .savedNs();
         long taskNs = (aloneNs[LAST_STEPS - 1] - aloneNs[0]) / (LAST_STEPS - 1);
         int lateTasks = STEPS - (STEPS / 4 + STEPS / 2 + 1);
 
-        Times stalled = timesOf(STEPS / 2, STALL_NS, Borrowers.ALL, false, work, 1, false);
+        Times stalled = timesOf(STEPS / 2, STALL_NS, Borrowers.ALL, false, work, seed, false);
 
         assertThat(stalled.savedNs()[LAST_STEPS - 1] - stalled.resumedNs())
                 .as(LOST)
@@ -127,9 +128,8 @@ public class TasksTest {
         assertLittleIsLostOnAverage(false);
     }
 
-    /** Its node is drained in the middle of the stall, and at the same moment in the calm run. */
+    /** Its node is drained in the middle of the stall, and at the same moment in the calm run. A few runs end before it has moved. */
     @Test
-    @OpenBug(name = "moving-lender-loses-a-stall", symptom = LOST, sometimes = true)
     void soDoesALenderThatIsDrainedMeanwhile() {
         assertLittleIsLostOnAverage(true);
     }
@@ -140,11 +140,19 @@ public class TasksTest {
                 .mapToObj(seed -> timeLostToAStall(STEPS / 2, true, true, seed, moves))
                 .toList();
 
-        assertLittleIsLost(
-                inStep,
-                new Loss(
-                        ahead.stream().mapToLong(Loss::medianNs).sum() / ahead.size(),
-                        ahead.stream().mapToLong(Loss::lastNs).sum() / ahead.size()));
+        assertLittleIsLost(inStep, meanOf(ahead));
+        if (moves) {
+            List<Loss> moved = ahead.stream().filter(Loss::movedInBoth).toList();
+            assertThat(moved).hasSizeGreaterThanOrEqualTo(ahead.size() / 2);
+            assertLittleIsLost(inStep, meanOf(moved));
+        }
+    }
+
+    private static Loss meanOf(List<Loss> losses) {
+        return new Loss(
+                losses.stream().mapToLong(Loss::medianNs).sum() / losses.size(),
+                losses.stream().mapToLong(Loss::lastNs).sum() / losses.size(),
+                losses.stream().allMatch(Loss::movedInBoth));
     }
 
     @Test
@@ -243,13 +251,15 @@ public class TasksTest {
         Borrowers borrowers = lending ? Borrowers.ALL_BUT_THE_CLOCKS_NODE : Borrowers.NOBODY;
         // Two nodes get twice the work, so that the tasks ahead can fill the stall as they do for one.
         int work = lending ? 2 * WORK : WORK;
-        long[] stalledNs =
-                timesOf(lag, STALL_NS, borrowers, shortcuts, work, seed, moves).savedNs();
-        long[] calmNs = timesOf(lag, 0, borrowers, shortcuts, work, seed, moves).savedNs();
+        Times stalled = timesOf(lag, STALL_NS, borrowers, shortcuts, work, seed, moves);
+        Times calm = timesOf(lag, 0, borrowers, shortcuts, work, seed, moves);
         long[] lostNs = IntStream.range(0, LAST_STEPS)
-                .mapToLong(i -> stalledNs[i] - calmNs[i])
+                .mapToLong(i -> stalled.savedNs()[i] - calm.savedNs()[i])
                 .toArray();
-        return new Loss(LongStream.of(lostNs).sorted().toArray()[LAST_STEPS / 2], lostNs[LAST_STEPS - 1]);
+        return new Loss(
+                LongStream.of(lostNs).sorted().toArray()[LAST_STEPS / 2],
+                lostNs[LAST_STEPS - 1],
+                stalled.hasMoved() && calm.hasMoved());
     }
 
     /** With {@code lending}, idle nodes speed the calm run up, so that less work is left to fill a stall with. */
@@ -282,8 +292,9 @@ public class TasksTest {
             script.runUntilSaved(STEPS - LAST_STEPS + 1 + i);
             savedNs[i] = script.cluster.timeline.nowNs();
         }
+        boolean hasMoved = script.machineOf("worker").node != lender;
         assertThat(script.finish().violations()).isEmpty();
-        return new Times(resumedNs, savedNs);
+        return new Times(resumedNs, savedNs, hasMoved);
     }
 
     /** Two objects that each start a long task which they never read, and then wait for another. */

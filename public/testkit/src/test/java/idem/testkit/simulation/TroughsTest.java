@@ -34,8 +34,12 @@ public class TroughsTest {
     @Test
     void norOfWhatObjectsHoldWhileTheyWaitForAFuture() throws Exception {
         Patch blind = Patch.result("idem/engine/serving/Population", "awaiting", new InsnNode(Opcodes.ICONST_0));
-        long uncounted = PatchedIdem.<Long>run(List.of(blind), TroughsTest.class, "bytesPerCheckpointOfLocks");
-        assertThat(bytesPerCheckpointOfLocks()).isLessThan(uncounted / 2);
+        long[] uncounted = PatchedIdem.<long[]>run(List.of(blind), TroughsTest.class, "bytesPerCheckpointOfLocks");
+        long[] counted = bytesPerCheckpointOfLocks();
+
+        for (int i = 0; i < SEEDS; i++) {
+            assertThat(counted[i]).as("seed %d", i + 1).isLessThan(uncounted[i] / 2);
+        }
     }
 
     @Test
@@ -57,12 +61,10 @@ public class TroughsTest {
         return bytesPerCheckpointOf(Tides.class, 1);
     }
 
-    /** One missed trough changes a schedule's figure by a tenth, so it takes several. */
-    public static long bytesPerCheckpointOfLocks() {
+    public static long[] bytesPerCheckpointOfLocks() {
         return LongStream.rangeClosed(1, SEEDS)
-                        .map(seed -> bytesPerCheckpointOf(Canal.class, seed))
-                        .sum()
-                / SEEDS;
+                .map(seed -> bytesPerCheckpointOf(Canal.class, seed))
+                .toArray();
     }
 
     private static long bytesPerCheckpointOf(Class<? extends Program> program, long seed) {

@@ -129,9 +129,16 @@ class MemoryGuardTest {
         }
     }
 
+    /** The first node may report in time by luck, so every one of several clusters must hold. */
     @Test
-    @OpenBug(name = "one-large-object-takes-node-after-node", symptom = "nodes that fell silent", sometimes = true)
+    @OpenBug(name = "one-large-object-takes-node-after-node", symptom = "nodes that fell silent")
     void aRunThatCannotBeStoppedTakesOnlyOneNode() throws Exception {
+        for (int cluster = 0; cluster < 8; cluster++) {
+            assertItTakesOnlyOneNode();
+        }
+    }
+
+    private static void assertItTakesOnlyOneNode() throws Exception {
         int nodes = 3;
         try (var cluster = LocalCluster.start(
                         nodes, NodeOptions.sharing(nodes).withCores(1).withHeapMiB(256));

@@ -31,6 +31,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReturningDiskTest {
     private static final Duration TIME_TO_SHOW = Duration.ofSeconds(10);
 
+    /** The slowest nodes have met by then. A test that fails does not wait for it. */
+    private static final Duration TIME_TO_BE_SURE = Duration.ofMinutes(2);
+
     @TempDir
     Path root;
 
@@ -45,13 +48,13 @@ class ReturningDiskTest {
 
             cluster.start(List.of(returning));
 
-            assertKeepsAnswering(cluster);
+            assertKeepsAnswering(cluster, TIME_TO_SHOW);
         }
     }
 
     /** Nothing on the restored side knows of the recovery, so it is no different from an old group that must end. */
     @Test
-    @OpenBug(name = "later-era-disk-stops-a-restored-cluster", symptom = "a leader answers", sometimes = true)
+    @OpenBug(name = "later-era-disk-stops-a-restored-cluster", symptom = "a leader answers")
     void norDoesOneOfAGenerationWhoseGroupHasGone() throws IOException {
         try (var cluster = new InProcessCluster(root, 1)) {
             Address returning = cluster.newAddress();
@@ -62,7 +65,7 @@ class ReturningDiskTest {
 
             cluster.start(List.of(returning));
 
-            assertKeepsAnswering(cluster);
+            assertKeepsAnswering(cluster, TIME_TO_BE_SURE);
         }
     }
 
@@ -224,8 +227,8 @@ class ReturningDiskTest {
                 .isPresent());
     }
 
-    private static void assertKeepsAnswering(InProcessCluster cluster) {
-        long deadlineNs = System.nanoTime() + TIME_TO_SHOW.toNanos();
+    private static void assertKeepsAnswering(InProcessCluster cluster, Duration time) {
+        long deadlineNs = System.nanoTime() + time.toNanos();
         while (System.nanoTime() - deadlineNs < 0) {
             assertThat(cluster.answersWithin(Duration.ofSeconds(5)))
                     .as("a leader answers")
