@@ -1,7 +1,7 @@
 # The journal
 
 Each entry is one decision: the problem, the options with their measurements, what failed, and why one was chosen. An entry
-describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../ARCHITECTURE.md) and [the docs](../README.md#read-next).
+describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../ARCHITECTURE.md) and [the manual](../docs/README.md).
 
 ## Programs
 - [api-shape](api-shape.md): why an object is a class behind an interface, and the API's other choices.
@@ -249,7 +249,10 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [figures-that-left-the-manual](figures-that-left-the-manual.md): the peers' first timings, and early runs on rented machines.
 - [a-first-reading](a-first-reading.md): what tripped a reader who followed a request and a recovery from the overview alone.
 - [renames](renames.md): the classes that took the field's words, with their old names.
-- [one-word-for-each-thing](one-word-for-each-thing.md): the control group's terms, and the renames that the code still needs.
+- [one-word-for-each-thing](one-word-for-each-thing.md): the control group's terms, and the renames that gave them to the code.
+- [tests-that-decide](tests-that-decide.md): what became of the tests that passed either way, and of those that had been loosened.
+- [the-shape-of-the-manual](the-shape-of-the-manual.md): the README's first screen, an order of reading, and what a reading against the code found.
+- [what-0.3.0-added](what-0.3.0-added.md): the lines that each module gained and lost since 0.2.0, and what is left to delete.
 
 ## Bugs
 Each bug has a page in [a folder of its own](bugs/README.md).

@@ -3,7 +3,7 @@
 **Problem.** [The renaming](renames.md) reached only the names of classes. An independent review found that the control group's methods and its page still said lease, memo, growth and draw,
 that "survey", "witness", "settled" and "roll call" each had several meanings, and that the page listed exceptions with no diagram of states.
 
-**Decision.** [The page](../docs/internals/control-group.md) was rewritten from the code, in the words of [the glossary](../docs/glossary.md). No code changed, so the renames below are still to be made.
+**Decision.** [The page](../docs/internals/control-group.md) was rewritten from the code, in the words of [the glossary](../docs/glossary.md). The code got the same words later: see [below](#the-renames-in-the-code).
 No test of the prose was made beyond `DocumentsTest`, which checks links and the names of classes.
 
 ## The choices
@@ -25,7 +25,12 @@ Two words keep several uses. *Fence* means the same act wherever it appears. *Re
 
 The diagram shows a replica's states, not a node's, since a node may have a closed replica and its replacement at once. The states are read from `LocalVoter`'s flags and its `Fence`. An enum with those six names would be the next step.
 
-## Renames that the code still needs
+## The renames in the code
+
+All of these have been made, but for the rows marked †, and `haveSettled`, `settledNs` and `UNSETTLED_NS` in the coordinator and the placer, which were being rewritten. `LocalVoters.voters()` became `loaded()`, since its callers would have read `replicas.replicas()`.
+
+A script replaced whole tokens, within the packages that each row names, and left strings alone. Each file's tokens before and after were then compared. No string had changed, and no two names had become one, so nothing is shadowed.
+The lists of `ProtocolShapesTest` and `StoredShapesTest` differ only in the names of fields, which are not sent or stored.
 
 Three things make a rename more than mechanical.
 
@@ -33,7 +38,7 @@ Three things make a rename more than mechanical.
 - **Keep the old names in `upgrade/`** and in its descriptions of layouts, such as `"Growth"`, `"Memo"`, `"Era"` and `SETTLED`. They describe what old builds stored. Today's stored records have tags, so their fields and constants can be renamed.
 - **Messages without tags are numbered in the order of their names** (`RecordCodec.kindsOf`). So renaming one changes the protocol. Make the rows marked † only in a release that raises the protocol's number anyway.
 
-| where | now | rename to |
+| where | was | is |
 | --- | --- | --- |
 | `consensus` | `RecoveryHandshake`, the field `handshake`, `HandshakeReplies` | `Surveyor`, `surveyor`, `SurveyReplies` |
 | `consensus` | `isWitness`, `witnesses`, and "witness" in the comment of `UnusedReplicas` | `isIntact`, `intact`, "intact" |
@@ -58,9 +63,9 @@ Three things make a rename more than mechanical.
 | `verifier` | `suspension/Survey`; `StaticAccess.survey`, `WaitGuards.survey` | `RewriteSites`; `analyze` |
 | comments | "roll call" in `CutDetector`; "witness" in `SubmissionLog`; "the cluster's folder" in `consensus`, where the state folder is meant | "baseline probe"; "record"; "the state folder" |
 
-## Renames that other pages still need
+## The renames in other pages
 
-| page | now | rename to |
+| page | was | is |
 | --- | --- | --- |
 | `docs/failures.md`, `docs/operations.md`, `docs/recovery.md`, `docs/known-issues.md` | note of progress | progress note |
 | `docs/failures.md` | the space that the voters hold in reserve | the voters' ballast |
