@@ -10,7 +10,30 @@
 
 These are lines of Java, with comments and blank lines. A file that has only moved counts for nothing, and a renamed identifier counts as a line added and a line removed.
 
-@TABLE@
+| module | `src/main` before | added | removed | after | `src/test` before | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| bench | 4547 | 454 | 33 | 4968 | 770 | 853 |
+| public/api | 3885 | 4597 | 124 | 8358 | 629 | 729 |
+| public/client | 735 | 207 | 108 | 834 | 0 | 0 |
+| public/examples | 3990 | 607 | 9 | 4588 | 0 | 0 |
+| public/oasis | 6129 | 939 | 225 | 6843 | 1292 | 1588 |
+| public/testkit | 7024 | 847 | 213 | 7658 | 22840 | 27978 |
+| runtime/codecs | 1345 | 278 | 61 | 1562 | 530 | 647 |
+| runtime/control | 26243 | 7424 | 2108 | 31559 | 6992 | 9013 |
+| runtime/engine | 47503 | 12255 | 2291 | 57467 | 12638 | 14391 |
+| runtime/node | 12789 | 4076 | 1015 | 15850 | 13523 | 14767 |
+| runtime/reference | 3931 | 106 | 13 | 4024 | 3112 | 3159 |
+| runtime/s3 | 0 | 734 | 0 | 734 | 0 | 256 |
+| runtime/storage | 5093 | 401 | 139 | 5355 | 291 | 291 |
+| runtime/transport | 6857 | 523 | 61 | 7319 | 2147 | 2253 |
+| runtime/verifier | 30182 | 3792 | 409 | 33565 | 4676 | 4882 |
+| testing/bugs | 71 | 0 | 0 | 71 | 51 | 51 |
+| testing/corpus | 7022 | 1110 | 9 | 8123 | 0 | 0 |
+| testing/fuzzer | 2104 | 697 | 7 | 2794 | 73 | 120 |
+| testing/runner | 588 | 9 | 3 | 594 | 206 | 206 |
+| tools/cli | 14121 | 3048 | 1219 | 15950 | 12409 | 14959 |
+| tools/workloads | 638 | 446 | 3 | 1081 | 20 | 20 |
+| all | 184797 | 42550 | 8050 | 219297 | 82199 | 96163 |
 
 ## What was added
 
