@@ -16,7 +16,7 @@ Two of the review's seven lost their marks when their bugs were fixed, and two o
 | `TasksTest`, a burst of longer tasks | [Nine of twelve seeds](bugs/burst-of-tasks-is-lent-unevenly.md) were over the limit. | All twelve must hold. |
 | `TasksTest`, a lender that is drained | It held, but nothing showed that the lender had moved. It had, in both runs of 16 of the 20 seeds. In those the stalled run ended at most 14 ms after the calm one. | The old bound on the mean stays. It must also hold for the seeds with a move, which must be at least half. **The known issue is closed.** |
 | `ReturningDiskTest` | Slow nodes might not meet within its 10 s. | It watches for two minutes. |
-| `MemoryGuardTest` | Two or three nodes fell silent in each of three tries, on four busy cores. | Eight clusters in a row must hold. The rate on an idle machine was not measured. |
+| `MemoryGuardTest` | Two or three nodes fell silent in each of four tries, on four busy cores. | Eight clusters in a row must hold. The rate on an idle machine was not measured. |
 | `TwoProcessesTest` | A starved worker's shards went to a second worker. | That is [fixed](bugs/one-large-object-takes-node-after-node.md), and the mark is gone. |
 
 A first version of the drained lender's case demanded a move in every run, and failed: four runs of forty end before it.
