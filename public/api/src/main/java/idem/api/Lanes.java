@@ -19,7 +19,7 @@ public final class Lanes {
      * it can run in vectors. It must be a lambda that is written in the call. It may:
      *
      * <ul>
-     *   <li>compute with any primitive type, and with nearly all of {@code Math}, but not divide longs;
+     *   <li>compute with any primitive type, and with nearly all of {@code Math}, but divide longs only by positive constants;
      *   <li>branch, loop, throw, and call methods that keep to the same rules;
      *   <li>read fields, and look up numbers in arrays that it does not change;
      *   <li>read and write {@code array[lane]} in arrays of ints, longs, floats and doubles.

@@ -93,6 +93,7 @@ class FoundLoopsTest {
             for (int i = 0; i < n; i++) sum = Math.exp(-sum);             | depends on earlier iterations
             for (int i = 0; i < n; i++) sum += a / i;                     | has no form in vectors
             for (int i = 0; i < n; i++) a += 3;                           | too little arithmetic
+            byte[] b = new byte[n]; for (int i = 0; i < n; i++) b[i] = (byte) (b[i] + b[i] ^ 5); | has no form in vectors
             Model m = this, t; for (int i = 0; i < n; i++) { t = m; m = other; other = t; sum += i; } | an object
             """)
     void staysScalar(String loop, String reason) {

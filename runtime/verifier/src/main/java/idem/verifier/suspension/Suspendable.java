@@ -5,6 +5,7 @@ import idem.verifier.refusal.Refusal;
 import idem.verifier.refusal.RefusalCode;
 import idem.verifier.refusal.RefusedException;
 import idem.verifier.rewrite.Entrances;
+import idem.verifier.runtime.kernel.ScalarDraws;
 import idem.verifier.runtime.kernel.ScalarFunctions;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,6 +36,15 @@ public final class Suspendable {
     /** The classes that generated code calls, and those that the engine generates. */
     private static final Pattern RESERVED_CLASSES = Pattern.compile(
             "idem\\.(engine\\.(calls\\..*|frames\\.(Strand|Dispatcher|Continuation))|verifier\\.Watchdog)|.*-(Stub|Protocol|Cast-?\\d+)");
+
+    private static final Set<String> SCALAR_DRAWS = Set.of(
+            "nextBoolean()Z",
+            "nextInt()I",
+            "nextInt(I)I",
+            "nextLong()J",
+            "nextFloat()F",
+            "nextDouble()D",
+            "nextGaussian()D");
 
     private final Map<String, ClassNode> classes = new LinkedHashMap<>();
     private final Hierarchy hierarchy;
@@ -102,7 +112,7 @@ public final class Suspendable {
     }
 
     private SortedMap<String, byte[]> rewrite() {
-        plan.methods().forEach(method -> method.calls.forEach(Suspendable::useScalarFunctions));
+        plan.methods().forEach(method -> method.calls.forEach(this::useScalarFunctions));
         plan.methods().forEach(this::rewrite);
         plan.methods().stream().filter(plan::isEntrance).forEach(this::countEntries);
         SortedMap<String, byte[]> result = new TreeMap<>();
@@ -110,10 +120,17 @@ public final class Suspendable {
         return result;
     }
 
-    private static void useScalarFunctions(MethodInsnNode call) {
+    private void useScalarFunctions(MethodInsnNode call) {
         if (call.owner.equals("java/lang/StrictMath")
                 && Set.of("exp", "log", "sin", "cos", "tan", "pow").contains(call.name)) {
             call.owner = Type.getInternalName(ScalarFunctions.class);
+        } else if (call.owner.equals("java/util/Random")
+                && call.getOpcode() == Opcodes.INVOKEVIRTUAL
+                && SCALAR_DRAWS.contains(call.name + call.desc)
+                && !plan.mayEnterProgram(call)) {
+            call.setOpcode(Opcodes.INVOKESTATIC);
+            call.owner = Type.getInternalName(ScalarDraws.class);
+            call.desc = "(Ljava/util/Random;" + call.desc.substring(1);
         }
     }
 

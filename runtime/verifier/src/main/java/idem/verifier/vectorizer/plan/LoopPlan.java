@@ -23,6 +23,9 @@ public record LoopPlan(LoopBody body, List<Stage> stages, double cost, double sa
     /** The cost of {@code exp} or {@code log}, which the JIT leaves in a loop even if its argument is invariant. */
     private static final int LONG_FUNCTION = 120;
 
+    /** The cost of a turn of a scalar stage's own loop, which decides only for the shortest iterations. */
+    private static final int SCALAR_STAGE = 2;
+
     /** The estimates are too rough to act on a smaller share. */
     private static final double LEAST_SAVING = 0.2;
 
@@ -38,8 +41,7 @@ public record LoopPlan(LoopBody body, List<Stage> stages, double cost, double sa
                 LoopBody.of(body.where(node -> node.isCarried() || (node.kind() == Kind.VOID && !node.is(LIMIT))));
         List<Stage> stages = new Distribution(repeated, costs, budget).stages();
         double saving = stages.stream()
-                .filter(Stage::isVector)
-                .mapToDouble(costs::saving)
+                .mapToDouble(stage -> stage.isVector() ? costs.saving(stage) : -SCALAR_STAGE)
                 .sum();
         int hoisted = hoistedWork(body);
         return new LoopPlan(body, stages, costs.scalar(repeated.nodes()) + hoisted, saving + hoisted);
