@@ -48,7 +48,7 @@ final class BlockRun {
         this.receivers = receivers;
         this.right = right.sortedByPlace();
         segmentRows = stage.head().isJoin() ? Math.max(Cuts.MANY_ROWS, right.count()) : Integer.MAX_VALUE;
-        output = Pile.ofOutput(orders.reducer());
+        output = new Pile(orders.reducer());
     }
 
     /** Takes the block's next rows. How they are divided among calls makes no difference. */

@@ -12,31 +12,18 @@ import org.jspecify.annotations.Nullable;
 final class Pile {
     private static final long LEAST_REDUCED_BYTES = 1 << 16;
 
-/** A worker has one block's output at a time, so that can wait until it is large, and is as a rule reduced just once. */
-private static final long LEAST_REDUCED_OUTPUT_BYTES = 1 << 21;
-
     /** Small batches are joined, since a checkpoint pays for each array. */
     private static final int MOST_LOOSE_BATCHES = 32;
 
     private final @Nullable Closure reducer;
-    private final long leastReducedBytes;
-private final List<Rows> packed = new ArrayList<>();
+    private final List<Rows> packed = new ArrayList<>();
     private final List<Rows> loose = new ArrayList<>();
     private long packedBytes;
     private long looseBytes;
 
     Pile(@Nullable Closure reducer) {
- this(reducer, LEAST_REDUCED_BYTES);
-}
-
-private Pile(@Nullable Closure reducer, long leastReducedBytes) {
         this.reducer = reducer;
- this.leastReducedBytes = leastReducedBytes;
     }
-
-static Pile ofOutput(@Nullable Closure reducer) {
- return new Pile(reducer, LEAST_REDUCED_OUTPUT_BYTES);
-}
 
     void add(Rows rows) {
         if (rows.count() > 0) {
@@ -44,7 +31,7 @@ static Pile ofOutput(@Nullable Closure reducer) {
             looseBytes += rows.bytes();
             if (reducer == null
                     ? loose.size() >= MOST_LOOSE_BATCHES
-                    : looseBytes >= Math.max(packedBytes, leastReducedBytes)) {
+                    : looseBytes >= Math.max(packedBytes, LEAST_REDUCED_BYTES)) {
                 pack();
             }
         }
