@@ -132,8 +132,8 @@ public final class Coordinator {
     }
 
     /** Names the live nodes that must compute nothing of this run, though their disks may keep its checkpoints. */
-    public synchronized void setBystanders(List<Member> nodes, Set<Integer> withHubs) {
-        pool.setBystanders(nodes, withHubs);
+    public synchronized void setBystanders(List<Member> nodes) {
+        pool.setBystanders(nodes);
     }
 
     /** Names the attached workers whose servers are live and not slow, whatever they are themselves. */

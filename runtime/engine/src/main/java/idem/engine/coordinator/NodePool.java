@@ -27,7 +27,6 @@ final class NodePool {
     /** The live nodes without the slow ones, and with the preempted ones draining, unless the run can't do without those. */
     private List<Member> wanted = List.of();
 
-    private Set<Integer> nodesWithHubs = Set.of();
     private boolean needsEveryHeap;
     private int liveCores;
 
@@ -60,8 +59,7 @@ final class NodePool {
         wanted = live;
     }
 
-    void setBystanders(List<Member> others, Set<Integer> withHubs) {
-        nodesWithHubs = withHubs;
+    void setBystanders(List<Member> others) {
         bystanders = others;
     }
 
@@ -129,10 +127,8 @@ final class NodePool {
      * still among the {@code owners} is left out, or each hub would open a connection for its last second of work.
      */
     List<Integer> laggards(Set<Integer> owners) {
-        return Stream.concat(
-                (Boolean.getBoolean("b") ? hosts() : live).stream()
-                .filter(member -> member.slow() || (member.preempted() && !owners.contains(member.node()))),
-                bystanders.stream().filter(member -> nodesWithHubs.contains(member.node())))
+        return live.stream()
+                .filter(member -> member.slow() || (member.preempted() && !owners.contains(member.node())))
                 .map(Member::node)
                 .toList();
     }

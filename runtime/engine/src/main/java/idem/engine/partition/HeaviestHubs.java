@@ -20,10 +20,6 @@ final class HeaviestHubs {
 
     private HeaviestHubs() {}
 
-    static int mostOn(int nodes) {
-        return nodes < LEAST_NODES ? 0 : nodes / NODES_PER_HUB;
-    }
-
     /** Lists their shards, the heaviest first. */
     static int[] shardsOf(Graph graph, Roles roles, int[] shardOf, int nodes) {
         // Without a layer of hubs below the central ones, the workers set the pace, and they are cut to fill every node
@@ -44,7 +40,7 @@ final class HeaviestHubs {
                         .reversed())
                 .mapToInt(object -> shardOf[object])
                 .distinct()
-                .limit(mostOn(nodes))
+                .limit(nodes / NODES_PER_HUB)
                 .toArray();
     }
 }

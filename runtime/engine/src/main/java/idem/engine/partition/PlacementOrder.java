@@ -40,11 +40,6 @@ public record PlacementOrder(
         return new PlacementOrder(shards, weights, firstHub, colocated, hubs);
     }
 
-    /** Returns it for a run that is confined to so many nodes, which can spare fewer for hubs than the cluster could. */
-    public PlacementOrder within(int nodes) {
-        return withDedicated(Arrays.copyOf(dedicated, Math.min(dedicated.length, HeaviestHubs.mostOn(nodes))));
-    }
-
     static PlacementOrder of(Roles roles, LocalityOrder walk, int[] shardOf, int shards, int nodes) {
         Role[] roleOf = new Role[shards];
         double[] placeSums = new double[shards];

@@ -22,7 +22,6 @@ import idem.cluster.twin.Confirmation;
 import idem.cluster.twin.Sides;
 import idem.engine.coordinator.Coordinator;
 import idem.engine.coordinator.SpotChecks;
-import idem.engine.partition.PlacementOrder;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Member;
 import idem.engine.ports.TooFewCopiesException;
@@ -75,7 +74,7 @@ public final class Coordinators {
     private record Facts(Ledger ledger, List<Address> voters, Map<Long, RunShare> shares) {}
 
     private record Tagged(
-            long tag, Coordinator coordinator, PlacementOrder line, @Nullable Confirmation confirmation) {}
+            long tag, Coordinator coordinator, @Nullable Confirmation confirmation) {}
 
     private record PoolKey(boolean isTwin, String build) {}
 
@@ -233,7 +232,6 @@ public final class Coordinators {
             return;
         }
         Set<Integer> attached = workersWithWellServers(ledger.roster());
-        Set<Integer> hubs = nodesOfHubs(running);
         Map<PoolKey, Pool> pools = new HashMap<>();
         Function<RunRecord, Pool> poolOf = run ->
                 pools.computeIfAbsent(new PoolKey(run.isTwin(), run.origin().build()), _ -> poolOf(run, facts));
@@ -243,17 +241,16 @@ public final class Coordinators {
             }
             Pool whole = poolOf.apply(run);
             int lacking = run.state().execution().mostOwners() - whole.live().size();
-            RunShare share = facts.shares().getOrDefault(run.id(), RunShare.ALL);
             Pool pool = new Pool(whole.live(), withVacancies(whole.suspected(), lacking, facts), whole.bystanders())
-                    .narrowedTo(share, run);
+                    .narrowedTo(facts.shares().getOrDefault(run.id(), RunShare.ALL), run);
             guarded(run.id(), () -> {
-                Tagged tagged = byRun.computeIfAbsent(run.id(), _ -> create(run, share));
+                Tagged tagged = byRun.computeIfAbsent(run.id(), _ -> create(run));
                 if (tagged != null) {
                     Coordinator coordinator = tagged.coordinator();
                     coordinator.setWorkersWithWellServers(attached);
-                    coordinator.setBystanders(pool.bystanders(), Boolean.getBoolean("c") ? hubs : Set.of());
+                    coordinator.setBystanders(pool.bystanders());
                     coordinator.setCommitAwaited(queue.awaitsCommit(run.id()));
-                    coordinator.update(run.coordinatedState().along(tagged.line()), pool.live(), pool.suspected());
+                    coordinator.update(run.coordinatedState(), pool.live(), pool.suspected());
                     coordinator.alarmed(ports.ratings().alarmed());
                     queue.hear(run.tag(), coordinator.sampleUsage());
                     Optional<String> unconfirmed = confirm(run, tagged, poolOf, ledger);
@@ -282,16 +279,6 @@ public final class Coordinators {
                 members(facts, usable),
                 members(facts, onSide.and(usable.negate())),
                 members(facts, usable.negate().and(NodeRecord::isLive)));
-    }
-
-    private Set<Integer> nodesOfHubs(List<RunRecord> running) {
-        Set<Integer> nodes = new HashSet<>();
-        for (RunRecord run : running) {
-            if (byRun.get(run.id()) instanceof Tagged tagged) {
-                IntStream.of(tagged.line().dedicated()).map(run.state()::ownerOf).forEach(nodes::add);
-            }
-        }
-        return nodes;
     }
 
     private Set<Integer> workersWithWellServers(Roster roster) {
@@ -442,13 +429,10 @@ public final class Coordinators {
         }
     }
 
-    private @Nullable Tagged create(RunRecord record, RunShare share) {
+    private @Nullable Tagged create(RunRecord record) {
         long run = record.id();
         long tag = record.tag();
         Confirmation confirmation = record.needsTwin() ? new Confirmation() : null;
-        PlacementOrder whole = record.state().line();
-        PlacementOrder line = share.disks().isEmpty() || !Boolean.getBoolean("a") ? whole : whole.within(share.disks().size());
-        PlacementOrder line2 = Boolean.getBoolean("d") && !share.disks().isEmpty() ? whole.within(0) : line;
         return ports.forRun(tag)
                 .map(given -> {
                     var coordinator = new Coordinator(
@@ -466,7 +450,7 @@ public final class Coordinators {
                     }
                     coordinator.whenOutOfMemory(
                             why -> CompletableFuture.runAsync(() -> queue.outOfMemory(record, why), term.loop()));
-                    return new Tagged(tag, coordinator, line2, confirmation);
+                    return new Tagged(tag, coordinator, confirmation);
                 })
                 .orElse(null);
     }
