@@ -272,6 +272,21 @@ class OpenMemoryBugsTest {
         assertThat(script.state().error()).isEqualTo("the heap is full");
     }
 
+    @Test
+    void norForThoseThatItHasKeptFromStarting() {
+        var script = new Script(Workload.sized(Floods.OfTasks.class), 4, 40);
+        script.runUntil(() -> script.state().execution().hasBegun());
+        script.cluster.crash(script.machineOf("source"));
+        script.runUntil(() -> script.state().recoveries() > 0);
+        int owner = script.state().ownerOf(0);
+        script.runUntil(() -> script.cluster.nodes.get(owner).host.counters().getOrDefault("shards", 0L) > 10);
+
+        GatheringTest.fill(script, owner);
+
+        var _ = script.finish();
+        assertThat(script.state().error()).isEqualTo("the heap is full");
+    }
+
     /** The clock takes long steps, so that many epochs pass in little work. */
     private static Script stepping(int rates, int machines) {
         var settings = new HostSettings(1, 1 << 30, Script.TUNING);

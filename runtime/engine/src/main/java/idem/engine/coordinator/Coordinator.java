@@ -228,7 +228,7 @@ public final class Coordinator {
             results.seeEpoch(execution);
             var epoch = new OpenEpoch(execution);
             var views =
-                    new Views(state, pool.hosts(), pool.isShortHanded(), results, () -> pool.laggards(epoch.owners()));
+                    new Views(state, pool, results, () -> pool.laggards(epoch.owners()));
             known = new EpochContext(state, epoch, views, execution.nodes(), rebalancer);
             checkpointWanted = known.epoch().isPartial();
             scheduler.setHubs(!views.dedicated().isEmpty());
@@ -401,7 +401,9 @@ public final class Coordinator {
             pool.judge(now.epoch().owners());
         }
         boolean lacksOwners = now.isPlaced() && now.hasOwnersOutside(pool.admitted());
-        if (grace.awaits(lacksOwners ? pool.unadmitted(now.epoch().owners()) : Set.of(), nanoClock.getAsLong())) {
+        Set<Integer> missed = lacksOwners ? pool.unadmitted(now.epoch().owners()) : Set.of();
+        if (grace.awaits(
+                missed, pool.live(), node -> pool.hasHeard(node) && !memory.hasGivenUp(), nanoClock.getAsLong())) {
             return;
         }
         if (lacksOwners && awaitsFirstStatus(now)) {

@@ -24,6 +24,7 @@ final class MemoryPolicy {
     private final ShardMover mover;
     private final HeapOverflows overflows = new HeapOverflows();
     private Function<String, CompletableFuture<?>> outOfMemory;
+    private boolean hasGivenUp;
 
     MemoryPolicy(Network network, Proposer proposer, NodePool pool, ShardMover mover) {
         this.network = network;
@@ -38,7 +39,12 @@ final class MemoryPolicy {
         outOfMemory = action;
     }
 
+    boolean hasGivenUp() {
+        return hasGivenUp;
+    }
+
     void giveUp(String why) {
+        hasGivenUp = true;
         proposer.attempt(() -> outOfMemory.apply(why));
     }
 

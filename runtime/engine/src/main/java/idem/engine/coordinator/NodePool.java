@@ -83,6 +83,10 @@ final class NodePool {
         return !statuses.isEmpty();
     }
 
+    boolean hasHeard(int node) {
+        return statuses.containsKey(node);
+    }
+
     Progress progress() {
         return statuses.values().stream().map(Report.Status::progress).reduce(Progress.NONE, Progress::plus);
     }
@@ -127,7 +131,7 @@ final class NodePool {
      * still among the {@code owners} is left out, or each hub would open a connection for its last second of work.
      */
     List<Integer> laggards(Set<Integer> owners) {
-        return live.stream()
+        return hosts().stream()
                 .filter(member -> member.slow() || (member.preempted() && !owners.contains(member.node())))
                 .map(Member::node)
                 .toList();

@@ -43,18 +43,13 @@ final class Views {
 
     private record Changes(NewOwners owners, Map<Integer, List<Direction.Start>> startsByNode) {}
 
-    Views(
-            RunState state,
-            List<Member> hosts,
-            boolean shortHanded,
-            ResultCommitter results,
-            Supplier<List<Integer>> slow) {
+    Views(RunState state, NodePool pool, ResultCommitter results, Supplier<List<Integer>> slow) {
         this.state = state;
-        this.shortHanded = shortHanded;
+        shortHanded = pool.isShortHanded();
         replaysAgreed = !results.awaitsReplays();
         agreedEpoch = results.agreedEpoch();
-        this.hosts = hosts;
-        dedicated = Dedication.nodesOf(state.line(), state.execution().nodes(), hosts);
+        hosts = pool.hosts();
+        dedicated = Dedication.nodesOf(state.line(), state.execution().nodes(), pool.live());
         this.slow = slow;
         spared = latestSpared();
         reportGapNs = Math.max(LEAST_REPORT_GAP_NS, hosts.size() * 1_000_000_000L / REPORTS_PER_SECOND);

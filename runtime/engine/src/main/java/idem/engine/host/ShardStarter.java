@@ -234,6 +234,11 @@ final class ShardStarter {
         boolean interim = stateFetcher.launch(start.shard(), surges, runner, next, start.checkpoint());
         if (start.checkpoint().isEmpty() && !interim) {
             shardsStarted++;
+            var _ = world.thenAccept(surroundings -> {
+                if (!surroundings.program().hasWiredObjectsIn(start.shard())) {
+                    runner.status().noteBeginsEmpty();
+                }
+            });
         } else {
             shardsRestored++;
         }

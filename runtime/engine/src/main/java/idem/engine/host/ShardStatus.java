@@ -16,6 +16,7 @@ final class ShardStatus {
     private static final int SLICES_BETWEEN_COUNTS = 8;
 
     private volatile boolean empty;
+    private volatile boolean beginsEmpty;
     private volatile long exposureNs;
     private volatile int accountedEpoch;
 
@@ -29,6 +30,11 @@ final class ShardStatus {
 
     /** Only the worker uses it. */
     private int slices;
+
+    /** Notes that it starts with no objects. Any thread may call it, since another shard may never let it have a worker. */
+    void noteBeginsEmpty() {
+        beginsEmpty = true;
+    }
 
     /** Notes how the shard stands once it has had its mail, and its backlog has been counted. */
     void noteMailTaken(Shard running) {
@@ -57,7 +63,7 @@ final class ShardStatus {
 
     /** Says whether the shard is known never to have had an object. */
     boolean isEmpty() {
-        return empty;
+        return isStarted() ? empty : beginsEmpty;
     }
 
     long exposureNs() {

@@ -17,6 +17,7 @@ import idem.verifier.program.ObjectIds;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -32,6 +33,7 @@ public final class LoadedProgram implements Naming {
     private final Names names;
     private final ProgramClasses classes;
     private final int[] shardOf;
+    private final BitSet wiredShards = new BitSet();
     private final int childShards;
     private final int[] firstPack;
     private final int[] lastPack;
@@ -77,6 +79,7 @@ public final class LoadedProgram implements Naming {
         names = plan.names();
         classes = classesOf.apply(plan);
         shardOf = plan.shardOf();
+        IntStream.of(shardOf).forEach(wiredShards::set);
         childShards = plan.childShards();
         firstPack = plan.firstPack();
         lastPack = plan.lastPack();
@@ -192,6 +195,10 @@ public final class LoadedProgram implements Naming {
     /** Returns a class's name as reports show it. */
     public static String shortName(String className) {
         return className.substring(className.lastIndexOf('.') + 1).replace('$', '.');
+    }
+
+    public boolean hasWiredObjectsIn(int shard) {
+        return wiredShards.get(shard);
     }
 
     public List<String> namesIn(int shard) {

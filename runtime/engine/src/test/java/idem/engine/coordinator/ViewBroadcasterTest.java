@@ -2,6 +2,7 @@ package idem.engine.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.engine.partition.PlacementOrder;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Effort;
 import idem.engine.ports.Member;
@@ -13,8 +14,10 @@ import idem.engine.wire.PacketKind;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A hundred hosts, of which the first ten are the leader's neighbours, and each has nine others behind it. */
@@ -94,13 +97,27 @@ class ViewBroadcasterTest {
         assertThat(sent.get(4)).usingRecursiveComparison().isEqualTo(first);
     }
 
+    @Test
+    void aRunWithTooFewNodesOfItsOwnToDedicateAnySparesOnlyTheSlowOnesOfOtherRuns() {
+        state = state.along(PlacementOrder.EMPTY.withDedicated(new int[] {0, 1, 2}));
+        assertThat(views().spared()).containsExactly(0, 1, 2);
+
+        pool.see(members.subList(0, NODES / 4), List.of());
+        pool.setBystanders(Stream.concat(
+                        members.subList(NODES / 4, NODES).stream(),
+                        Stream.of(new Member(NODES, NODES, NODES, 1, false, false, 1, true, 0, false)))
+                .toList());
+
+        assertThat(views().spared()).containsExactly(NODES);
+    }
+
     private void move(List<RunCommand.Move> moves) {
         state = state.apply(new RunCommand.Reassign(state.execution().epoch(), moves));
     }
 
     private Views views() {
         var results = new ResultCommitter(new Grid(), new Proposer(this, _ -> new CompletableFuture<>()), 0);
-        return new Views(state, pool.hosts(), false, results, List::of);
+        return new Views(state, pool, results, () -> pool.laggards(Set.of()));
     }
 
     private final class Grid implements Network {

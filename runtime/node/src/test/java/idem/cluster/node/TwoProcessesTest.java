@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
-import idem.bugs.OpenBug;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.local.LocalCluster;
@@ -28,7 +27,6 @@ import org.junit.jupiter.api.Test;
 /** Real servers, each with its attached worker. */
 class TwoProcessesTest {
     private static final NodeOptions SPLIT = new NodeOptions(256, 1, null, List.of()).withTwoProcesses(true);
-    private static final String UNTOUCHED = "the processes that the run has left alone";
 
     /** Never ends. */
     public static final class Counter implements Program {
@@ -102,7 +100,6 @@ class TwoProcessesTest {
     }
 
     @Test
-    @OpenBug(name = "one-large-object-takes-node-after-node", symptom = UNTOUCHED, sometimes = true)
     void aRunThatCannotBeStoppedTakesOnlyOneWorkerAndNoVoter() throws Exception {
         try (var cluster = LocalCluster.start(3, SPLIT);
                 var client = ClusterClient.connect(cluster.config())) {
@@ -117,7 +114,7 @@ class TwoProcessesTest {
             // A worker that has been suspected, or has restarted, has a new record.
             assertThat(client.status().liveProcesses())
                     .filteredOn(before.liveProcesses()::contains)
-                    .as(UNTOUCHED)
+                    .as("the processes that the run has left alone")
                     .hasSizeGreaterThanOrEqualTo(5);
         }
     }
