@@ -531,6 +531,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [verify-of-a-stopped-run-fills-the-heap](verify-of-a-stopped-run-fills-the-heap.md): `verify` of a stopped run started all waiting work at once.
 - [verify-passes-an-altered-archive](verify-passes-an-altered-archive.md): `verify --archive` passed another run's record, and a list of results that was cut down.
 - [verify-passes-an-edited-example-manifest](verify-passes-an-edited-example-manifest.md): `verify` passed any histories for an example whose code hash was edited.
+- [verify-refuses-an-upgraded-example](verify-refuses-an-upgraded-example.md): `verify` refused a sound run of an example that had gone through an upgrade.
 - [verify-passes-withheld-results](verify-passes-withheld-results.md): `verify` exited with 0 for a record from which results were withheld.
 - [verify-rejects-an-earlier-build](verify-rejects-an-earlier-build.md): `verify` called an exact repeat of an earlier build's run different.
 - [verify-starves-behind-endless-objects](verify-starves-behind-endless-objects.md): `verify` never ended on a cancelled run with as many endless objects as cores.

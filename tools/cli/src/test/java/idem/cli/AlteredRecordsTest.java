@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cli.manifest.Account;
 import idem.cli.manifest.LoadedManifest;
+import idem.cli.manifest.Manifest;
+import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.ProgramDigest;
+import idem.cluster.ledger.RunOptions;
 import idem.cli.verify.PartialAudit;
 import idem.cluster.store.Folders;
 import idem.cluster.transport.Sha256;
@@ -168,6 +172,31 @@ class AlteredRecordsTest {
         assertThat(ask("verify").exitCode()).isOne();
 
         edit("\nidem \\d", "\nidem 9");
+        edit("object \\d+", "object 77");
+        forgeTheReceipt();
+        assertThat(ask("verify").exitCode()).isOne();
+    }
+
+    @Test
+    void anExampleThatStartedAgainInAnUpgradeMayHaveOtherClassesButNotOtherHistories() throws IOException {
+        Origin first = Origin.UNKNOWN;
+        var again = new Origin(
+                "hello",
+                first.jar(),
+                "0",
+                first.inputs(),
+                "",
+                "",
+                0,
+                RunOptions.NONE,
+                List.of(new Origin.EarlierBuild("idem 0.2.0", "0", 0)),
+                "",
+                ProgramDigest.UNKNOWN);
+        record("hello");
+        edit("(program \\w+) \\w+", "$1 0");
+        edit("(\nrun .*)", "$1 " + String.join(" ", Manifest.checksOf(again, "", true)));
+        assertThat(ask("verify").out()).startsWith("identical");
+
         edit("object \\d+", "object 77");
         forgeTheReceipt();
         assertThat(ask("verify").exitCode()).isOne();

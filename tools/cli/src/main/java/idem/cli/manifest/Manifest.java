@@ -32,6 +32,7 @@ public record Manifest(
     private static final String SPOT_CHECKS = "spot-checks";
     private static final String AUDIT = "audit";
     private static final String DISPUTED = "disputed";
+    private static final String STARTED_AGAIN = "started-again";
     private static final String BASE = "base=";
     private static final String INPUT_FROM = "input-from=";
 
@@ -92,6 +93,9 @@ public record Manifest(
         }
         // Only a client vouches for these, so none may end its word or its line.
         origin.booking().notes().fromRuns().forEach(run -> words.add(INPUT_FROM + run.replaceAll("[^\\w-]", "?")));
+        if (!origin.earlierBuilds().isEmpty()) {
+            words.add(STARTED_AGAIN);
+        }
         if (RunState.disputesResults(error)) {
             words.add(DISPUTED);
         }
@@ -117,7 +121,7 @@ public record Manifest(
 
     /** Says whether {@link #checksOf} could have given these {@link #checks}. */
     public boolean hasPossibleChecks() {
-        Set<String> possible = Set.of(isConfirmed() ? CONFIRMED : SPOT_CHECKS, AUDIT, DISPUTED);
+        Set<String> possible = Set.of(isConfirmed() ? CONFIRMED : SPOT_CHECKS, AUDIT, STARTED_AGAIN, DISPUTED);
         boolean mayReuse = !isConfirmed() && !hasTapes();
         return checks.stream()
                 .allMatch(word ->
@@ -126,6 +130,11 @@ public record Manifest(
 
     public boolean isConfirmed() {
         return checks.contains(CONFIRMED);
+    }
+
+    /** Says whether an earlier build than the one that is named had submitted the run, and so supplied a bundled example's classes. */
+    public boolean hasStartedAgain() {
+        return checks.contains(STARTED_AGAIN);
     }
 
     public boolean isDisputed() {

@@ -104,7 +104,8 @@ record RecordCheck(CheckedProgram program, ProgramMatch match, List<String> note
         Candidate candidate = Candidate.of(program);
         var match = new ProgramMatch(made, candidate.provenance());
         onDifferences.accept(match.differences());
-        if (match.isChangedExample() && !match.isOtherBuild() && !allowsChangedExample) {
+        boolean isOfThisBuildAlone = !match.isOtherBuild() && !recorded.hasStartedAgain();
+        if (match.isChangedExample() && isOfThisBuildAlone && !allowsChangedExample) {
             onDifferences.accept(List.of("the manifest names this build, but other classes for " + made.name()
                     + "; if the example itself was changed, give --allow-changed-example"));
         }
