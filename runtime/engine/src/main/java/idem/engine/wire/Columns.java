@@ -10,17 +10,21 @@ import java.nio.ByteOrder;
  *
  * <pre>
  * pair = RAW, eight bytes for each row
- *      | bits of the left column, bits of the right, for each row as few bytes as have that many bits
+ *      | MEASURES, the right column's least word:4, for each row its left word and three bytes of what its right one has over that
+ *      | bits of the left column and whether any difference is negative, bits of the right, for each row as few bytes as have that many bits
  * </pre>
  *
- * Each difference has half of its range added, which makes it unsigned. An odd column at the end is paired with itself, and
- * its right half has no bits. See journal/packing-columns-in-pairs.md.
+ * Measures are mostly doubles, whose exponents span less than 16. If any difference is negative, each has half of its range added, which makes it
+ * unsigned. An odd column at the end is paired with itself, and its right half has no bits. See journal/packing-columns-in-pairs.md.
  */
 public final class Columns {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final int RAW = Integer.SIZE + 1;
+    private static final int RAW = 2 * (Integer.SIZE + 1);
+    private static final int MEASURES = RAW + 1;
+    private static final int MEASURE_BYTES = 7;
+    private static final int MEASURE_BITS = Byte.SIZE * MEASURE_BYTES - Integer.SIZE;
 
-    /** A pair whose first few rows need more bits, as measurements and hashes do, is not worth a look at the rest. */
+    /** A pair whose first few rows need more bits, as measurements and hashes do, is not taken as differences. */
     private static final int MOST_SAMPLED_BITS = 48;
 
     private static final int SAMPLED_ROWS = 3;
@@ -33,10 +37,10 @@ public final class Columns {
             int left = from + column;
             int gap = column + 1 < stride ? 1 : 0;
             long spreads = spreads(words, left, gap, Math.min(rows, SAMPLED_ROWS), stride);
-            if (leftBits(spreads) + gap * rightBits(spreads) > MOST_SAMPLED_BITS) {
-                writeRaw(words, left, rows, stride, out);
-            } else {
+            if (leftBits(spreads) + gap * rightBits(spreads) <= MOST_SAMPLED_BITS) {
                 writeDifferences(words, left, gap, rows, stride, out);
+            } else if (rightBits(spreads) > 1 + MEASURE_BITS || !writeMeasures(words, left, rows, stride, out)) {
+                writeRaw(words, left, rows, stride, out);
             }
         }
     }
@@ -44,11 +48,11 @@ public final class Columns {
     /** Reads what {@link #write} wrote. Six bytes at least must have come before it. */
     public static void read(ByteSource in, int[] words, int from, int rows, int stride) {
         for (int column = 0; column < stride; column += 2) {
-            int leftBits = in.below(RAW + 1);
-            if (leftBits == RAW) {
-                readRaw(in, words, from + column, rows, stride);
-            } else {
-                readDifferences(in, leftBits, words, from + column, column + 1 < stride ? 1 : 0, rows, stride);
+            int form = in.below(MEASURES + 1);
+            switch (form) {
+                case RAW -> readRaw(in, words, from + column, rows, stride);
+                case MEASURES -> readMeasures(in, words, from + column, rows, stride);
+                default -> readDifferences(in, form, words, from + column, column + 1 < stride ? 1 : 0, rows, stride);
             }
         }
     }
@@ -56,8 +60,13 @@ public final class Columns {
     /** Moves past what {@link #read} would read. */
     public static void skip(ByteSource in, int rows, int stride) {
         for (int column = 0; column < stride; column += 2) {
-            int leftBits = in.below(RAW + 1);
-            var _ = in.take(rows * (leftBits == RAW ? Long.BYTES : bytesFor(leftBits + in.below(RAW))));
+            int form = in.below(MEASURES + 1);
+            var _ = in.take(
+                    switch (form) {
+                        case RAW -> rows * Long.BYTES;
+                        case MEASURES -> Integer.BYTES + rows * MEASURE_BYTES;
+                        default -> rows * bytesFor((form >> 1) + in.below(Integer.SIZE + 1));
+                    });
         }
     }
 
@@ -85,16 +94,56 @@ public final class Columns {
         }
     }
 
+    /** Says whether the right column's words were near enough to each other to be written. */
+    private static boolean writeMeasures(int[] words, int left, int rows, int stride, ByteWriter out) {
+        int least = Integer.MAX_VALUE;
+        int greatest = Integer.MIN_VALUE;
+        for (int row = 0, at = left + 1; row < rows; row++, at += stride) {
+            least = Math.min(least, words[at]);
+            greatest = Math.max(greatest, words[at]);
+        }
+        if ((long) greatest - least >= 1 << MEASURE_BITS) {
+            return false;
+        }
+        out.putUnsigned(MEASURES);
+        out.putInt(least);
+        out.reserve(MEASURE_BYTES * rows + 1);
+        byte[] bytes = out.bytes;
+        int start = out.end;
+        for (int row = 0, at = left; row < rows; row++, at += stride) {
+            LONG.set(
+                    bytes,
+                    start + MEASURE_BYTES * row,
+                    Integer.toUnsignedLong(words[at]) | (long) (words[at + 1] - least) << Integer.SIZE);
+        }
+        out.end += MEASURE_BYTES * rows;
+        return true;
+    }
+
+    private static void readMeasures(ByteSource in, int[] words, int left, int rows, int stride) {
+        int least = in.getInt();
+        byte[] bytes = in.bytes;
+        int start = in.take(MEASURE_BYTES * rows) - 1;
+        for (int row = 0, at = left; row < rows; row++, at += stride) {
+            long pair = (long) LONG.get(bytes, start + MEASURE_BYTES * row) >>> Byte.SIZE;
+            words[at] = (int) pair;
+            words[at + 1] = (int) (pair >>> Integer.SIZE) + least;
+        }
+    }
+
     private static void writeDifferences(int[] words, int left, int gap, int rows, int stride, ByteWriter out) {
         long spreads = spreads(words, left, gap, rows, stride);
+        // The lowest bit of a zigzag is its sign, which keys in order have no need of.
+        int signed = (int) (spreads | spreads >>> Integer.SIZE) & 1;
+        spreads >>>= 1 - signed;
         int leftBits = leftBits(spreads);
         int rightBits = gap * rightBits(spreads);
         int width = bytesFor(leftBits + rightBits);
-        out.putUnsigned(leftBits);
+        out.putUnsigned(leftBits << 1 | signed);
         out.putUnsigned(rightBits);
         out.reserve(width * rows + Long.BYTES);
         byte[] bytes = out.bytes;
-        long halves = (halfRange(rightBits) << leftBits) + halfRange(leftBits);
+        long halves = signed * ((halfRange(rightBits) << leftBits) + halfRange(leftBits));
         int lastLeft = words[left - stride];
         int lastRight = words[left + gap - stride];
         for (int row = 0, at = left, next = out.end; row < rows; row++, at += stride, next += width) {
@@ -109,17 +158,18 @@ public final class Columns {
         out.end += width * rows;
     }
 
-    private static void readDifferences(
-            ByteSource in, int leftBits, int[] words, int left, int gap, int rows, int stride) {
-        int rightBits = in.below(RAW);
+    private static void readDifferences(ByteSource in, int form, int[] words, int left, int gap, int rows, int stride) {
+        int leftBits = form >> 1;
+        int signed = form & 1;
+        int rightBits = in.below(Integer.SIZE + 1);
         int width = bytesFor(leftBits + rightBits);
         byte[] bytes = in.bytes;
         // A row is read as the top of the eight bytes that end with it, since the array may end there too.
         int next = in.take(width * rows) + width - Long.BYTES;
         int unusedBits = Long.SIZE - Byte.SIZE * width;
         int leftMask = (int) ((1L << leftBits) - 1);
-        int leftHalf = (int) halfRange(leftBits);
-        int rightHalf = (int) halfRange(rightBits);
+        int leftHalf = signed * (int) halfRange(leftBits);
+        int rightHalf = signed * (int) halfRange(rightBits);
         int leftWord = words[left - stride];
         int rightWord = words[left + gap - stride];
         for (int row = 0, at = left; row < rows; row++, at += stride, next += width) {
