@@ -45,6 +45,23 @@ Three real nodes on 32 cores of an AMD EPYC without AVX-512, by `bench/sharing`,
 On four shared cores, ten runs of `catloss` with 5,000 samples took 35.4 s against 38.4 s, once. The roll-up and `turnover` were not run.
 On 32 node processes, a round of three runs at once had taken 3.85 times as long as that of one. It took 0.75 times, in one trial on 16 cores, where the lone run had the colder code.
 
+## Four runs on 200 simulated nodes
+They were submitted 0.7 s apart, and the leader paid for its computing. The job has the main job's shape, and every figure is one seed.
+The first two runs were placed again after 5.5 s, and from then on no node had shards of two runs. The leader used a quarter of its core, against a fifth for one run.
+Together they saved 18.4 results a second, and one alone 12.1.
+
+Each run is cut for the whole cluster, and so has more heavy hubs than a quarter of it can dedicate nodes to. The placer then dedicated none, while the views, which counted all hosts, still spared those hubs' nodes. `5191fd42d` has what we tried:
+
+| for a run on a quarter of the nodes | results a second, of all four | |
+| --- | --- | --- |
+| As it was | 16.7 | |
+| Views that agree with the placer | 18.0 | kept |
+| Nodes for the heaviest three hubs | 12.0 | rejected: the machines are full, so each that is set aside is missed |
+| With sick machines: frames avoid the other runs' slow nodes | 2% more | kept, as a lone run's do |
+| The same, and the other runs' hubs | no more | rejected |
+
+A job with only three hubs does get nodes for them there, and was 22% slower than without. We have not changed that, since a run with half of a thousand machines needs them.
+
 ## Where the first design was wrong
 
 | it said | what is built, and why |

@@ -41,10 +41,18 @@ One that hoards inside a stream of the JDK's can't be unwound. On five nodes it 
 A worker that is killed alone then costs its restart, about 2 s, in place of a tenth of that.
 A warning from the filling node itself would serve nodes of one process too, but is a race, and is lost if that node leads.
 
-**That does not always hold.** Beside the whole suite, `TwoProcessesTest.aRunThatCannotBeStoppedTakesOnlyOneWorkerAndNoVoter` lost a second worker in two trials of four, though never a voter. A starved worker took over 10 s to restart.
-With a wait of 30 s it failed in three of six. By reading, the wait ends when the next life joins, which is before that has reported. Waiting for its first status too has not been tried. So that test's last assertion is marked as sometimes failing.
+**A fifth fix, since that did not always hold.** Beside the whole suite, `TwoProcessesTest.aRunThatCannotBeStoppedTakesOnlyOneWorkerAndNoVoter` lost a second worker in two trials of four, and in three of six with a wait of 30 s.
+We had blamed the wait alone. The logs of a trial on an idle machine showed that the coordinator itself sent the object on. It had kept the node's only thread, so the empty shards beside it had never had a turn, and were not known to be empty.
+They were blamed too, and a deal seemed worth a try.
+
+- A shard that starts afresh, and in which the plan has no object, now counts as empty before its first turn. `OpenMemoryBugsTest.norForThoseThatItHasKeptFromStarting` fails without that.
+- In the same trial a worker was silent for 12 s and did not restart, so the wait is now 30 s. A worker that is paused by itself holds up its runs for as long.
+- The wait goes on until the next life has reported, or the object would fill that too.
+
+With 0, 12 and 24 busy loops on the cluster's four cores, the object then started once, and its run failed after 15, 28 and 33 s.
 
 **Open,** under this page's name. For nodes of one process, `MemoryGuardTest.aRunThatCannotBeStoppedTakesOnlyOneNode` is expected to fail, on three real nodes.
+There a heap of 256 MiB went from three quarters to full in 0.1 s, and the node then collected for 11 s, until it restarted. A notice to its judges covers 8 s, and a restart can't be told from a kill.
 
 **Test.** `OpenMemoryBugsTest.aRunThatFillsNodeAfterNodeFailsThoughEachReportIsLate`, the case after it, `OutOfMemoryTest.soDoesWhatHasEachFullNodeSuspectedBeforeItReports`
 and `PagedGraphTest.anImageCanBeAbandoned` show the first fix, and `RestartedNodesTest` and `CrashLoopGuardTest` the second.

@@ -227,8 +227,7 @@ public final class Coordinator {
             }
             results.seeEpoch(execution);
             var epoch = new OpenEpoch(execution);
-            var views =
-                    new Views(state, pool, results, () -> pool.laggards(epoch.owners()));
+            var views = new Views(state, pool, results, () -> pool.laggards(epoch.owners()));
             known = new EpochContext(state, epoch, views, execution.nodes(), rebalancer);
             checkpointWanted = known.epoch().isPartial();
             scheduler.setHubs(!views.dedicated().isEmpty());

@@ -17,7 +17,6 @@ import idem.verifier.program.ObjectIds;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
