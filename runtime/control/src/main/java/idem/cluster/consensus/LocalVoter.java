@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +38,7 @@ final class LocalVoter {
     private final HardStateCache hardStateCache;
     private final UnusedReplicas unused;
     private final PromiseHook beforePromise;
+    private final BooleanSupplier awaitsLeader;
     private final ClusterConfig config;
     private final Loop loop;
     private final Calls calls;
@@ -64,6 +66,7 @@ final class LocalVoter {
             HardStateCache hardStateCache,
             UnusedReplicas unused,
             PromiseHook beforePromise,
+            BooleanSupplier awaitsLeader,
             ClusterConfig config,
             Calls calls,
             Loop loop,
@@ -73,6 +76,7 @@ final class LocalVoter {
         this.hardStateCache = hardStateCache;
         this.unused = unused;
         this.beforePromise = beforePromise;
+        this.awaitsLeader = awaitsLeader;
         this.config = config;
         this.loop = loop;
         this.calls = calls;
@@ -290,7 +294,7 @@ final class LocalVoter {
             }
             hardStateCache.promised(id(), covering, lapses);
         };
-        return new Fence(floor, loop::nanoTime, keeper, () -> hardStateCache.lapses() != lapses);
+        return new Fence(floor, loop::nanoTime, keeper, () -> hardStateCache.lapses() != lapses, awaitsLeader);
     }
 
     private synchronized void load() {

@@ -22,7 +22,7 @@ final class HardLoops {
     /** The high words, less their exponents, at which fdlibm takes another way. */
     private static final long[] THRESHOLDS = {
         0, 0x62E42, 0x0A2B2, 0x6A09C, 0x6147A, 0x6B851, 0x921FB, 0x2D97C, 0x33333, 0x90000, 0x3988E, 0xBB67A, 0x62000,
-        0x75000
+        0x75000, 0x59428
     };
 
     private HardLoops() {}
@@ -45,6 +45,11 @@ final class HardLoops {
                         "log(ds[i])",
                         "sin(ds[i])",
                         "cos(ds[i])",
+                        "tan(ds[i])",
+                        // Only vectors whose angles come from a counter take those that are near an axis.
+                        "sin(i * (Math.PI / 12) + sum)",
+                        "cos((i - 999) * (Math.PI / 2) + sum)",
+                        "tan(i * (Math.PI / 4) + sum)",
                         "pow(ds[i], es[i])",
                         "pow(ds[i], i % 13 * 0.5 - 3)",
                         "pow(2, ds[i])")
@@ -55,7 +60,9 @@ final class HardLoops {
                 .toList();
         assertThat(LoopFuzzer.compare(loops, 0, calls, seed -> {
                     var random = new SplittableRandom(seed);
-                    return arguments(() -> nearAThreshold(random), 0);
+                    return arguments(
+                            () -> nearAThreshold(random),
+                            Math.scalb(random.nextDouble(-1, 1), -random.nextInt(10, 70)));
                 }))
                 .isEqualTo(loops.size() / 2);
     }
