@@ -3,7 +3,7 @@
 **Problem.** An independent review of 0.2.0 found seven tests of open bugs that passed either way, by `@OpenBug(sometimes = true)`, and three checks that had been loosened. `ShortPipelineTest` passed only with its own seed.
 A test that passes either way can't say that its bug is fixed, or that it is back.
 
-**Decision.** No limit, workload or first seed changes. Where one try may be lucky, every one of several must hold. Such a test stops at the first failure, so it costs more only once its bug is fixed.
+**Decision.** No limit, workload or first seed changes. Where one try may be lucky, every one of several must hold. Such a test stops at the first failure, so it costs more only once its bug is fixed. The option is deleted.
 
 ## The tests that passed either way
 

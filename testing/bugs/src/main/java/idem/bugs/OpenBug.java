@@ -9,7 +9,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 /**
  * Marks a test that asserts the right behaviour, and fails because of a bug that is still open. It runs like any other.
  * If it fails with the bug's symptom, it is reported as aborted. If it fails in any other way, it has failed. If it
- * passes, it fails too, so that whoever fixed the bug removes the mark.
+ * passes, it fails too, so that whoever fixed the bug removes the mark. Where a try may pass by luck, the test makes several.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
@@ -20,7 +20,4 @@ public @interface OpenBug {
 
     /** Words in the message of the assertion that the bug fails, which tell it from a setup that went wrong. */
     String symptom();
-
-    /** Whether the bug depends on timing or on a heap, so that the test may also pass. */
-    boolean sometimes() default false;
 }

@@ -32,9 +32,7 @@ final class OpenBugExtension implements InvocationInterceptor {
             }
             throw failure;
         }
-        if (!bug.sometimes()) {
-            Assertions.fail("the bug " + bug.name()
-                    + " did not show; if it is fixed, remove this test's @OpenBug and its row in docs/known-issues.md");
-        }
+        Assertions.fail("the bug " + bug.name()
+                + " did not show; if it is fixed, remove this test's @OpenBug and its row in docs/known-issues.md");
     }
 }
