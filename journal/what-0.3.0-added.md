@@ -13,27 +13,27 @@ These are lines of Java, with comments and blank lines. A file that has only mov
 | module | `src/main` before | added | removed | after | `src/test` before | after |
 | --- | --- | --- | --- | --- | --- | --- |
 | bench | 4547 | 454 | 33 | 4968 | 770 | 853 |
-| public/api | 3885 | 4597 | 124 | 8358 | 629 | 729 |
+| public/api | 3885 | 4758 | 124 | 8519 | 629 | 729 |
 | public/client | 735 | 207 | 108 | 834 | 0 | 0 |
 | public/examples | 3990 | 607 | 9 | 4588 | 0 | 0 |
 | public/oasis | 6129 | 939 | 225 | 6843 | 1292 | 1588 |
-| public/testkit | 7024 | 847 | 213 | 7658 | 22840 | 27978 |
+| public/testkit | 7024 | 849 | 214 | 7659 | 22840 | 28019 |
 | runtime/codecs | 1345 | 278 | 61 | 1562 | 530 | 647 |
-| runtime/control | 26243 | 7424 | 2108 | 31559 | 6992 | 9013 |
-| runtime/engine | 47503 | 12255 | 2291 | 57467 | 12638 | 14391 |
-| runtime/node | 12789 | 4076 | 1015 | 15850 | 13523 | 14767 |
+| runtime/control | 26243 | 7614 | 2126 | 31731 | 6992 | 9108 |
+| runtime/engine | 47503 | 12413 | 2300 | 57616 | 12638 | 14656 |
+| runtime/node | 12789 | 4218 | 1017 | 15990 | 13523 | 14831 |
 | runtime/reference | 3931 | 106 | 13 | 4024 | 3112 | 3159 |
 | runtime/s3 | 0 | 734 | 0 | 734 | 0 | 256 |
-| runtime/storage | 5093 | 401 | 139 | 5355 | 291 | 291 |
-| runtime/transport | 6857 | 523 | 61 | 7319 | 2147 | 2253 |
-| runtime/verifier | 30182 | 3792 | 409 | 33565 | 4676 | 4882 |
-| testing/bugs | 71 | 0 | 0 | 71 | 51 | 51 |
+| runtime/storage | 5093 | 452 | 169 | 5376 | 291 | 291 |
+| runtime/transport | 6857 | 544 | 62 | 7339 | 2147 | 2253 |
+| runtime/verifier | 30182 | 4870 | 517 | 34535 | 4676 | 4882 |
+| testing/bugs | 71 | 3 | 8 | 66 | 51 | 45 |
 | testing/corpus | 7022 | 1110 | 9 | 8123 | 0 | 0 |
-| testing/fuzzer | 2104 | 697 | 7 | 2794 | 73 | 120 |
+| testing/fuzzer | 2104 | 705 | 7 | 2802 | 73 | 120 |
 | testing/runner | 588 | 9 | 3 | 594 | 206 | 206 |
-| tools/cli | 14121 | 3048 | 1219 | 15950 | 12409 | 14959 |
+| tools/cli | 14121 | 3061 | 1220 | 15962 | 12409 | 14988 |
 | tools/workloads | 638 | 446 | 3 | 1081 | 20 | 20 |
-| all | 184797 | 42550 | 8050 | 219297 | 82199 | 96163 |
+| all | 184797 | 44377 | 8228 | 220946 | 82199 | 96651 |
 
 ## What was added
 
