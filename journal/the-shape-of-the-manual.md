@@ -41,7 +41,7 @@ A script looked up in the sources every method, option, property, script and quo
 | A client's small run takes 0.3 s, and on another page 0.15 s. | The first table was of an earlier build, and is [kept below](#figures-that-left). |
 | The changelog's steps were complete. | They lacked the new version in a program's `pom.xml`. |
 
-**What is missed.** The manual is ordered, but hardly shorter: about 70,000 words, of which 15,000 are on the internals. Nearly every sentence states a limit or a case that still holds, and the list of promises cites many. Most timeouts and thresholds were not compared with the code.
+**What is missed.** The manual is ordered, but no shorter: it has 83,000 words, where it had 82,000, and 16,000 are on the internals. Nearly every sentence states a limit or a case that still holds, and the list of promises cites many. Most timeouts and thresholds were not compared with the code, and nor were the names that it puts together, such as those of metrics.
 "Worker", "key", "probe" and "recovery" each keep more than one meaning.
 
 ## Figures that left
