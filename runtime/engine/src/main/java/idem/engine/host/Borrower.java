@@ -114,6 +114,7 @@ final class Borrower {
                 return;
             }
             int before = tasks.size();
+            long startNs = world.trace().clock().localNs();
             sliceEndNs = world.nanoClock().getAsLong() + world.tuning().sliceNs();
             running.incrementAndGet();
             try {
@@ -131,6 +132,7 @@ final class Borrower {
                 return;
             } finally {
                 running.decrementAndGet();
+                world.trace().ranLoanSince(startNs);
             }
             owedNs.addAndGet(-taskNs * (before - tasks.size()));
             queue();

@@ -30,6 +30,13 @@ public final class NodeTrace {
         return clock;
     }
 
+    /** Hears that a worker has just run tasks that were lent to it. */
+    public void ranLoanSince(long startNs) {
+        if (timeline != null) {
+            timeline.worked("loans", clock.localNs() - startNs);
+        }
+    }
+
     void ranTasks(long ns) {
         taskNs.addAndGet(ns);
     }
