@@ -32,6 +32,11 @@ final class PeerSession {
 
     private static final long LOSS_REPORT_GAP_NS = 100_000_000;
 
+    /** What breaks one connection may break the next too, and a corner drops frames in silence. So the signal after a reset is repeated. */
+    private static final long RESUME_AGAIN_MS = 200;
+
+    private static final int MOST_RESUMES_AGAIN = 3;
+
     private final Address self;
     private final Address peer;
     private final long life;
@@ -62,6 +67,11 @@ final class PeerSession {
     /** The last frame that may not linger, if its receipt may, and no scout has followed it. */
     private long unescorted;
 
+    /** The last signal that followed a reset, when it left, and how often it may yet be repeated. */
+    private long resumed;
+
+    private long resumedMs;
+    private int resumesLeft;
     private long changedMs;
     private long penaltyMs;
     private long shortcutTriedMs;
@@ -119,7 +129,7 @@ final class PeerSession {
             confirm(envelope);
         }
         if (kind == Frame.Kind.RESUME && confirmed < sent) {
-            sendInOrder(Frame.ofSignal(Frame.Kind.SCOUT));
+            resume(Frame.Kind.SCOUT, MOST_RESUMES_AGAIN);
         }
     }
 
@@ -127,7 +137,8 @@ final class PeerSession {
     synchronized boolean connectionBroke(Address hop, boolean wasOpen, Grid latest) {
         boolean first = path.firstHop().equals(hop);
         if (wasOpen && (first || receipts.cameThrough(hop)) && isWorthSeeking()) {
-            send(Frame.ofSignal(Frame.Kind.RESUME), latest);
+            follow(latest);
+            resume(Frame.Kind.RESUME, MOST_RESUMES_AGAIN);
         } else if (first && search == null && confirmed < sent) {
             search = new PathSearch(self, peer, limits);
         }
@@ -207,7 +218,17 @@ final class PeerSession {
         }
     }
 
+    private void resume(Frame.Kind signal, int repeats) {
+        sendInOrder(Frame.ofSignal(signal));
+        resumed = sent;
+        resumedMs = limits.nowMs();
+        resumesLeft = repeats;
+    }
+
     private void watchPath(long nowMs) {
+        if (resumesLeft > 0 && confirmed < resumed && nowMs - resumedMs >= RESUME_AGAIN_MS) {
+            resume(Frame.Kind.RESUME, resumesLeft - 1);
+        }
         // Somebody is waiting for that frame. If it was lost, a scout behind it shows that sooner than its receipt
         // could.
         if (confirmed < unescorted && nowMs - silentSinceMs > patienceMs() - lingerMs) {

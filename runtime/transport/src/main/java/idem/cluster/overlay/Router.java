@@ -33,6 +33,9 @@ public final class Router {
      */
     private static final Duration WARM_UP = Duration.ofSeconds(20);
 
+    /** A neighbour holds its frames until this node has dialled, and that may be broken off by the same reset. */
+    private static final Duration GREET_AGAIN = Duration.ofMillis(250);
+
     private final Address self;
     private final long ownKey;
     private final Links links;
@@ -164,6 +167,13 @@ public final class Router {
         if (lower == (Long.bitCount(ownKey ^ hop.key()) % 2 == 0)) {
             hops.await(hop);
         } else {
+            greet(hop);
+            links.loop().after(GREET_AGAIN, () -> greet(hop));
+        }
+    }
+
+    private void greet(Address hop) {
+        if (grid.isLive(hop.key())) {
             Path direct = Path.of(List.of(self, hop));
             var envelope = new Envelope(links.self().life(), Envelope.UNNUMBERED, 0, 0, direct.stops());
             links.send(direct.route(), Frame.ofSignal(Frame.Kind.RECEIPT).in(envelope));
