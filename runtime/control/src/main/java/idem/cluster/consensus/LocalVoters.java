@@ -71,6 +71,7 @@ public final class LocalVoters implements AutoCloseable {
     private final NoLeaderReporter noLeaderReporter;
     private final ElectionUnblocker unblocker;
     private final PairLink pairLink;
+    private final StallGrace grace;
     private final DistinctLog log = new DistinctLog();
     private final AtomicBoolean surveying = new AtomicBoolean();
 
@@ -98,14 +99,15 @@ public final class LocalVoters implements AutoCloseable {
         noLeaderReporter = new NoLeaderReporter(address, PATIENCE, loop);
         unblocker = new ElectionUnblocker(calls, loop, disk.io());
         pairLink = new PairLink(address, firstVoters, calls, loop);
+        grace = new StallGrace(loop::nanoTime);
         ledAtNs = loop.nanoTime();
         disk.found().forEach(id -> held.put(id, heldReplica(id)));
     }
 
     public void start() {
         held.values()
-                .forEach(local ->
-                        disk.io().execute(() -> tend(local, disk.isBlank(local.id()), new CheckQuorum(calls, loop))));
+                .forEach(local -> disk.io()
+                        .execute(() -> tend(local, disk.isBlank(local.id()), new CheckQuorum(calls, grace, loop))));
     }
 
     public List<String> held() {
@@ -135,9 +137,15 @@ public final class LocalVoters implements AutoCloseable {
         return reopenedSinceLed || isLeaderlessFor(CachedHardState.LENGTH);
     }
 
-    /** Must be called every few seconds, or the replicas take the process to have been paused. */
+    /** Must be called a few times a second, or the replicas take the process to have been paused. */
     public void stayAwake() {
         var _ = hardStateCache.lapses();
+        var _ = grace.lasts();
+    }
+
+    /** Says whether a leader that is silent should be given longer, since this node has just stood still too. */
+    public boolean awaitsLeader() {
+        return grace.lasts() && everLed && !isLeaderlessFor(StallGrace.LENGTH);
     }
 
     /** See {@link Request.WhoIsAwaited}. */
@@ -299,7 +307,7 @@ public final class LocalVoters implements AutoCloseable {
                 try {
                     local.openNew(first);
                 } finally {
-                    tend(local, false, new CheckQuorum(calls, loop));
+                    tend(local, false, new CheckQuorum(calls, grace, loop));
                 }
             }
             return new Reply.Done();
@@ -337,6 +345,7 @@ public final class LocalVoters implements AutoCloseable {
     }
 
     private CompletableFuture<?> review(LocalVoter local, CheckQuorum checkQuorum) {
+        stayAwake();
         local.closeIfPaused();
         local.closeIfStopped();
         local.replica().ifPresent(this::noteReconfiguration);
@@ -470,7 +479,7 @@ public final class LocalVoters implements AutoCloseable {
             LocalVoter fresh = heldReplica(id);
             if (held.putIfAbsent(id, fresh) == null) {
                 remake(fresh, floor);
-                tend(fresh, false, new CheckQuorum(calls, loop));
+                tend(fresh, false, new CheckQuorum(calls, grace, loop));
             }
         } else if (local.isLost(floor)) {
             remake(local, floor);
@@ -504,6 +513,7 @@ public final class LocalVoters implements AutoCloseable {
                 .filter(local -> !local.address().equals(failed.address()))
                 .toList()
                 .indexOf(voter.replica());
+        grace.end();
         if (turn >= 0) {
             var _ = loop.pause(TURN.multipliedBy(turn))
                     .thenComposeAsync(_ -> Quorum.wouldElect(voter, calls), disk.io())
@@ -525,6 +535,7 @@ public final class LocalVoters implements AutoCloseable {
                 hardStateCache,
                 unused,
                 this::expectReconfiguration,
+                this::awaitsLeader,
                 config,
                 calls,
                 loop,

@@ -1,6 +1,7 @@
 package idem.cluster.store;
 
 import idem.cluster.overlay.Grid;
+import idem.cluster.time.ChangingKeys;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Service;
@@ -41,6 +42,17 @@ final class Disks {
     private static final int DISKS_PER_COPYSET = 7;
 
     private record View(List<Disk> liveList, List<Disk> knownList, Set<Integer> live, Map<Integer, Disk> known) {}
+
+    /** @param distance from the ring's start, which is negative for the disks that come after its turn */
+    private record Rank(int unfitness, int favour, int distance) implements Comparable<Rank> {
+        @Override
+        public int compareTo(Rank other) {
+            if (unfitness != other.unfitness) {
+                return unfitness - other.unfitness;
+            }
+            return favour != other.favour ? favour - other.favour : Integer.compareUnsigned(distance, other.distance);
+        }
+    }
 
     private final Transport transport;
     private final DiskDirectory directory;
@@ -159,10 +171,9 @@ final class Disks {
      */
     List<Disk> forCheckpoint(int own, int turn) {
         List<Disk> ring = new ArrayList<>(around(own));
-        Comparator<Disk> byFitness =
-                fittestFirst(Optional.ofNullable(find(own)).map(Disk::machine).orElse(""));
+        String machine = Optional.ofNullable(find(own)).map(Disk::machine).orElse("");
         int fit = (int) ring.stream()
-                .takeWhile(disk -> byFitness.compare(disk, ring.getFirst()) == 0)
+                .takeWhile(disk -> unfitness(disk, machine) == unfitness(ring.getFirst(), machine))
                 .count();
         int copysets = Math.min(copysetsOf(own), fit / COPYSET);
         if (copysets > 1) {
@@ -190,24 +201,24 @@ final class Disks {
                 .toList();
     }
 
-    /** The shunned, the draining, one machine's and the dedicated come last. */
-    private Comparator<Disk> fittestFirst(String avoidedMachine) {
-        Set<Disk> shunned = view().liveList.stream().filter(this::isShunned).collect(Collectors.toSet());
-        return Comparator.<Disk, Boolean>comparing(shunned::contains)
-                .thenComparing(disk -> directory.isDraining(disk.id()))
-                .thenComparing(disk -> disk.machine().equals(avoidedMachine))
-                .thenComparing(this::isSpared);
+    /** The shunned, the draining, one machine's, the dedicated and a large cluster's voters are less fit than others, in that order. */
+    private int unfitness(Disk disk, String avoidedMachine) {
+        return (isShunned(disk) ? 8 : 0)
+                + (directory.isDraining(disk.id()) ? 4 : 0)
+                + (disk.machine().equals(avoidedMachine) ? 2 : 0)
+                + (isSpared(disk) || directory.isSparedVoter(disk) ? 1 : 0);
     }
 
     /** Among disks that are equally fit, the favoured come first, in their order. */
     private List<Disk> ring(int origin, String avoidedMachine, List<Address> favoured) {
         Map<Address, Integer> ranks = new HashMap<>();
         favoured.forEach(address -> ranks.put(address, ranks.size()));
-        return view().liveList.stream()
-                .sorted(fittestFirst(avoidedMachine)
-                        .thenComparingInt(disk -> ranks.getOrDefault(disk.address(), ranks.size()))
-                        .thenComparing(disk -> disk.id() <= origin)
-                        .thenComparingInt(Disk::id))
+        return ChangingKeys.sort(
+                        view().liveList.stream(),
+                        disk -> new Rank(
+                                unfitness(disk, avoidedMachine),
+                                ranks.getOrDefault(disk.address(), ranks.size()),
+                                disk.id() - origin - 1))
                 .toList();
     }
 
