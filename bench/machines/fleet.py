@@ -5,7 +5,9 @@ import bisect
 import math
 import re
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +17,13 @@ from timeline import TIME, time_of, times_of
 # The main job's stages in their order, by the ends of their classes' names. The catalogue, which asks for each index, is object 0.
 STAGES = {"Region": "assess", "Policy": "claim", "Book": "add up"}
 CATALOGUE = "0"
+LEAST_INDEXES = 10
+
+
+def at(share: float, values: Iterable[float]) -> float:
+    """Returns the least value that so large a share does not exceed."""
+    ordered = sorted(values)
+    return ordered[math.ceil(share * len(ordered)) - 1] if ordered else math.nan
 
 
 def file_in(folder: Path, name: str) -> Path:
@@ -53,13 +62,20 @@ class Machine:
     def name(self) -> str:
         return str(self.samples[0]["address"]).rsplit(":", 1)[0]
 
+    @cached_property
+    def tick_cost(self) -> float:
+        """The CPU time of the node's ticker, which does the same on every machine, and mostly with cold caches."""
+        ticking = [used for pair in zip(self.samples, self.samples[1:]) if (used := usage_between(list(pair), 0, math.inf))["thread worker"]
+                   and self.starts and pair[0]["time"] > self.starts[0]]
+        return sum(used["thread ticker"] for used in ticking) / max(1, len(ticking))
+
     def around(self, start: float, end: float) -> list[dict[str, Any]]:
         """Returns the fewest samples that cover an interval."""
         times = [sample["time"] for sample in self.samples]
         return self.samples[max(0, bisect.bisect(times, start) - 1):bisect.bisect(times, end) + 1]
 
     def used_around(self, start: float, end: float) -> Counter[str]:
-        return usage_between(self.around(start, end), 0, float("inf"))
+        return usage_between(self.around(start, end), 0, math.inf)
 
     def was_harmed(self, start: float, end: float) -> bool:
         samples = self.around(start, end)
@@ -72,6 +88,16 @@ class Machine:
         # A merge may have gone on into the next period in the same turn.
         return {period: times[keys[place]] for period, (end, later) in enumerate(zip(ends, [*ends[1:], math.inf]))
                 if (place := bisect.bisect_left(keys, end)) < len(keys) and keys[place] < later and (place or keys[0] == end)}
+
+
+def skews_of(machines: list[Machine]) -> list[float]:
+    """Returns how far each clock is ahead. At its quickest, the index takes about as long to reach one machine as another."""
+    usual = {period: at(0.5, (machine.indexes[period] for machine in machines if period in machine.indexes))
+             for period in {period for machine in machines for period in machine.indexes}}
+    quickest = [at(0.05, (time - usual[period] for period, time in machine.indexes.items())) if len(machine.indexes) >= LEAST_INDEXES else None
+                for machine in machines]
+    typical = at(0.5, (lead for lead in quickest if lead is not None))
+    return [0 if lead is None else lead - typical for lead in quickest]
 
 
 @dataclass
@@ -93,18 +119,18 @@ class Run:
         ends = sorted({key for machine in machines for key in machine.keys.get("Policy", {})})
         saved = client["saved"]
         finished: dict[str, dict[int, dict[int, float]]] = {stage: {} for stage in ("Index", *STAGES)}
-        for place, machine in enumerate(machines):
+        for place, (machine, skew) in enumerate(zip(machines, skews_of(machines))):
             for stage, times in {"Index": machine.indexes, **{stage: machine.finished(stage, ends) for stage in STAGES}}.items():
                 # What comes after a period's result is a replay.
                 for period, time in times.items():
-                    if period < len(saved) and time <= saved[period]:
-                        finished[stage].setdefault(period, {})[place] = time
+                    if period < len(saved) and time - skew <= saved[period]:
+                        finished[stage].setdefault(period, {})[place] = time - skew
         return Run(client, machines, traces[-1]["critical_path"]["seconds_by_kind"] if traces else {},
                    [result["offered_seconds"] - result["published_seconds"] for trace in traces[-1:] for result in trace["traced"]], finished)
 
     def known(self, period: int) -> float:
-        """Returns when the first machine had a period's index, before which nobody can claim."""
-        return min(self.finished["Index"][period].values())
+        """Returns when the first machines had a period's index, before which nobody can claim. A few clocks could not be corrected."""
+        return at(0.02, self.finished["Index"][period].values())
 
     def periods(self) -> list[int]:
         """Lists those with every stage on record. The first two need no index."""

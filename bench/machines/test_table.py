@@ -20,15 +20,16 @@ def line(time: float, text: str) -> str:
 
 
 def write_machine(folder: Path, number: int) -> None:
-    """Each period's index is known on the second, and the weak machine claims 0.5 s later, where the others take 0.1."""
+    """Each period's index is known on the second, and the weak machine claims 0.5 s later, where the others take 0.1. One clock is wrong."""
     log = [line(LAUNCH - 9, "FINE starts shard 1, with warm-up-worker-1"), line(LAUNCH + 0.1, "FINER timeline, value 0 5 0"),
            line(LAUNCH + 1, "FINE starts shard 3, with policy-1 policy-2 policy-3 policy-4 book-1")]
     for period in range(PERIODS):
         keys = f"{100 * period} {100 * period + 100}"
-        log.append(line(LAUNCH + 2.9 + period,
-                        f"FINER timeline, value 0 {period} {900_000 - 1000 * number}, keys CoastalRegion {keys} 950000,"
+        log.append(line(LAUNCH + 2.9 + period + (0.05 if number == 3 else 0),
+                        f"FINER timeline, value 0 {period} {880_000 if (period + number) % 5 == 0 else 900_000}, keys CoastalRegion {keys} 950000,"
                         f" keys LaggingPolicy {keys} {400_000 if number == WEAK else 800_000}, keys TreatyBook {keys} 300000,"
                         " spent tasks 300000, spent running:TreatyBook 100000, spent value:LaggingPolicy 500000"))
+    log.append(line(LAUNCH + PERIODS + 2, "FINER timeline, keys LaggingPolicy 99 100 0, keys LaggingPolicy 100 800 0"))
     log += [line(LAUNCH + PERIODS + 2.3, "FINE stops shard 3"), "2027-01-15T08:00:14.400Z FINER timeline, keys Lagg"]
     folder.mkdir()
     (folder / "node.log").write_text("".join(log))
@@ -53,7 +54,7 @@ class TableTest(unittest.TestCase):
         for expected in ("| **it took** | **13.8** |",
                          "| **the limit** | **605.2** |",
                          "| start: shards begin | the launch | 10 | 1.00 | 1.00 | 1.00 |",
-                         "| a period: the index comes | its index is known | 10 | 0.004 | 0.008 | 0.009 | 0.01 |",
+                         "| a period: the index comes | its index is known | 10 | 0.000 | 0.020 | 0.020 | 0.02 |",
                          "| a period: policy objects claim | its index is known | 10 | 0.100 | 0.100 | 0.500 | 0.50 |",
                          "| end: shards stop | the last result | 10 | 0.50 | 0.50 | 0.50 |",
                          "| from its index to its result's file | 0.800 | 0.80 |",

@@ -1,6 +1,7 @@
 """Cuts a node's log down to what is worth gathering: the lines about the run, and a summary of those that `trace/Timeline` wrote."""
 import json
 import re
+from bisect import bisect
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from datetime import datetime, timezone
@@ -10,6 +11,7 @@ from typing import Any
 
 # Stages are told apart by class. The keys that these mark are the ends of periods, where a merge also stops in between.
 MARKERS = ("Policy", "Peril")
+PERIODS_IN_FLIGHT = 3
 NAMES_KEPT = 3
 TIME = r"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{3}Z"
 
@@ -54,8 +56,15 @@ def summarize(lines: Iterable[str], start: float) -> dict[str, Any]:
     for name, made in moves.items():
         # Shards move, so a merge may be here for periods in which nothing here marks.
         keys = sorted(ends | {key for _, key, _ in made if not ends or not min(ends) <= key <= max(ends)})
-        stages[name] = series_of({key: time for before, after, time in sorted(made, key=lambda move: move[2])
-                                  for key in keys if before < key <= after}, start)
+        times: dict[int, float] = {}
+        furthest = 0
+        for before, after, time in sorted(made, key=lambda move: move[2]):
+            last = bisect(keys, after)
+            furthest = max(furthest, last)
+            # A policy that is far behind the others is replaying what no result waits for.
+            first = max(bisect(keys, before), furthest - PERIODS_IN_FLIGHT if name.endswith("Policy") else 0)
+            times.update((key, time) for key in keys[first:last])
+        stages[name] = series_of(times, start)
     return {"start": start, "stages": stages, "values": {caller: series_of(times, start) for caller, times in values.items()}, "spent": spent}
 
 
