@@ -73,3 +73,6 @@ Four runs at once were not timed at this size. The five fleets cost 694 core-hou
 
 We asked for 600 machines and could have 499. The build was `53732f308`. Without faults the run took 56.5 s, with the right bytes, and [its table](where-the-time-goes.md) answers the question.
 **Under faults it failed after 44 s,** with 130 results: a sort of the disks saw one of them begin to drain halfway through, and threw. Java's sort notices that only among 32 or more, so no small cluster had shown it.
+
+## Reuse at full size
+**Question.** Do the shares of [the table of reuse](../docs/reuse.md), a treaty's 5 s and the 3% for recording hold for the whole `night`? That takes 32 idle cores for longer than a benchmark may run, so it had one such machine.
