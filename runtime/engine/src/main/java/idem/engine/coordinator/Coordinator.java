@@ -2,6 +2,7 @@ package idem.engine.coordinator;
 
 import static java.util.function.Predicate.not;
 
+import java.util.function.Supplier;
 import idem.engine.placement.Rebalancer;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
@@ -57,11 +58,14 @@ public final class Coordinator {
     private final ViewBroadcaster broadcaster;
     private final TraceKeeper trace;
     private final ShardMover mover;
+    private final Borrowing borrowing;
     private final ResultCommitter results;
     private final MemoryPolicy memory;
     private final CheckpointScheduler scheduler;
     private final long createdNs;
     private final UsageMeter meter;
+    private final Supplier<RunUsage> usage;
+    private final Supplier<Progress> progress;
     private final OutcomeCollector outcomes = new OutcomeCollector(Direction.SendFindings::new);
     private final Effort effort = new Effort();
     private final ChurnDetector churn = new ChurnDetector();
@@ -79,7 +83,6 @@ public final class Coordinator {
 
     private TerminationDetector termination = TerminationDetector.UNKNOWN;
     private volatile Skipping skipping = Skipping.NONE;
-    private Set<Integer> alarmed = Set.of();
     private boolean checkpointWanted;
     private boolean mayFinish = true;
     private boolean isCommitAwaited;
@@ -108,10 +111,13 @@ public final class Coordinator {
         broadcaster = new ViewBroadcaster(network, pool, effort, nanoClock);
         trace = new TraceKeeper(proposer, nanoClock);
         mover = new ShardMover(network, proposer, pool, trace, nanoClock, nowNs);
+        borrowing = new Borrowing(network, pool);
         results = new ResultCommitter(network, proposer, nowNs);
         memory = new MemoryPolicy(network, proposer, pool, mover);
         scheduler = new CheckpointScheduler(nowNs);
         meter = new UsageMeter(pool);
+        usage = pool.tallied(meter::sample);
+        progress = pool.tallied(pool::progress);
         runningSinceNs = nowNs;
         createdNs = nowNs;
     }
@@ -148,7 +154,7 @@ public final class Coordinator {
 
     /** Call it at regular times. */
     public synchronized RunUsage sampleUsage() {
-        return meter.sample();
+        return usage.get();
     }
 
     /** While it may not, a run that has ended keeps its shards, and only gathers its {@link #outcome}. */
@@ -231,7 +237,7 @@ public final class Coordinator {
                     new Views(state, pool.hosts(), pool.isShortHanded(), results, () -> pool.laggards(epoch.owners()));
             known = new EpochContext(state, epoch, views, execution.nodes(), rebalancer);
             checkpointWanted = known.epoch().isPartial();
-            scheduler.setHubs(!views.dedicated().isEmpty());
+            scheduler.setHubs(known.hasHubs());
             if (logsTurns) {
                 pool.live().forEach(member -> network.toHost(member.node(), new Direction.LogTurns().toPacket()));
             }
@@ -246,11 +252,13 @@ public final class Coordinator {
         known.rebalancer().hearLive(pool.live(), nanoClock.getAsLong());
         decide(known);
         if (!proposer.isDeciding()) {
-            broadcaster.spareSlowNodes(known.views());
+            if (!awaitsVerdict(known)) {
+                broadcaster.spareSlowNodes(known.views());
+            }
             broadcaster.bypassFailedDeputies(known.views(), checkpointWanted);
         }
-        mover.chooseBorrowers(known);
-        trace.review(known, pool.slow(), results.isWithholding());
+        borrowing.review(known.views().dedicated());
+        trace.review(known, pool, results.isWithholding());
     }
 
     public synchronized void receive(int node, byte[] packet) {
@@ -304,27 +312,23 @@ public final class Coordinator {
         }
     }
 
-    /**
-     * Hears which nodes are accused, and has successors fetch their shards while the verdict is awaited. If they are too
-     * many for a rack, the cluster is probably overloaded, and must not be given more to do.
-     */
+    /** Hears which nodes are accused, and has successors fetch their shards while the verdict is awaited. */
     public synchronized void accused(Set<Integer> nodes) {
         churn.accused(nodes, nanoClock.getAsLong());
-        if (known != null) {
-            mover.accused(known, nodes);
+        if (pool.doubts().accused(nodes) && known != null) {
+            mover.prepareForLosses(known);
         }
     }
 
     /** Hears which nodes say that they have just slowed down, and prepares as for the {@link #accused}. */
     public synchronized void alarmed(Set<Integer> nodes) {
-        if (known != null && !alarmed.containsAll(nodes)) {
-            mover.accused(known, nodes);
+        if (pool.doubts().alarmed(nodes) && known != null) {
+            mover.prepareForLosses(known);
         }
-        alarmed = nodes;
     }
 
     public synchronized Progress progress() {
-        return pool.progress();
+        return progress.get();
     }
 
     public synchronized Optional<BlockedReason> blockedReason() {
@@ -365,6 +369,7 @@ public final class Coordinator {
         }
         now.epoch().hear(node, status, network);
         results.hear(node, status.agreement(), now.epoch().owners());
+        borrowing.hear(node, status);
         mover.hear(now, node, status);
         int epoch = now.epoch().number();
         if (status.epoch() == epoch && status.checkpointing() && !checkpointWanted) {
@@ -470,16 +475,29 @@ public final class Coordinator {
         // A shard is busy just after its restore, so a run that was at rest is given time to come to rest again.
         boolean awaitsRest = wasAtRest && movedSinceCommit(now.execution());
         // With hubs, a checkpoint costs more than the next loss would, and a large cluster always has losses.
-        boolean fearsLoss = churn.wantsCheckpoint() && now.views().dedicated().isEmpty();
+        boolean fearsLoss = churn.wantsCheckpoint() && !now.hasHubs();
         boolean hurries = !awaitsRest && (seemsOver || (!yields && fearsLoss));
-        boolean due = hurries || isCommitAwaited || now.epoch().isUrgent() || (!yields && scheduler.isDue(nowNs));
+        boolean awaitsVerdict = awaitsVerdict(now);
+        boolean due = hurries
+                || isCommitAwaited
+                || now.epoch().isUrgent()
+                || (!yields && !awaitsVerdict && scheduler.isDue(nowNs));
         // A move would begin the search for the end again.
         boolean isEnding = seemsOver && termination.census().held() == 0;
-        boolean mayMove = !isEnding && !results.isWithholding() && !(due && movedSinceCommit(now.execution()));
+        // Each change of owners has the hosts of a run that is recovering agree anew.
+        boolean isRecovering = awaitsVerdict
+                || results.isWithholding()
+                || (pool.isLarge() && now.hasHubs() && results.awaitsReplays());
+        boolean mayMove = !isEnding && !isRecovering && !(due && movedSinceCommit(now.execution()));
         boolean moving = mover.rebalance(now, mayMove, due, nowNs);
         if (due && !moving) {
             callForCheckpoints(now);
         }
+    }
+
+    /** The leader of a large cluster begins nothing then that involves every host. It would delay the verdict, and be overtaken by the recovery. */
+    private boolean awaitsVerdict(EpochContext now) {
+        return pool.isLarge() && pool.doubts().awaitsVerdict(now.epoch().owners(), nanoClock.getAsLong());
     }
 
     /** Any change of owners ends an epoch. */

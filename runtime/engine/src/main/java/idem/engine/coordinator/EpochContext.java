@@ -26,6 +26,11 @@ record EpochContext(RunState state, OpenEpoch epoch, Views views, int[] nodes, R
         return !epoch.owners().contains(Owner.NOBODY.node());
     }
 
+    /** Says whether the run has dedicated hubs, in which case each of its rounds waits for every node. */
+    boolean hasHubs() {
+        return !views.dedicated().isEmpty();
+    }
+
     SpotChecks.Duties duties() {
         Set<Integer> hubs =
                 Arrays.stream(nodes).skip(state.line().firstHub()).boxed().collect(Collectors.toSet());
@@ -33,8 +38,10 @@ record EpochContext(RunState state, OpenEpoch epoch, Views views, int[] nodes, R
     }
 
     boolean hasOwnersOutside(List<Member> members) {
-        Set<Integer> outside = new HashSet<>(epoch.owners());
-        members.forEach(member -> outside.remove(member.node()));
-        return !outside.isEmpty();
+        int inside = 0;
+        for (Member member : members) {
+            inside += epoch.isOwner(member.node()) ? 1 : 0;
+        }
+        return inside < epoch.owners().size();
     }
 }

@@ -37,6 +37,9 @@ final class Handovers {
     /** Sealed shards stand still, so they wait much less for each other. */
     private static final long GATHER_SEALED_NS = 50_000_000;
 
+    /** Among hundreds of nodes they wait longer, since each switch takes the leader about so long, and the last shard would queue behind that. */
+    private static final long SWITCH_NS_PER_NODE = 600_000;
+
     private static final long ASK_AGAIN_NS = 1_000_000_000;
     private static final long SEAL_AGAIN_NS = 100_000_000;
 
@@ -132,8 +135,8 @@ final class Handovers {
         }
     }
 
-    /** Takes a report about a shard's current incarnation. */
-    void hear(int node, Report.Handover report, long nowNs) {
+    /** Takes a report about a shard's current incarnation, in a cluster of so many {@code nodes}. */
+    void hear(int node, Report.Handover report, int nodes, long nowNs) {
         int shard = report.shard();
         Sealed known = sealed.get(shard);
         boolean isNews = known == null || known.incarnation != report.incarnation();
@@ -151,7 +154,8 @@ final class Handovers {
             }
             case HELD -> {
                 if (known == null || isNews || known.holder != node) {
-                    sealed.put(shard, new Sealed(report.incarnation(), node, nowNs + GATHER_SEALED_NS));
+                    long gatherNs = Math.max(GATHER_SEALED_NS, SWITCH_NS_PER_NODE * nodes);
+                    sealed.put(shard, new Sealed(report.incarnation(), node, nowNs + gatherNs));
                 }
             }
             case IMAGE_LOST -> sealed.put(shard, new Sealed(report.incarnation(), Sealed.NO_HOLDER, nowNs));

@@ -2,6 +2,8 @@ package idem.engine.coordinator;
 
 import static java.util.function.Predicate.not;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import idem.engine.ports.Member;
 import idem.engine.protocol.Report;
 import idem.engine.run.Progress;
@@ -16,11 +18,22 @@ import java.util.stream.Stream;
 
 /** The nodes that a run may use, and those that it may get back. The coordinator calls it under its own lock. */
 final class NodePool {
+    /** From so many live nodes on, the leader's core is scarce, and some node is always in trouble. */
+    static final int LARGE_FROM = 100;
+
+    private static final long TALLY_GAP_NS = 250_000_000;
+
     private final LongSupplier nanoClock;
     private final Quarantine quarantine = new Quarantine();
     private final Map<Integer, Integer> coresByNode = new HashMap<>();
     private final Map<Integer, Report.Status> statuses = new HashMap<>();
+
+    /** The hosts whose latest statuses name peers that they can't reach. */
+    private final Set<Integer> complaining = new HashSet<>();
+
+    private final Doubts doubts = new Doubts();
     private List<Member> live = List.of();
+    private List<Integer> slow = List.of();
     private List<Member> suspected = List.of();
     private List<Member> bystanders = List.of();
 
@@ -41,6 +54,7 @@ final class NodePool {
             return false;
         }
         live = List.copyOf(members);
+        slow = live.stream().filter(Member::slow).map(Member::node).toList();
         List<Member> well = live.stream()
                 .filter(not(Member::slow))
                 .map(Member::drainedIfPreempted)
@@ -50,6 +64,7 @@ final class NodePool {
         live.forEach(member -> coresByNode.put(member.node(), member.cores()));
         liveCores = live.stream().mapToInt(Member::cores).sum();
         statuses.keySet().retainAll(coresByNode.keySet());
+        complaining.retainAll(statuses.keySet());
         return true;
     }
 
@@ -72,11 +87,12 @@ final class NodePool {
 
     void hear(int node, Report.Status status) {
         statuses.put(node, status);
+        var _ = status.unreachable().isEmpty() ? complaining.remove(node) : complaining.add(node);
     }
 
     /** Sets aside those {@code owners} that the others can't reach. */
     void judge(Set<Integer> owners) {
-        quarantine.judge(statuses, owners, nanoClock.getAsLong());
+        quarantine.judge(complaining.isEmpty() ? Map.of() : statuses, owners, nanoClock.getAsLong());
     }
 
     boolean hasHeardAny() {
@@ -99,6 +115,32 @@ final class NodePool {
         return live;
     }
 
+    boolean isLarge() {
+        return live.size() >= LARGE_FROM;
+    }
+
+    /** Has a sum over all the hosts taken only a few times a second, in a large cluster. */
+    <T> Supplier<T> tallied(Supplier<T> sum) {
+        return new Supplier<>() {
+            private @Nullable T last;
+            private long takenNs;
+
+            @Override
+            public T get() {
+                long nowNs = nanoClock.getAsLong();
+                if (last == null || !isLarge() || nowNs - takenNs >= TALLY_GAP_NS) {
+                    last = sum.get();
+                    takenNs = nowNs;
+                }
+                return last;
+            }
+        };
+    }
+
+    Doubts doubts() {
+        return doubts;
+    }
+
     List<Member> suspected() {
         return suspected;
     }
@@ -112,6 +154,15 @@ final class NodePool {
         return quarantine.admitted(wanted, nanoClock.getAsLong());
     }
 
+    /** Lists those of them that await no verdict, or all if each does. */
+    List<Member> trusted() {
+        Set<Integer> doubted = doubts.among(live.size());
+        List<Member> trusted = admitted().stream()
+                .filter(member -> !doubted.contains(member.node()))
+                .toList();
+        return trusted.stream().allMatch(Member::draining) ? admitted() : trusted;
+    }
+
     Set<Integer> unadmitted(Set<Integer> nodes) {
         Set<Integer> rest = new HashSet<>(nodes);
         admitted().forEach(member -> rest.remove(member.node()));
@@ -119,16 +170,18 @@ final class NodePool {
     }
 
     List<Integer> slow() {
-        return live.stream().filter(Member::slow).map(Member::node).toList();
+        return slow;
     }
 
     /**
-     * Lists the nodes that should pass no frames on, and hold no checkpoints. Those reach the hubs directly, so a preempted node that is
+     * Lists the nodes that should pass no frames on, and hold no checkpoints. Those reach the hubs directly, so a preempted or doubted node that is
      * still among the {@code owners} is left out, or each hub would open a connection for its last second of work.
      */
     List<Integer> laggards(Set<Integer> owners) {
+        Set<Integer> doubted = isLarge() ? doubts.among(live.size()) : Set.of();
         return live.stream()
-                .filter(member -> member.slow() || (member.preempted() && !owners.contains(member.node())))
+                .filter(member -> member.slow()
+                        || ((member.preempted() || doubted.contains(member.node())) && !owners.contains(member.node())))
                 .map(Member::node)
                 .toList();
     }

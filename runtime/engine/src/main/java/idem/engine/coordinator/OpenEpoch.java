@@ -1,5 +1,6 @@
 package idem.engine.coordinator;
 
+import java.util.BitSet;
 import idem.engine.checkpoint.NewLayers;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
@@ -28,6 +29,7 @@ import java.util.stream.IntStream;
 final class OpenEpoch {
     private final ExecutionState execution;
     private final Set<Integer> owners = new HashSet<>();
+    private final BitSet ownerBits = new BitSet();
     private final Set<Integer> idle = new HashSet<>();
     private final Map<Integer, Report.Checkpoint> checkpoints = new TreeMap<>();
     private final Set<Integer> awaitingPins = new TreeSet<>();
@@ -39,6 +41,7 @@ final class OpenEpoch {
     OpenEpoch(ExecutionState execution) {
         this.execution = execution;
         execution.shards().forEach(shard -> owners.add(shard.owner().node()));
+        owners.stream().filter(node -> node >= 0).forEach(ownerBits::set);
         participants = execution.shards().stream().filter(this::takesPart).count();
     }
 
@@ -48,6 +51,10 @@ final class OpenEpoch {
 
     Set<Integer> owners() {
         return owners;
+    }
+
+    boolean isOwner(int node) {
+        return node >= 0 && ownerBits.get(node);
     }
 
     void hear(int node, Report.Status status, Network network) {

@@ -1,6 +1,5 @@
 package idem.engine.coordinator;
 
-import idem.engine.placement.Dedication;
 import idem.engine.placement.Rebalancer;
 import idem.engine.placement.ShardLoad;
 import idem.engine.ports.Member;
@@ -20,7 +19,7 @@ import java.util.stream.Collectors;
 
 /**
  * Carries out a run's placement: it asks the {@link Rebalancer} where shards belong, has their successors fetch them, and
- * proposes the moves. It also tells nodes whom they may lend tasks to. The coordinator calls it under its own lock.
+ * proposes the moves. The coordinator calls it under its own lock.
  */
 final class ShardMover {
     private static final System.Logger LOG = System.getLogger(ShardMover.class.getName());
@@ -36,9 +35,6 @@ final class ShardMover {
     private final Handovers handovers;
     private final Standbys standbys;
     private final Map<Integer, Long> heldNsByNode = new HashMap<>();
-    private Direction.Borrowers borrowers = Direction.Borrowers.NONE;
-    private int borrowersDigest = borrowers.digest();
-    private byte[] borrowersPacket = borrowers.toPacket();
     private double turn;
 
     ShardMover(
@@ -53,9 +49,6 @@ final class ShardMover {
     }
 
     void hear(EpochContext now, int node, Report.Status status) {
-        if (status.canLend() && status.borrowers() != borrowersDigest) {
-            network.toHost(node, borrowersPacket);
-        }
         if (status.crowded()) {
             now.rebalancer().hearOfFault(nanoClock.getAsLong());
         }
@@ -79,7 +72,7 @@ final class ShardMover {
 
     void hear(EpochContext now, int node, Report.Handover report) {
         if (now.execution().isCurrent(report.shard(), report.incarnation())) {
-            handovers.hear(node, report, nanoClock.getAsLong());
+            handovers.hear(node, report, pool.live().size(), nanoClock.getAsLong());
         }
     }
 
@@ -113,28 +106,12 @@ final class ShardMover {
         }
     }
 
-    /** As {@link Coordinator#accused}. */
-    void accused(EpochContext now, Set<Integer> nodes) {
-        if (nodes.size() > Math.ceilDiv(pool.live().size(), 4)
-                || Collections.disjoint(nodes, now.epoch().owners())) {
-            return;
-        }
-        List<Member> trusted = pool.admitted().stream()
-                .filter(member -> !nodes.contains(member.node()))
-                .toList();
-        if (!trusted.isEmpty()) {
+    /** Has successors fetch the shards of the nodes that await a verdict. */
+    void prepareForLosses(EpochContext now) {
+        if (!Collections.disjoint(now.epoch().owners(), pool.doubts().among(pool.live().size()))) {
             ExecutionState execution = now.execution();
-            standbys.prepare(now.rebalancer().house(now.nodes(), trusted, standbys.successors(execution)), execution);
-        }
-    }
-
-    void chooseBorrowers(EpochContext now) {
-        var latest = new Direction.Borrowers(
-                Dedication.borrowers(pool.admitted(), now.views().dedicated()));
-        if (!latest.equals(borrowers)) {
-            borrowers = latest;
-            borrowersDigest = latest.digest();
-            borrowersPacket = latest.toPacket();
+            standbys.prepare(
+                    now.rebalancer().house(now.nodes(), pool.trusted(), standbys.successors(execution)), execution);
         }
     }
 
@@ -185,10 +162,15 @@ final class ShardMover {
         propose(new RunCommand.Reassign(now.execution().epoch(), moves, false, afresh));
     }
 
+    /**
+     * A large run with hubs stands still for this replay anyway, and would do so again for each later verdict. So the shards of the nodes that
+     * await one go too.
+     */
     private List<RunCommand.Move> evacuation(EpochContext now) {
+        List<Member> homes = pool.isLarge() && now.hasHubs() ? pool.trusted() : pool.admitted();
         return now
                 .rebalancer()
-                .house(now.nodes(), pool.admitted(), standbys.successors(now.execution()))
+                .house(now.nodes(), homes, standbys.successors(now.execution()))
                 .entrySet()
                 .stream()
                 .map(home -> new RunCommand.Move(
@@ -202,7 +184,7 @@ final class ShardMover {
 
     void nameSuccessors(EpochContext now) {
         long nowNs = nanoClock.getAsLong();
-        Set<Integer> shards = standbys.due(nowNs);
+        Set<Integer> shards = standbys.due(now.state().line().dedicated(), pool.live().size(), nowNs);
         if (!shards.isEmpty()) {
             ExecutionState execution = now.execution();
             standbys.name(

@@ -1,5 +1,6 @@
 package idem.engine.coordinator;
 
+import java.util.stream.IntStream;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
@@ -18,16 +19,21 @@ final class Standbys {
     /** Each choice looks at every shard, so those who ask are answered together. */
     private static final long GAP_NS_PER_SHARD = 250_000;
 
+    /** Among hundreds of nodes, most shards keep asking in vain. Only a dedicated hub is answered sooner than this. */
+    private static final long GAP_NS_PER_NODE = 10_000_000;
+
     private final Network network;
     private final Map<Integer, Standby> byShard = new HashMap<>();
     private final Set<Integer> wanted = new TreeSet<>();
     private long dueNs;
+    private long namedNs;
 
     private record Standby(int node, StandbyState.Id offer) {}
 
     Standbys(Network network, long nowNs) {
         this.network = network;
         dueNs = nowNs;
+        namedNs = nowNs;
     }
 
     void hear(int node, Report.Standbys report, ExecutionState execution) {
@@ -50,8 +56,11 @@ final class Standbys {
     }
 
     /** Returns the shards to find successors for now. */
-    Set<Integer> due(long nowNs) {
-        return nowNs - dueNs >= 0 ? wanted : Set.of();
+    Set<Integer> due(int[] dedicatedHubs, int nodes, long nowNs) {
+        boolean mayWait = nodes >= NodePool.LARGE_FROM
+                && nowNs - namedNs < GAP_NS_PER_NODE * nodes
+                && IntStream.of(dedicatedHubs).noneMatch(wanted::contains);
+        return nowNs - dueNs >= 0 && !mayWait ? wanted : Set.of();
     }
 
     /** A shard that gets no answer asks again. */
@@ -63,6 +72,7 @@ final class Standbys {
                     new Direction.Successors(List.of(new StandbyAssignment(shard, node)), false).toPacket());
         });
         wanted.clear();
+        namedNs = nowNs;
         dueNs = nowNs + GAP_NS_PER_SHARD * execution.shards().size();
     }
 

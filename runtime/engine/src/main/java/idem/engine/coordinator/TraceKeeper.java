@@ -23,12 +23,18 @@ final class TraceKeeper {
     /** A setback that lasts is noted again after this long, and then whenever it has lasted twice as long. */
     private static final long LEAST_REPEAT_US = 1_000_000;
 
+    /** A large cluster always has slow nodes, and a note for each step of each would be most of its leader's entries. */
+    private static final long LARGE_CLUSTERS_GAP_US = 2_000_000;
+
     private final Proposer proposer;
     private final RunClock clock;
     private final Map<Integer, Long> heardNsByNode = new HashMap<>();
 
     /** Those that have not ended, as they were last noted. That of the results is under {@link Span#NO_NODE}. */
     private final Map<Integer, Setback> lasting = new TreeMap<>();
+
+    private final List<Setback> news = new ArrayList<>();
+    private long nextNoteUs;
 
     TraceKeeper(Proposer proposer, LongSupplier nanoClock) {
         this.proposer = proposer;
@@ -56,12 +62,12 @@ final class TraceKeeper {
     }
 
     /** Notes the setbacks that have begun, have ended, or have lasted much longer. A note that is lost is not repeated. */
-    void review(EpochContext now, List<Integer> slow, boolean isWithholding) {
-        if (lasting.isEmpty() && slow.isEmpty() && !isWithholding) {
+    void review(EpochContext now, NodePool pool, boolean isWithholding) {
+        List<Integer> slow = pool.slow();
+        if (lasting.isEmpty() && news.isEmpty() && slow.isEmpty() && !isWithholding) {
             return;
         }
         long nowUs = lasting.isEmpty() ? nowUs(now) : clock.nowUs();
-        List<Setback> news = new ArrayList<>();
         for (int node : slow) {
             if (!lasting.containsKey(node)) {
                 int shards = (int)
@@ -78,16 +84,24 @@ final class TraceKeeper {
             if (noted.kind() == Setback.Kind.WITHHELD ? !isWithholding : !slow.contains(noted.node())) {
                 lasting.remove(noted.node());
                 if (noted.kind() != Setback.Kind.WITHHELD || soFar.lengthUs() >= LEAST_WITHHELD_US) {
-                    news.add(soFar);
+                    add(soFar);
                 }
             } else if (soFar.lengthUs() >= Math.max(LEAST_REPEAT_US, 2 * noted.lengthUs())) {
                 lasting.put(noted.node(), soFar);
-                news.add(soFar);
+                add(soFar);
             }
         }
-        if (!news.isEmpty()) {
-            var _ = proposer.propose(new RunCommand.Note(news));
+        if (!news.isEmpty() && nowUs >= nextNoteUs) {
+            nextNoteUs = pool.isLarge() ? nowUs + LARGE_CLUSTERS_GAP_US : 0;
+            var note = new RunCommand.Note(List.copyOf(news));
+            news.clear();
+            var _ = proposer.propose(note);
         }
+    }
+
+    private void add(Setback setback) {
+        news.removeIf(setback::isSameAs);
+        news.add(setback);
     }
 
     /** A new leader knows only that the run is no younger than its results and its commits. */

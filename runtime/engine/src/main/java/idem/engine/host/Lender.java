@@ -39,6 +39,8 @@ final class Lender {
     private final RandomGenerator random;
     private final Set<Integer> toAsk = new TreeSet<>();
     private final Queue<Integer> lentTo = new ConcurrentLinkedQueue<>();
+    private List<Integer> named = List.of();
+    private Set<Integer> spared = Set.of();
     private List<Integer> borrowers = List.of();
     private List<Integer> neighbours = List.of();
 
@@ -55,8 +57,24 @@ final class Lender {
     }
 
     /** Hears which nodes may be asked. */
-    void see(Direction.Borrowers named) {
-        borrowers = named.nodes().stream().filter(other -> other != node).toList();
+    void see(Direction.Borrowers latest) {
+        named = latest.nodes();
+        choose();
+    }
+
+    /** Hears which may not be, though they were named. */
+    void spare(List<Integer> nodes) {
+        Set<Integer> latest = Set.copyOf(nodes);
+        if (!latest.equals(spared)) {
+            spared = latest;
+            choose();
+        }
+    }
+
+    private void choose() {
+        borrowers = named.stream()
+                .filter(other -> other != node && !spared.contains(other))
+                .toList();
         neighbours = borrowers.stream().filter(network::isNeighbour).toList();
     }
 

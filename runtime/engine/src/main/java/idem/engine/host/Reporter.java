@@ -154,11 +154,12 @@ final class Reporter {
     /** Says whether there is news for the coordinator, or it has heard nothing for too long. */
     boolean isDue(Collection<ShardRunner> runners, boolean crowded, List<Integer> unreachable) {
         long nowNs = nanoClock.getAsLong();
+        long gapNs = standing.reportGapNs();
+        // Among hundreds, nearly every shard comes to want a successor in each epoch, and few get one.
         boolean news = isIdle(runners) != reportedIdle
                 || doubted
-                || unguarded(runners) > reportedUnguarded
+                || (gapNs < CROWDS_GAP_NS && unguarded(runners) > reportedUnguarded)
                 || !unreachable.equals(reportedUnreachable);
-        long gapNs = standing.reportGapNs();
         long routineNs = Math.max(LEAST_ROUTINE_NS, gaps * gapNs);
         // A restored shard may bring seconds of tasks that the run is waiting for, to a node that has never lent any.
         boolean lacksBorrowers = !reportedCanLend && borrowers == Direction.Borrowers.NONE.digest() && canLend(runners);

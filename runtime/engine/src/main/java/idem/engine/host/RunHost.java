@@ -425,7 +425,7 @@ public final class RunHost implements AutoCloseable {
         switch (direction) {
             case Direction.View view -> see(view);
             case Direction.Views views -> see(views.own());
-            case Direction.Spare(List<Integer> nodes) -> network.dedicate(nodes);
+            case Direction.Spare(List<Integer> nodes) -> spare(nodes);
             case Direction.PinsArrived arrived ->
                 arrived.shards().forEach(index -> runners.tell(index, shard -> shard.pinsArrived(arrived.epoch())));
             case Direction.DealtAgain(int epoch) -> lifecycle.answered(epoch);
@@ -504,7 +504,7 @@ public final class RunHost implements AutoCloseable {
             }
         } else if (view.standing().isAfter(ownership.standing())) {
             adoptOrGiveUp(() -> {
-                network.dedicate(view.spared());
+                spare(view.spared());
                 if (!view.owners().after(ownership.epoch()).isEmpty()) {
                     sharing.history().seeTenants(null);
                 }
@@ -519,6 +519,11 @@ public final class RunHost implements AutoCloseable {
             reporter.doubt();
             reporter.hearWithheld();
         }
+    }
+
+    private void spare(List<Integer> nodes) {
+        network.dedicate(nodes);
+        lender.spare(nodes);
     }
 
     private void prefetch(StandbyState offer) {

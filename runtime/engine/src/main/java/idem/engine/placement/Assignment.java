@@ -51,6 +51,7 @@ final class Assignment {
     private final List<List<Edge>> edges = new ArrayList<>();
     private final List<Set<Integer>> shardsByNode = new ArrayList<>();
     private final int[] nodeOf;
+    private final PlacementProblem.Node[] means;
     private final double[] work;
     private final double[] heaviest;
     private final long[] bytes;
@@ -70,7 +71,8 @@ final class Assignment {
         this.problem = problem;
         nodeOf =
                 problem.shards().stream().mapToInt(PlacementProblem.Shard::node).toArray();
-        work = new double[problem.nodes().size()];
+        means = problem.nodes().toArray(PlacementProblem.Node[]::new);
+        work = new double[means.length];
         heaviest = new double[work.length];
         bytes = new long[work.length];
         links = new LinkLoads(problem);
@@ -107,8 +109,7 @@ final class Assignment {
 
     /** Returns the share of its cores that a node would need, with {@code moreWork} than it has. */
     double share(int node, double moreWork) {
-        PlacementProblem.Node means = problem.nodes().get(node);
-        return (work[node] + moreWork) * means.slowness() / means.cores();
+        return (work[node] + moreWork) * means[node].slowness() / means[node].cores();
     }
 
     /**
@@ -143,7 +144,7 @@ final class Assignment {
     }
 
     boolean hasRoom(int node, long moreBytes) {
-        return bytes[node] + moreBytes <= problem.nodes().get(node).roomBytes();
+        return bytes[node] + moreBytes <= means[node].roomBytes();
     }
 
     /** Gives a node a shard that was nowhere. Its packets are not weighed. */

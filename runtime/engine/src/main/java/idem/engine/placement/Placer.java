@@ -147,6 +147,9 @@ final class Placer {
         long[] quotas = problem.nodes().stream()
                 .mapToLong(node -> (long) Math.ceil(homeless.size() * size.applyAsDouble(node) / whole))
                 .toArray();
+        double[] refills = problem.nodes().stream()
+                .mapToDouble(node -> refillsPerCore * node.cores())
+                .toArray();
         int[] housed = new int[quotas.length];
         double meanShare = problem.shards().stream()
                         .mapToDouble(PlacementProblem.Shard::work)
@@ -157,20 +160,28 @@ final class Placer {
             int best = prepared.applyAsInt(shard);
             boolean isSettled = best != NOWHERE && assignment.hasRoom(best, needs.bytes());
             int bestFlaws = Integer.MAX_VALUE;
+            double leastContention = 0;
             for (int node = 0; node < quotas.length && !isSettled; node++) {
-                boolean wantsMore = !needs.hub()
-                        && assignment.share(node, needs.work()) <= meanShare
-                        && housed[node] + 1
-                                <= refillsPerCore * problem.nodes().get(node).cores();
+                int objected = objections.applyAsInt(shard, node);
+                if (objected > bestFlaws) {
+                    continue;
+                }
+                boolean mayTake = housed[node] < quotas[node]
+                        || (housed[node] + 1 <= refills[node]
+                                && !needs.hub()
+                                && assignment.share(node, needs.work()) <= meanShare);
+                if (!mayTake && OVER_QUOTA > bestFlaws) {
+                    continue;
+                }
                 boolean overloaded = !needs.hub() && assignment.share(node, 0) > MOST_SHARES * meanShare;
                 int flaws = (assignment.hasRoom(node, needs.bytes()) ? 0 : NO_ROOM)
-                        + (housed[node] < quotas[node] || wantsMore ? 0 : OVER_QUOTA)
+                        + (mayTake ? 0 : OVER_QUOTA)
                         + (overloaded ? OVERLOADED : 0)
-                        + objections.applyAsInt(shard, node);
-                if (flaws < bestFlaws
-                        || (flaws == bestFlaws
-                                && assignment.contention(node, needs) < assignment.contention(best, needs))) {
+                        + objected;
+                double contention = flaws > bestFlaws ? Double.POSITIVE_INFINITY : assignment.contention(node, needs);
+                if (flaws < bestFlaws || contention < leastContention) {
                     best = node;
+                    leastContention = contention;
                     bestFlaws = flaws;
                 }
             }

@@ -2,6 +2,8 @@ package idem.engine.placement;
 
 import static idem.engine.placement.PlacementProblem.NOWHERE;
 
+import java.util.function.IntUnaryOperator;
+import java.util.function.IntPredicate;
 import idem.engine.partition.PlacementOrder;
 import idem.engine.ports.Effort;
 import idem.engine.ports.Member;
@@ -33,6 +35,9 @@ public final class Rebalancer {
 
     /** A search looks at every shard, and the hosts of a large cluster take this long to report again. */
     private static final long SEARCH_GAP_NS_PER_NODE = 4_000_000;
+
+    /** Between searches, it looks so often for shards that can't wait for one. */
+    private static final long SHED_CHECK_GAP_NS_PER_NODE = 500_000;
 
     /** Where moves are dear, those that only even the cores come this far apart, and so take about a twentieth of the run. */
     private static final long BALANCING_GAP_NS = 20_000_000_000L;
@@ -67,6 +72,7 @@ public final class Rebalancer {
     private final LoadEstimator loads;
     private final Bottlenecks bottlenecks = new Bottlenecks();
     private final MoveDamper damper = new MoveDamper();
+    private final Evacuation evacuation = new Evacuation();
     private final Returns returns;
     private final Traffic[] traffic;
     private final long[] stateBytes;
@@ -82,6 +88,7 @@ public final class Rebalancer {
     private long measuredNs;
     private long searchDueNs;
     private long searchedNs;
+    private long shedCheckedNs;
     private long settledNs;
     private long balancedNs;
     private double waitSeconds;
@@ -105,6 +112,7 @@ public final class Rebalancer {
         stallSeconds = new double[shards];
         measuredNs = nowNs;
         searchedNs = nowNs;
+        shedCheckedNs = nowNs;
         settledNs = nowNs;
         balancedNs = nowNs;
         waitSeconds = line.colocated().length == shards ? FIRST_WAIT_SECONDS : 0;
@@ -207,9 +215,11 @@ public final class Rebalancer {
     public Map<Integer, Integer> successors(
             int[] owners, List<Member> members, Set<Integer> asking, Map<Integer, Integer> known) {
         List<Member> willing = willing(members);
+        double[] seconds =
+                IntStream.range(0, owners.length).mapToDouble(this::lossSeconds).toArray();
         Set<Integer> shards = IntStream.range(0, owners.length)
                 .boxed()
-                .sorted(Comparator.comparingDouble(this::lossSeconds).reversed())
+                .sorted((one, other) -> Double.compare(seconds[other], seconds[one]))
                 .limit(Math.max(LEAST_GUARDED, owners.length / SHARDS_PER_GUARDED))
                 .filter(asking::contains)
                 .collect(Collectors.toSet());
@@ -233,7 +243,7 @@ public final class Rebalancer {
             searchDueNs = nowNs + (isGathered(owners) ? (long) (Assignment.HORIZON_SECONDS * 1e9) : 2 * ROUND_NS);
         }
         // Where losses follow each other closely, no search would ever be due.
-        if (nowNs - searchDueNs < 0 && !(nowNs - searchedNs >= ROUND_NS && haveShardsToShed(members, owners))) {
+        if (nowNs - searchDueNs < 0 && !(nowNs - searchedNs >= ROUND_NS && haveShardsToShed(members, owners, nowNs))) {
             return Map.of();
         }
         searchedNs = nowNs;
@@ -246,11 +256,13 @@ public final class Rebalancer {
         PlacementProblem problem = problem(owners, owners, willing);
         boolean evacuates = problem.shards().stream().anyMatch(shard -> shard.node() == NOWHERE);
         boolean hasHubs = new Dedication(line, willing.size()).isInForce();
+        evacuation.see(owners, members, hasHubs, nowNs);
         if (evacuates && !hasHubs) {
             return moves(owners, Placer.house(problem), willing);
         }
-        Map<Integer, Integer> relief = hasHubs ? relieve(owners, willing, problem, evacuates) : Map.of();
-        if (!relief.isEmpty()) {
+        boolean evacuationWaits = evacuates && mayEvacuationWait(owners, problem, nowNs);
+        Map<Integer, Integer> relief = hasHubs ? relieve(owners, willing, problem, evacuates, evacuationWaits) : Map.of();
+        if (!relief.isEmpty() || evacuationWaits) {
             return relief;
         }
         if (nowNs - balancedNs < BALANCING_GAP_NS && areMovesDear(willing)) {
@@ -275,14 +287,24 @@ public final class Rebalancer {
         return moves;
     }
 
-    /** Says whether any node that is left out for being preempted still has shards, or any shard is misplaced. */
-    private boolean haveShardsToShed(List<Member> members, int[] owners) {
-        var leaving = new BitSet();
-        members.stream()
-                .filter(member -> member.preempted() && member.draining())
-                .forEach(member -> leaving.set(member.node()));
-        return (!leaving.isEmpty() && IntStream.of(owners).anyMatch(leaving::get))
-                || (line.dedicated().length > 0 && !Arrays.equals(owners, wellPlaced(owners, willing(members))));
+    /** Says whether any node that is left out for being preempted should give its shards up by now, or any shard is misplaced. */
+    private boolean haveShardsToShed(List<Member> members, int[] owners, long nowNs) {
+        if (nowNs - shedCheckedNs < SHED_CHECK_GAP_NS_PER_NODE * members.size()) {
+            return false;
+        }
+        shedCheckedNs = nowNs;
+        List<Member> willing = willing(members);
+        evacuation.see(owners, members, new Dedication(line, willing.size()).isInForce(), nowNs);
+        return evacuation.isDue(nowNs)
+                || (line.dedicated().length > 0 && !Arrays.equals(owners, wellPlaced(owners, willing)));
+    }
+
+    private boolean mayEvacuationWait(int[] owners, PlacementProblem problem, long nowNs) {
+        IntPredicate mustLeave = shard -> problem.shards().get(shard).node() == NOWHERE;
+        return IntStream.of(line.dedicated()).noneMatch(mustLeave)
+                && IntStream.range(0, owners.length)
+                        .filter(mustLeave)
+                        .allMatch(shard -> evacuation.tolerates(owners[shard], nowNs));
     }
 
     /** A run with hubs stops for each round of moves, and on nodes of many cores a round has a second's worth to send again. */
@@ -318,15 +340,16 @@ public final class Rebalancer {
      * from the nodes whose links are overloaded or that results wait for. They are housed as lost ones are, since the emptiest node is often a slow one.
      */
     private Map<Integer, Integer> relieve(
-            int[] owners, List<Member> willing, PlacementProblem problem, boolean evacuates) {
+            int[] owners, List<Member> willing, PlacementProblem problem, boolean evacuates, boolean evacuationWaits) {
         int[] staying = wellPlaced(owners, willing);
         if (!evacuates && !outgrewNode) {
             Placer.crowdingLinks(problem).forEach(shard -> staying[shard] = NOWHERE);
         }
+        boolean isDue = evacuates && !evacuationWaits;
         if (!outgrewNode && !areMovesDear(willing)) {
-            bottlenecks.review(evacuates || !Arrays.equals(owners, staying)).forEach(node -> halve(node, staying));
+            bottlenecks.review(isDue || !Arrays.equals(owners, staying)).forEach(node -> halve(node, staying));
         }
-        return evacuates || !Arrays.equals(owners, staying) ? rehouse(owners, staying, willing) : Map.of();
+        return isDue || !Arrays.equals(owners, staying) ? rehouse(owners, staying, willing) : Map.of();
     }
 
     /** Leaves a node its heaviest shard, those that are dear to move, and others up to half of its load. */
@@ -385,9 +408,9 @@ public final class Rebalancer {
         IntStream.of(owners).forEach(warm::set);
         var taken = new BitSet();
         successors.values().forEach(taken::set);
-        int[] prepared = IntStream.range(0, owners.length)
-                .map(shard -> Math.max(NOWHERE, Arrays.binarySearch(nodes, successors.getOrDefault(shard, NOWHERE))))
-                .toArray();
+        int[] prepared = new int[owners.length];
+        Arrays.fill(prepared, NOWHERE);
+        successors.forEach((shard, node) -> prepared[shard] = Math.max(NOWHERE, Arrays.binarySearch(nodes, node)));
         var dedication = new Dedication(line, willing.size());
         Set<Integer> fastest = Dedication.fastestOf(willing);
         // Each round of a run with hubs waits for the slowest replay, and the emptiest nodes are often empty for being
@@ -401,13 +424,18 @@ public final class Rebalancer {
                 .filter(shard -> prepared[shard] == NOWHERE && Arrays.binarySearch(nodes, staying[shard]) < 0)
                 .count();
         effort.count(Effort.Step.HOME_WEIGHED, unprepared * nodes.length);
-        return Placer.house(problem(owners, staying, willing), prepared, (shard, position) -> {
-            int node = nodes[position];
-            return (node == owners[shard] ? Placer.OWN_NODE : 0)
-                    + (taken.get(node) ? Placer.TAKEN : 0)
-                    + ((dedication.covers(shard) ? !fastest.contains(node) : laggards.get(node)) ? Placer.NOT_FAST : 0)
-                    + (warm.get(node) ? 0 : Placer.COLD);
-        });
+        IntUnaryOperator toAll = node -> (taken.get(node) ? Placer.TAKEN : 0) + (warm.get(node) ? 0 : Placer.COLD);
+        int[] toHubs = IntStream.of(nodes)
+                .map(node -> toAll.applyAsInt(node) + (fastest.contains(node) ? 0 : Placer.NOT_FAST))
+                .toArray();
+        int[] toOthers = IntStream.of(nodes)
+                .map(node -> toAll.applyAsInt(node) + (laggards.get(node) ? Placer.NOT_FAST : 0))
+                .toArray();
+        return Placer.house(
+                problem(owners, staying, willing),
+                prepared,
+                (shard, position) -> (nodes[position] == owners[shard] ? Placer.OWN_NODE : 0)
+                        + (dedication.covers(shard) ? toHubs : toOthers)[position]);
     }
 
     private boolean isGathered(int[] owners) {

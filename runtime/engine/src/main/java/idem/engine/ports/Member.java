@@ -33,7 +33,8 @@ public record Member(
         this(node, former, disk, cores, voter, draining, 0, false);
     }
 
+    /** The answer is {@link #preempted} only if that is its sole reason to drain. */
     public Member drainedIfPreempted() {
-        return preempted ? new Member(node, former, disk, cores, voter, true, speed, slow, stolenPermille, true) : this;
+        return preempted ? new Member(node, former, disk, cores, voter, true, speed, slow, stolenPermille, !draining) : this;
     }
 }

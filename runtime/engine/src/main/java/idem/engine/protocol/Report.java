@@ -25,6 +25,7 @@ public sealed interface Report {
     static boolean isOfResults(byte[] packet) {
         return CODEC.isOfKind(packet, Published.class)
                 || CODEC.isOfKind(packet, ChunksStored.class)
+                || CODEC.isOfKind(packet, Handover.class)
                 || CODEC.isOfKind(packet, Agreed.class);
     }
 

@@ -32,7 +32,7 @@ public record Setback(
         return toUs - fromUs;
     }
 
-    boolean isSameAs(Setback other) {
+    public boolean isSameAs(Setback other) {
         return kind == other.kind && node == other.node && fromUs == other.fromUs;
     }
 }

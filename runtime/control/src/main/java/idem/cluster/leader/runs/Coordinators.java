@@ -61,6 +61,9 @@ public final class Coordinators {
     /** They are spaced by the clock, so on a leader that is short of core they would leave the reports next to nothing. */
     private static final int GAPS_WHILE_BEHIND = 10;
 
+    /** Some node of a large cluster always has a new speed or stolen time. Those only weigh on placement, and may be so old. */
+    private static final long MEASURES_AGE_NS_PER_NODE = 2_000_000;
+
     /** So often may a coordinator run out of memory while it gathers an outcome. Once may be another run's fault. */
     private static final int MOST_STARVATIONS = 3;
 
@@ -96,6 +99,9 @@ public final class Coordinators {
         }
     }
 
+    /** The pools, and the workers whose servers are well, as they were at some time. They stand while their {@code basis} does. */
+    private record Pools(List<Object> basis, long atNs, Map<PoolKey, Pool> byKey, Set<Integer> attached) {}
+
     private final Term term;
     private final ReplicationCheck replicationCheck;
     private final RunQueue queue;
@@ -117,6 +123,7 @@ public final class Coordinators {
     private final Map<Long, Tagged> byRun = new HashMap<>();
     private final Set<Long> stopping = new HashSet<>();
     private final Map<Long, Integer> starvations = new HashMap<>();
+    private Pools pools = new Pools(List.of(), 0, Map.of(), Set.of());
     private long updatedVersion;
     private Ratings updatedRatings = Ratings.NONE;
     private long updatedAtMs;
@@ -231,10 +238,9 @@ public final class Coordinators {
         if (running.isEmpty()) {
             return;
         }
-        Set<Integer> attached = workersWithWellServers(ledger.roster());
-        Map<PoolKey, Pool> pools = new HashMap<>();
+        Pools latest = poolsFor(facts);
         Function<RunRecord, Pool> poolOf = run ->
-                pools.computeIfAbsent(new PoolKey(run.isTwin(), run.origin().build()), _ -> poolOf(run, facts));
+                latest.byKey().computeIfAbsent(new PoolKey(run.isTwin(), run.origin().build()), _ -> poolOf(run, facts));
         for (RunRecord run : running) {
             if (run.isQueued()) {
                 continue;
@@ -247,11 +253,11 @@ public final class Coordinators {
                 Tagged tagged = byRun.computeIfAbsent(run.id(), _ -> create(run));
                 if (tagged != null) {
                     Coordinator coordinator = tagged.coordinator();
-                    coordinator.setWorkersWithWellServers(attached);
+                    coordinator.alarmed(ports.ratings().alarmed());
+                    coordinator.setWorkersWithWellServers(latest.attached());
                     coordinator.setBystanders(pool.bystanders());
                     coordinator.setCommitAwaited(queue.awaitsCommit(run.id()));
                     coordinator.update(run.coordinatedState(), pool.live(), pool.suspected());
-                    coordinator.alarmed(ports.ratings().alarmed());
                     queue.hear(run.tag(), coordinator.sampleUsage());
                     Optional<String> unconfirmed = confirm(run, tagged, poolOf, ledger);
                     Optional<BlockedReason> blocked = coordinator.blockedReason();
@@ -266,6 +272,17 @@ public final class Coordinators {
                 }
             });
         }
+    }
+
+    private Pools poolsFor(Facts facts) {
+        Roster roster = facts.ledger().roster();
+        List<Object> basis =
+                List.of(roster, facts.voters(), ports.ratings().slow(), ports.steals().preempted());
+        long nowNs = loop.nanoTime();
+        if (!basis.equals(pools.basis()) || nowNs - pools.atNs() >= MEASURES_AGE_NS_PER_NODE * roster.disks().size()) {
+            pools = new Pools(basis, nowNs, new HashMap<>(), workersWithWellServers(roster));
+        }
+        return pools;
     }
 
     /** Nodes of other builds count as away, so a run that does not fit the rest waits for the {@link idem.cluster.leader.builds.RunRewirer}, instead of failing. */
