@@ -2,7 +2,6 @@ package idem.engine.coordinator;
 
 import static java.util.function.Predicate.not;
 
-import java.util.function.Supplier;
 import idem.engine.placement.Rebalancer;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
@@ -32,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

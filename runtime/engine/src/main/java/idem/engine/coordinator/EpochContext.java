@@ -6,7 +6,6 @@ import idem.engine.run.ExecutionState;
 import idem.engine.run.Owner;
 import idem.engine.run.RunState;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;

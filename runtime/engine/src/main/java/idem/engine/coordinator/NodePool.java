@@ -2,8 +2,6 @@ package idem.engine.coordinator;
 
 import static java.util.function.Predicate.not;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
 import idem.engine.ports.Member;
 import idem.engine.protocol.Report;
 import idem.engine.run.Progress;
@@ -13,8 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes that a run may use, and those that it may get back. The coordinator calls it under its own lock. */
 final class NodePool {

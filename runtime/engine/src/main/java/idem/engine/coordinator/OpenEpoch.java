@@ -1,6 +1,5 @@
 package idem.engine.coordinator;
 
-import java.util.BitSet;
 import idem.engine.checkpoint.NewLayers;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
@@ -10,6 +9,7 @@ import idem.engine.protocol.UnfilledFutures;
 import idem.engine.run.ExecutionState;
 import idem.engine.run.RunCommand;
 import idem.engine.run.ShardRecord;
+import java.util.BitSet;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -4,7 +4,6 @@ import idem.engine.placement.Rebalancer;
 import idem.engine.placement.ShardLoad;
 import idem.engine.ports.Member;
 import idem.engine.ports.Network;
-import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.run.ExecutionState;
 import idem.engine.run.RunCommand;
@@ -27,7 +26,6 @@ final class ShardMover {
     /** A host repeats that its workers are held with each of its reports. */
     private static final long HELD_LAPSES_NS = 5_000_000_000L;
 
-    private final Network network;
     private final Proposer proposer;
     private final NodePool pool;
     private final LongSupplier nanoClock;
@@ -39,7 +37,6 @@ final class ShardMover {
 
     ShardMover(
             Network network, Proposer proposer, NodePool pool, TraceKeeper trace, LongSupplier nanoClock, long nowNs) {
-        this.network = network;
         this.proposer = proposer;
         this.pool = pool;
         this.nanoClock = nanoClock;
@@ -108,7 +105,8 @@ final class ShardMover {
 
     /** Has successors fetch the shards of the nodes that await a verdict. */
     void prepareForLosses(EpochContext now) {
-        if (!Collections.disjoint(now.epoch().owners(), pool.doubts().among(pool.live().size()))) {
+        if (!Collections.disjoint(
+                now.epoch().owners(), pool.doubts().among(pool.live().size()))) {
             ExecutionState execution = now.execution();
             standbys.prepare(
                     now.rebalancer().house(now.nodes(), pool.trusted(), standbys.successors(execution)), execution);
@@ -168,11 +166,7 @@ final class ShardMover {
      */
     private List<RunCommand.Move> evacuation(EpochContext now) {
         List<Member> homes = pool.isLarge() && now.hasHubs() ? pool.trusted() : pool.admitted();
-        return now
-                .rebalancer()
-                .house(now.nodes(), homes, standbys.successors(now.execution()))
-                .entrySet()
-                .stream()
+        return now.rebalancer().house(now.nodes(), homes, standbys.successors(now.execution())).entrySet().stream()
                 .map(home -> new RunCommand.Move(
                         home.getKey(),
                         home.getValue(),
@@ -184,7 +178,8 @@ final class ShardMover {
 
     void nameSuccessors(EpochContext now) {
         long nowNs = nanoClock.getAsLong();
-        Set<Integer> shards = standbys.due(now.state().line().dedicated(), pool.live().size(), nowNs);
+        Set<Integer> shards =
+                standbys.due(now.state().line().dedicated(), pool.live().size(), nowNs);
         if (!shards.isEmpty()) {
             ExecutionState execution = now.execution();
             standbys.name(

@@ -1,6 +1,5 @@
 package idem.engine.coordinator;
 
-import java.util.stream.IntStream;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** Knows which nodes have other nodes' shards in memory, in case those are lost. The hosts' reports tell a new leader. */
 final class Standbys {

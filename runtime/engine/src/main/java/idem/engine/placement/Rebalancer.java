@@ -2,8 +2,6 @@ package idem.engine.placement;
 
 import static idem.engine.placement.PlacementProblem.NOWHERE;
 
-import java.util.function.IntUnaryOperator;
-import java.util.function.IntPredicate;
 import idem.engine.partition.PlacementOrder;
 import idem.engine.ports.Effort;
 import idem.engine.ports.Member;
@@ -18,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -261,7 +261,8 @@ public final class Rebalancer {
             return moves(owners, Placer.house(problem), willing);
         }
         boolean evacuationWaits = evacuates && mayEvacuationWait(owners, problem, nowNs);
-        Map<Integer, Integer> relief = hasHubs ? relieve(owners, willing, problem, evacuates, evacuationWaits) : Map.of();
+        Map<Integer, Integer> relief =
+                hasHubs ? relieve(owners, willing, problem, evacuates, evacuationWaits) : Map.of();
         if (!relief.isEmpty() || evacuationWaits) {
             return relief;
         }

@@ -35,6 +35,8 @@ public record Member(
 
     /** The answer is {@link #preempted} only if that is its sole reason to drain. */
     public Member drainedIfPreempted() {
-        return preempted ? new Member(node, former, disk, cores, voter, true, speed, slow, stolenPermille, !draining) : this;
+        return preempted
+                ? new Member(node, former, disk, cores, voter, true, speed, slow, stolenPermille, !draining)
+                : this;
     }
 }

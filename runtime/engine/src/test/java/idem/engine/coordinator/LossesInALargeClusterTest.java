@@ -11,6 +11,7 @@ import idem.engine.protocol.Direction;
 import idem.engine.protocol.ReplayAgreement;
 import idem.engine.protocol.Report;
 import idem.engine.protocol.WorkAtRisk;
+import idem.engine.run.ExecutionState;
 import idem.engine.run.Progress;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
@@ -35,7 +36,10 @@ class LossesInALargeClusterTest {
             .mapToObj(node -> new Member(node, node, node, 1, false, false))
             .toList());
     private final List<Integer> askedToFetch = new ArrayList<>();
+    private final List<Direction.Borrowers> borrowers = new ArrayList<>();
+    private List<Integer> spared = List.of();
     private long nowMs;
+    private int notes;
     private boolean called;
     private int views;
     private RunState state = RunState.submitted(new BlobRef("ab", 1, List.of(0)), List.of(), NODES)
@@ -95,7 +99,98 @@ class LossesInALargeClusterTest {
 
     @Test
     void aHostIsRemindedOfALossOnlyOnceItsStatusCannotHaveCrossedTheView() {
-        byte[] stale = new Report.Status(
+        byte[] stale = status(false, 0);
+        loseOwnerOf(7);
+        int announced = views;
+
+        coordinator.receive(state.ownerOf(100), stale);
+        assertThat(views).isEqualTo(announced);
+
+        pass(1_000);
+        coordinator.receive(state.ownerOf(100), stale);
+        assertThat(views).isEqualTo(announced + 1);
+    }
+
+    @Test
+    void theShardsOfANodeThatAwaitsItsVerdictGoWithALostOnes() {
+        int alarmed = state.ownerOf(8);
+        int epoch = state.execution().epoch();
+        coordinator.alarmed(Set.of(alarmed));
+        pass(100);
+        assertThat(state.execution().nodes()).contains(alarmed);
+
+        loseOwnerOf(7);
+
+        assertThat(state.execution().nodes()).doesNotContain(alarmed);
+        assertThat(state.execution().epoch()).isEqualTo(epoch + 1);
+        assertThat(spared).contains(alarmed);
+    }
+
+    @Test
+    void aCallWaitsForAVerdictButNotForEver() {
+        pass(5_000);
+        coordinator.accused(Set.of(state.ownerOf(7)));
+
+        pass(2_500);
+        assertThat(called).isFalse();
+
+        pass(1_000);
+        assertThat(called).isTrue();
+    }
+
+    @Test
+    void lendersGetANewListOnlyOnceMuchOfTheirsIsWrong() {
+        int lender = state.ownerOf(400);
+        coordinator.receive(lender, status(true, Direction.Borrowers.NONE.digest()));
+        int known = borrowers.getFirst().digest();
+
+        loseOwnerOf(7);
+        coordinator.receive(lender, status(true, known));
+        assertThat(borrowers).hasSize(1);
+
+        members.removeIf(member -> member.node() % 10 == (lender + 1) % 10);
+        pass(100);
+        coordinator.receive(lender, status(true, known));
+        assertThat(borrowers).hasSize(2);
+    }
+
+    @Test
+    void slowNodesAreNotedTogether() {
+        for (int node = 100; node < 110; node++) {
+            members.set(node, new Member(node, node, node, 1, false, false, 0, true));
+            pass(300);
+        }
+        pass(3_000);
+
+        assertThat(state.trace().setbacks()).hasSize(10);
+        assertThat(notes).isLessThanOrEqualTo(4);
+    }
+
+    @Test
+    void shardsThatAreSealedOneAfterAnotherChangeOwnersTogether() {
+        var handovers = new Handovers(new Listening());
+        ExecutionState execution = state.execution();
+        Set<Integer> able = Set.of(1, 2);
+        handovers.begin(
+                List.of(
+                        new RunCommand.Move(7, 1, RunCommand.Cause.PLACEMENT),
+                        new RunCommand.Move(8, 2, RunCommand.Cause.PLACEMENT)),
+                execution,
+                0);
+        handovers.hear(1, new Report.Prefetched(7), 0);
+        handovers.hear(2, new Report.Prefetched(8), 0);
+        assertThat(handovers.seal(false, 0)).isTrue();
+        int incarnation = ExecutionState.FIRST_INCARNATION;
+
+        handovers.hear(1, new Report.Handover(7, incarnation, Report.Handover.Step.HELD), NODES, 0);
+        assertThat(handovers.finish(execution, able, 200_000_000)).isEmpty();
+
+        handovers.hear(2, new Report.Handover(8, incarnation, Report.Handover.Step.HELD), NODES, 200_000_000);
+        assertThat(handovers.finish(execution, able, 200_000_000)).hasSize(2);
+    }
+
+    private byte[] status(boolean canLend, int borrowersDigest) {
+        return new Report.Status(
                         state.execution().epoch(),
                         false,
                         false,
@@ -107,20 +202,11 @@ class LossesInALargeClusterTest {
                         Progress.NONE,
                         WorkAtRisk.NONE,
                         List.of(),
-                        false,
-                        0,
+                        canLend,
+                        borrowersDigest,
                         ReplayAgreement.NONE,
                         List.of())
                 .toPacket();
-        loseOwnerOf(7);
-        int announced = views;
-
-        coordinator.receive(state.ownerOf(100), stale);
-        assertThat(views).isEqualTo(announced);
-
-        pass(1_000);
-        coordinator.receive(state.ownerOf(100), stale);
-        assertThat(views).isEqualTo(announced + 1);
     }
 
     private void loseOwnerOf(int shard) {
@@ -135,6 +221,7 @@ class LossesInALargeClusterTest {
     }
 
     private CompletableFuture<?> apply(RunCommand command) {
+        notes += command instanceof RunCommand.Note ? 1 : 0;
         state = state.apply(command);
         return CompletableFuture.completedFuture(null);
     }
@@ -145,9 +232,11 @@ class LossesInALargeClusterTest {
             switch (Direction.CODEC.decode(PacketKind.body(packet))) {
                 case Direction.View view -> {
                     views++;
+                    spared = view.spared();
                     called |= view.standing().checkpointWanted();
                 }
                 case Direction.Prefetch _ -> askedToFetch.add(node);
+                case Direction.Borrowers named -> borrowers.add(named);
                 default -> {}
             }
         }

@@ -101,14 +101,37 @@ class DedicationTest {
     @Test
     void aPreemptedNodeShedsItsShardsThoughOthersHaveJustMoved() {
         int node = owners[partition.shards() / 2];
-        List<Member> later = members.stream()
-                .map(member -> member.node() == node
-                        ? new Member(node, node, node, 1, false, true, 100, false, 300, true)
+
+        assertThat(rebalancer
+                        .improve(owners.clone(), preempting(node), 60_000_000_000L)
+                        .keySet())
+                .containsExactlyElementsOf(IntStream.of(shardsOn(node)).boxed().toList());
+    }
+
+    @Test
+    void thoseThatArePreemptedLaterShedTheirsTogether() {
+        int first = owners[partition.shards() / 2];
+        int second = owners[partition.shards() / 3];
+        int third = owners[partition.shards() / 4];
+        apply(rebalancer.improve(owners.clone(), preempting(first), 60_000_000_000L));
+        assertThat(rebalancer.improve(owners.clone(), preempting(first), 62_000_000_000L))
+                .isEmpty();
+
+        assertThat(rebalancer.improve(owners.clone(), preempting(first, second), 68_000_000_000L))
+                .isEmpty();
+        assertThat(rebalancer.improve(owners.clone(), preempting(first, second, third), 76_000_000_000L))
+                .isEmpty();
+        apply(rebalancer.improve(owners.clone(), preempting(first, second, third), 80_000_000_000L));
+
+        assertThat(owners).doesNotContain(first, second, third);
+    }
+
+    private List<Member> preempting(Integer... nodes) {
+        return members.stream()
+                .map(member -> List.of(nodes).contains(member.node())
+                        ? new Member(member.node(), member.node(), member.node(), 1, false, true, 100, false, 300, true)
                         : member)
                 .toList();
-
-        assertThat(rebalancer.improve(owners.clone(), later, 60_000_000_000L).keySet())
-                .containsExactlyElementsOf(IntStream.of(shardsOn(node)).boxed().toList());
     }
 
     @Test

@@ -239,8 +239,8 @@ public final class Coordinators {
             return;
         }
         Pools latest = poolsFor(facts);
-        Function<RunRecord, Pool> poolOf = run ->
-                latest.byKey().computeIfAbsent(new PoolKey(run.isTwin(), run.origin().build()), _ -> poolOf(run, facts));
+        Function<RunRecord, Pool> poolOf = run -> latest.byKey()
+                .computeIfAbsent(new PoolKey(run.isTwin(), run.origin().build()), _ -> poolOf(run, facts));
         for (RunRecord run : running) {
             if (run.isQueued()) {
                 continue;
@@ -276,10 +276,12 @@ public final class Coordinators {
 
     private Pools poolsFor(Facts facts) {
         Roster roster = facts.ledger().roster();
-        List<Object> basis =
-                List.of(roster, facts.voters(), ports.ratings().slow(), ports.steals().preempted());
+        List<Object> basis = List.of(
+                roster, facts.voters(), ports.ratings().slow(), ports.steals().preempted());
         long nowNs = loop.nanoTime();
-        if (!basis.equals(pools.basis()) || nowNs - pools.atNs() >= MEASURES_AGE_NS_PER_NODE * roster.disks().size()) {
+        if (!basis.equals(pools.basis())
+                || nowNs - pools.atNs()
+                        >= MEASURES_AGE_NS_PER_NODE * roster.disks().size()) {
             pools = new Pools(basis, nowNs, new HashMap<>(), workersWithWellServers(roster));
         }
         return pools;
