@@ -50,11 +50,18 @@ final class CheckpointScheduler {
 
     private static final long MOST_REPLAY_WITH_HUBS_NS = 3 * MOST_REPLAY_NS;
 
+    /**
+     * Until hundreds of nodes have compiled a program, the slowest holds every round up, and would do so to a checkpoint too, while which no shard
+     * can leave it. A node that has compiled the program soon replays the little that is done by then.
+     */
+    private static final long COLD_NS = 12_000_000_000L;
+
     private final long beganNs;
     private final CheckpointBudget budget;
     private final Set<Integer> nodesAhead = new HashSet<>();
     private final Map<Integer, Long> replayDueNsByNode = new HashMap<>();
 
+    private long warmNs;
     private long restWithHubsNs;
     private long restingSinceNs;
     private boolean replayIsVeryLong;
@@ -70,6 +77,7 @@ final class CheckpointScheduler {
     CheckpointScheduler(long nowNs) {
         beganNs = nowNs;
         budget = new CheckpointBudget(nowNs);
+        warmNs = nowNs;
         restingSinceNs = nowNs;
         calledNs = nowNs;
         committedCallNs = nowNs;
@@ -88,6 +96,11 @@ final class CheckpointScheduler {
     /** Hears how large a new run's initial state is, for each of the cluster's cores. */
     void starts(long wiredBytesPerCore) {
         budget.expect(wiredBytesPerCore);
+    }
+
+    /** Hears that a new run has hubs, and starts on hundreds of nodes. */
+    void startsAmongHundreds(long nowNs) {
+        warmNs = nowNs + COLD_NS;
     }
 
     void called(long nowNs) {
@@ -165,6 +178,7 @@ final class CheckpointScheduler {
     boolean isDue(long nowNs) {
         boolean mostAreAhead = 2 * nodesAhead.size() > replayDueNsByNode.size();
         return nowNs - earliestNs >= 0
+                && nowNs - warmNs >= 0
                 && nowNs - committedCallNs >= budget.leastIntervalNs(nowNs)
                 && (replayIsVeryLong || nowNs - restingSinceNs >= restWithHubsNs)
                 && (!mostAreAhead || nowNs - earliestWhileAheadNs >= 0)

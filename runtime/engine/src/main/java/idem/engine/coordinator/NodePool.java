@@ -2,6 +2,7 @@ package idem.engine.coordinator;
 
 import static java.util.function.Predicate.not;
 
+import idem.engine.placement.Rebalancer;
 import idem.engine.ports.Member;
 import idem.engine.protocol.Report;
 import idem.engine.run.Progress;
@@ -18,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The nodes that a run may use, and those that it may get back. The coordinator calls it under its own lock. */
 final class NodePool {
-    /** From so many live nodes on, the leader's core is scarce, and some node is always in trouble. */
-    static final int LARGE_FROM = 100;
-
     private static final long TALLY_GAP_NS = 250_000_000;
 
     private final LongSupplier nanoClock;
@@ -116,7 +114,7 @@ final class NodePool {
     }
 
     boolean isLarge() {
-        return live.size() >= LARGE_FROM;
+        return live.size() >= Rebalancer.LARGE_FROM;
     }
 
     /** Has a sum over all the hosts taken only a few times a second, in a large cluster. */

@@ -16,8 +16,11 @@ import java.util.TreeSet;
 final class Bottlenecks {
     private static final double WAITS_MEMORY_US = 3e6;
 
-    /** So that one early result proves nothing. */
-    private static final double LEAST_TOTAL_US = 2e6;
+    /** Among hundreds of nodes a round of moves takes most of a second, and some node always has a bad few seconds. */
+    private static final double WAITS_MEMORY_AMONG_HUNDREDS_US = 9e6;
+
+    /** Shares are of at least this part of the memory, so that one early result proves nothing. */
+    private static final double LEAST_TOTAL = 2.0 / 3;
 
     /** Of dozens of nodes, one that has this much of the waiting is there by no chance. */
     private static final double TELLING_SHARE = 0.15;
@@ -33,8 +36,13 @@ final class Bottlenecks {
 
     private final Map<Integer, Double> waitedUsByNode = new TreeMap<>();
     private final Map<Integer, Double> penaltiesByNode = new HashMap<>();
+    private final double memoryUs;
     private double totalUs;
     private long publishedUs;
+
+    Bottlenecks(boolean amongHundreds) {
+        memoryUs = amongHundreds ? WAITS_MEMORY_AMONG_HUNDREDS_US : WAITS_MEMORY_US;
+    }
 
     void hear(ResultTrace trace) {
         // A result is offered again until it is saved.
@@ -47,7 +55,7 @@ final class Bottlenecks {
         if (followsMove(trace)) {
             return;
         }
-        double kept = Math.exp(-passedUs / WAITS_MEMORY_US);
+        double kept = Math.exp(-passedUs / memoryUs);
         totalUs = kept * totalUs + (double) (trace.publishedUs() - trace.startUs());
         waitedUsByNode.replaceAll((_, us) -> kept * us);
         waitedUsByNode.values().removeIf(us -> us < 1_000);
@@ -63,7 +71,7 @@ final class Bottlenecks {
         double share = isRoundDue ? TELLING_SHARE_IN_A_ROUND : TELLING_SHARE;
         Set<Integer> found = new TreeSet<>();
         waitedUsByNode.entrySet().removeIf(waited -> {
-            boolean telling = waited.getValue() > share * Math.max(totalUs, LEAST_TOTAL_US);
+            boolean telling = exceeds(waited.getValue(), share);
             if (telling) {
                 found.add(waited.getKey());
                 penaltiesByNode.put(waited.getKey(), Math.min(PENALTY * PENALTY, PENALTY * penaltyOf(waited.getKey())));
@@ -71,6 +79,15 @@ final class Bottlenecks {
             return telling;
         });
         return found;
+    }
+
+    /** Says whether a {@link #review} would find any. */
+    boolean areAny() {
+        return waitedUsByNode.values().stream().anyMatch(us -> exceeds(us, TELLING_SHARE));
+    }
+
+    private boolean exceeds(double waitedUs, double share) {
+        return waitedUs > share * Math.max(totalUs, LEAST_TOTAL * memoryUs);
     }
 
     double penaltyOf(int node) {

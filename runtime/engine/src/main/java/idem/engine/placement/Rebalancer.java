@@ -30,6 +30,9 @@ public final class Rebalancer {
     /** From this size on, the control group's nodes run no shards: they cost little, and the leader needs its core. */
     public static final int SPARE_VOTERS_FROM = 100;
 
+    /** Some node of such a cluster is always in trouble, and whatever involves every host is dear. */
+    public static final int LARGE_FROM = SPARE_VOTERS_FROM;
+
     /** The time between two measurements, and between two searches. After moves, a search waits for twice as long. */
     private static final long ROUND_NS = 1_000_000_000;
 
@@ -39,7 +42,7 @@ public final class Rebalancer {
     /** Between searches, it looks so often for shards that can't wait for one. */
     private static final long SHED_CHECK_GAP_NS_PER_NODE = 500_000;
 
-    /** Where moves are dear, those that only even the cores come this far apart, and so take about a twentieth of the run. */
+    /** Where moves are dear, or stop hundreds of nodes, those that only even the cores come this far apart, and so take about a twentieth of the run. */
     private static final long BALANCING_GAP_NS = 20_000_000_000L;
 
     /** The share of its time for which a run waits is known no better than this. */
@@ -70,7 +73,8 @@ public final class Rebalancer {
     private final PlacementOrder line;
     private final Effort effort;
     private final LoadEstimator loads;
-    private final Bottlenecks bottlenecks = new Bottlenecks();
+    private final Bottlenecks bottlenecks;
+    private final boolean isLarge;
     private final MoveDamper damper = new MoveDamper();
     private final Evacuation evacuation = new Evacuation();
     private final Returns returns;
@@ -104,6 +108,8 @@ public final class Rebalancer {
         this.line = line;
         loads = new LoadEstimator(shards);
         members.forEach(member -> loads.assumeWarm(member.node()));
+        isLarge = members.size() >= LARGE_FROM;
+        bottlenecks = new Bottlenecks(isLarge);
         returns = new Returns(members, nowNs);
         traffic = new Traffic[shards];
         Arrays.fill(traffic, Traffic.NONE);
@@ -114,7 +120,7 @@ public final class Rebalancer {
         searchedNs = nowNs;
         shedCheckedNs = nowNs;
         settledNs = nowNs;
-        balancedNs = nowNs;
+        balancedNs = isLarge ? nowNs - BALANCING_GAP_NS / 2 : nowNs;
         waitSeconds = line.colocated().length == shards ? FIRST_WAIT_SECONDS : 0;
     }
 
@@ -266,7 +272,7 @@ public final class Rebalancer {
         if (!relief.isEmpty() || evacuationWaits) {
             return relief;
         }
-        if (nowNs - balancedNs < BALANCING_GAP_NS && areMovesDear(willing)) {
+        if (nowNs - balancedNs < BALANCING_GAP_NS && (areMovesDear(willing) || (isLarge && hasHubs))) {
             return Map.of();
         }
         effort.count(Effort.Step.SHARD_WEIGHED, 2L * owners.length);
@@ -288,15 +294,17 @@ public final class Rebalancer {
         return moves;
     }
 
-    /** Says whether any node that is left out for being preempted should give its shards up by now, or any shard is misplaced. */
+    /** Says whether any node that is left out for being preempted should give its shards up by now, results wait for one among hundreds, or any shard is misplaced. */
     private boolean haveShardsToShed(List<Member> members, int[] owners, long nowNs) {
         if (nowNs - shedCheckedNs < SHED_CHECK_GAP_NS_PER_NODE * members.size()) {
             return false;
         }
         shedCheckedNs = nowNs;
         List<Member> willing = willing(members);
-        evacuation.see(owners, members, new Dedication(line, willing.size()).isInForce(), nowNs);
+        boolean hasHubs = new Dedication(line, willing.size()).isInForce();
+        evacuation.see(owners, members, hasHubs, nowNs);
         return evacuation.isDue(nowNs)
+                || (isLarge && hasHubs && relievesCores(willing) && bottlenecks.areAny())
                 || (line.dedicated().length > 0 && !Arrays.equals(owners, wellPlaced(owners, willing)));
     }
 
@@ -312,6 +320,10 @@ public final class Rebalancer {
     private boolean areMovesDear(List<Member> willing) {
         return new Dedication(line, willing.size()).isInForce()
                 && willing.stream().allMatch(member -> member.cores() > 1);
+    }
+
+    private boolean relievesCores(List<Member> willing) {
+        return !outgrewNode && !areMovesDear(willing);
     }
 
     /**
@@ -347,7 +359,7 @@ public final class Rebalancer {
             Placer.crowdingLinks(problem).forEach(shard -> staying[shard] = NOWHERE);
         }
         boolean isDue = evacuates && !evacuationWaits;
-        if (!outgrewNode && !areMovesDear(willing)) {
+        if (relievesCores(willing)) {
             bottlenecks.review(isDue || !Arrays.equals(owners, staying)).forEach(node -> halve(node, staying));
         }
         return isDue || !Arrays.equals(owners, staying) ? rehouse(owners, staying, willing) : Map.of();
@@ -386,7 +398,7 @@ public final class Rebalancer {
     /** Returns the owners, without those of the misplaced shards. */
     private int[] wellPlaced(int[] owners, List<Member> willing) {
         int[] staying = owners.clone();
-        if (!outgrewNode && !areMovesDear(willing)) {
+        if (relievesCores(willing)) {
             new Dedication(line, willing.size()).misplaced(owners, willing).forEach(shard -> staying[shard] = NOWHERE);
         }
         return staying;
@@ -502,7 +514,7 @@ public final class Rebalancer {
         }
         // Every round of a run with hubs would wait for a shard on such a node. Where moves are dear, it must be filled
         // while it can be.
-        boolean awaitsPaths = dedication.isInForce() && !outgrewNode && !areMovesDear(members);
+        boolean awaitsPaths = dedication.isInForce() && relievesCores(members);
         List<PlacementProblem.Node> nodes = new ArrayList<>();
         for (Member member : members) {
             boolean closed = (awaitsPaths && returns.isReconnecting(member.node()))

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 /** A run with a dedicated hub on 500 nodes, whose reports have yet to get through to the leader. */
 class LossesInALargeClusterTest {
     private static final int NODES = 500;
+    private static final long FIRST_CALL_MS = 12_000;
     private static final Blobs UNUSED =
             (Blobs) Proxy.newProxyInstance(Blobs.class.getClassLoader(), new Class<?>[] {Blobs.class}, (_, _, _) -> {
                 throw new AssertionError("nothing here is stored");
@@ -53,13 +54,20 @@ class LossesInALargeClusterTest {
 
     @Test
     void aLossJustAfterACallDoesNotWasteTheCheckpoints() {
-        pass(6_000);
+        pass(FIRST_CALL_MS);
         assertThat(called).isTrue();
         int epoch = state.execution().epoch();
 
         loseOwnerOf(7);
 
         assertThat(state.execution().checkpointEpoch()).isEqualTo(epoch);
+    }
+
+    @Test
+    void theFirstCallWaitsUntilTheNodesHaveCompiledTheProgram() {
+        pass(FIRST_CALL_MS - 500);
+
+        assertThat(called).isFalse();
     }
 
     @Test
@@ -128,7 +136,7 @@ class LossesInALargeClusterTest {
 
     @Test
     void aCallWaitsForAVerdictButNotForEver() {
-        pass(5_000);
+        pass(FIRST_CALL_MS - 1_000);
         coordinator.accused(Set.of(state.ownerOf(7)));
 
         pass(2_500);

@@ -65,17 +65,34 @@ class BottlenecksTest {
         assertThat(run.moves).isEqualTo(before);
     }
 
+    @Test
+    void amongHundredsABadSecondIsNotWorthARoundButABadStartIs() {
+        var bottlenecks = new Bottlenecks(true);
+        for (int i = 0; i < 10; i++) {
+            bottlenecks.hear(nextResult(WaitKind.CORE, _ -> LAST));
+        }
+        assertThat(bottlenecks.areAny()).isFalse();
+
+        for (int i = 0; i < 5; i++) {
+            bottlenecks.hear(nextResult(WaitKind.CORE, _ -> LAST));
+        }
+        assertThat(bottlenecks.areAny()).isTrue();
+        assertThat(bottlenecks.review(false)).containsExactly(LAST);
+    }
+
     private void pass(int seconds, WaitKind kind, IntUnaryOperator nodeOfResult) {
         for (int second = 0; second < seconds; second++) {
             for (int i = 0; i < 10; i++) {
-                long startUs = ROUND_US * results++;
-                long endUs = startUs + ROUND_US;
-                var span = new Span(
-                        kind, nodeOfResult.applyAsInt(results), Span.NO_NODE, "", "", startUs, endUs, ROUND_US * 3 / 4);
-                run.rebalancer.hear(new ResultTrace(
-                        "r" + results, WaitKind.UNTRACED, 0, startUs, List.of(span), Map.of(), 0, endUs, endUs));
+                run.rebalancer.hear(nextResult(kind, nodeOfResult));
             }
             run.run(1);
         }
+    }
+
+    private ResultTrace nextResult(WaitKind kind, IntUnaryOperator nodeOfResult) {
+        long startUs = ROUND_US * results++;
+        long endUs = startUs + ROUND_US;
+        var span = new Span(kind, nodeOfResult.applyAsInt(results), Span.NO_NODE, "", "", startUs, endUs, ROUND_US * 3 / 4);
+        return new ResultTrace("r" + results, WaitKind.UNTRACED, 0, startUs, List.of(span), Map.of(), 0, endUs, endUs);
     }
 }
