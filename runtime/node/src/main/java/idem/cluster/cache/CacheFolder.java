@@ -3,15 +3,16 @@ package idem.cluster.cache;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import idem.cluster.store.Folders;
+import idem.cluster.time.ChangingKeys;
 import idem.cluster.transport.DistinctLog;
 import idem.cluster.transport.Sha256;
 import java.io.File;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -54,8 +55,10 @@ final class CacheFolder {
             return;
         }
         sizes().merge(nameOf(run), (long) content.length, Long::sum);
-        try {
-            Files.write(Files.createDirectories(root.resolve(nameOf(run))).resolve(name), content);
+        // Files.write would make a call for each 8 KiB.
+        try (OutputStream out = Files.newOutputStream(
+                Files.createDirectories(root.resolve(nameOf(run))).resolve(name))) {
+            out.write(content);
         } catch (IOException e) {
             log.report("can't remember tasks in " + root + ": " + e.getClass().getSimpleName());
         }
@@ -120,8 +123,7 @@ final class CacheFolder {
     private SequencedMap<String, Long> sizes() {
         if (sizes == null) {
             SequencedMap<String, Long> found = new LinkedHashMap<>();
-            filesIn(root.toFile())
-                    .sorted(Comparator.comparingLong(File::lastModified))
+            ChangingKeys.sort(filesIn(root.toFile()), File::lastModified)
                     .forEach(run -> found.put(
                             run.getName(), filesIn(run).mapToLong(File::length).sum()));
             sizes = found;

@@ -30,6 +30,7 @@ import idem.cluster.node.subprocess.RewireProcess;
 import idem.cluster.node.threads.ProcStat;
 import idem.cluster.node.threads.RunWorkers;
 import idem.cluster.node.threads.TimedDeflation;
+import idem.cluster.node.threads.WakeUpTimer;
 import idem.cluster.node.threads.Workers;
 import idem.cluster.node.watchdog.Watchdog;
 import idem.cluster.protocol.Calls;
@@ -42,6 +43,7 @@ import idem.cluster.protocol.View;
 import idem.cluster.speed.CpuTimes;
 import idem.cluster.speed.FixedWork;
 import idem.cluster.store.BlobClient;
+import idem.cluster.store.Disk;
 import idem.cluster.store.Volume;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Tasks;
@@ -85,6 +87,7 @@ public final class Node implements AutoCloseable {
     private final ReplayProcess replays = new ReplayProcess();
     private final RewireProcess rewiring = new RewireProcess();
     private final TimedDeflation fixedWork = new TimedDeflation();
+    private final WakeUpTimer wakeUps = new WakeUpTimer();
     private final NodeSettings settings;
     private final DataFolder data;
     private final Transport transport;
@@ -319,6 +322,7 @@ public final class Node implements AutoCloseable {
         transport.close();
         member.close();
         fixedWork.close();
+        wakeUps.close();
 
         workers.close();
         bucketService.close();
@@ -410,6 +414,7 @@ public final class Node implements AutoCloseable {
         private final VoterDisk replicas;
         private final ResultIndex index;
         private final ClusterNotes notes = new ClusterNotes(settings, transport.loop());
+        private final NetworkPriority priority = new NetworkPriority();
 
         RealMachine(VoterDisk replicas) throws IOException {
             index = data.openIndex();
@@ -440,6 +445,11 @@ public final class Node implements AutoCloseable {
         @Override
         public Optional<CpuTimes> cpuTimes() {
             return isCrowded() ? Optional.empty() : ProcStat.read();
+        }
+
+        @Override
+        public long wakeUpNs() {
+            return wakeUps.meanNs();
         }
 
         @Override
@@ -480,6 +490,10 @@ public final class Node implements AutoCloseable {
             workers.suspects().follow(view.tags());
             logs.viewed(view, member.disk());
             remembered.viewed(view);
+            List<Disk> live = member.membership().directory().live();
+            if (!isCrowded() && priority.isDue(settings.address(), view.voters(), live)) {
+                var _ = transport.loop().offload(NetworkPriority::give);
+            }
         }
 
         @Override
