@@ -419,7 +419,9 @@ public final class Coordinator {
             scheduler.starts(
                     now.state().packs().stream().mapToLong(BlobRef::size).sum()
                             / pool.live().stream().mapToInt(Member::cores).sum());
-            if (pool.isLarge() && now.state().line().dedicated().length > 0 && !now.execution().hasBegun()) {
+            if (pool.isLarge()
+                    && now.state().line().dedicated().length > 0
+                    && !now.execution().hasBegun()) {
                 scheduler.startsAmongHundreds(nanoClock.getAsLong());
             }
             mover.start(now);

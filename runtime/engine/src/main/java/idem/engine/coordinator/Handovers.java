@@ -112,7 +112,7 @@ final class Handovers {
     }
 
     /** Says whether a round may begin. If none waited for the last one's shards to work, they could move for ever instead. */
-    boolean haveSettled() {
+    boolean haveEnded() {
         return settling.isEmpty();
     }
 

@@ -199,7 +199,7 @@ final class ShardMover {
         ExecutionState execution = now.execution();
         if (handovers.areUnderWay()) {
             handovers.review(execution, admittedNodes(), nowNs);
-        } else if (handovers.haveSettled() && mayBegin) {
+        } else if (handovers.haveEnded() && mayBegin) {
             handovers.begin(
                     movesOf(now.rebalancer().improve(now.nodes(), pool.admitted(), nowNs), RunCommand.Cause.PLACEMENT),
                     execution,

@@ -52,7 +52,7 @@ public final class Rebalancer {
     private static final double MOST_WAIT_SECONDS = 0.05;
 
     /** For this long after a node has gone or come back, a run may be idle because paths are still being found. */
-    private static final long UNSETTLED_NS = 10_000_000_000L;
+    private static final long UNSTEADY_NS = 10_000_000_000L;
 
     /** A run on one node can't show what crossing would cost it. So that fades, until it tries again. */
     private static final double WAIT_KEPT_PER_ROUND = 0.98;
@@ -93,7 +93,7 @@ public final class Rebalancer {
     private long searchDueNs;
     private long searchedNs;
     private long shedCheckedNs;
-    private long settledNs;
+    private long steadyAtNs;
     private long balancedNs;
     private double waitSeconds;
     private boolean sized;
@@ -119,7 +119,7 @@ public final class Rebalancer {
         measuredNs = nowNs;
         searchedNs = nowNs;
         shedCheckedNs = nowNs;
-        settledNs = nowNs;
+        steadyAtNs = nowNs;
         balancedNs = isLarge ? nowNs - BALANCING_GAP_NS / 2 : nowNs;
         waitSeconds = line.colocated().length == shards ? FIRST_WAIT_SECONDS : 0;
     }
@@ -162,7 +162,7 @@ public final class Rebalancer {
 
     /** Hears that a node has been suspected, has returned, or waits for a commit. The stall that goes with that is no reason to gather. */
     public void hearOfFault(long nowNs) {
-        settledNs = nowNs + UNSETTLED_NS;
+        steadyAtNs = nowNs + UNSTEADY_NS;
     }
 
     /** Places every shard by the shape of the graph alone. The same members always get the same shards. */
@@ -479,7 +479,7 @@ public final class Rebalancer {
             double idle = Math.max(0, 1 - now.peak());
             wait = Math.clamp(wait, (idle - WAITING_DOUBT) / now.crossing(), (idle + WAITING_DOUBT) / now.crossing());
         }
-        return Math.min(wait, nowNs - settledNs < 0 ? waitSeconds : MOST_WAIT_SECONDS);
+        return Math.min(wait, nowNs - steadyAtNs < 0 ? waitSeconds : MOST_WAIT_SECONDS);
     }
 
     /** Takes the {@code present} owners, and the same without the shards that are to be housed. */

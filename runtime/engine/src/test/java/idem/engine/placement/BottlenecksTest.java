@@ -92,7 +92,8 @@ class BottlenecksTest {
     private ResultTrace nextResult(WaitKind kind, IntUnaryOperator nodeOfResult) {
         long startUs = ROUND_US * results++;
         long endUs = startUs + ROUND_US;
-        var span = new Span(kind, nodeOfResult.applyAsInt(results), Span.NO_NODE, "", "", startUs, endUs, ROUND_US * 3 / 4);
+        var span = new Span(
+                kind, nodeOfResult.applyAsInt(results), Span.NO_NODE, "", "", startUs, endUs, ROUND_US * 3 / 4);
         return new ResultTrace("r" + results, WaitKind.UNTRACED, 0, startUs, List.of(span), Map.of(), 0, endUs, endUs);
     }
 }
