@@ -12,7 +12,7 @@ import java.util.Set;
  * Tells the hosts whom they may lend tasks to. The coordinator calls it under its own lock.
  *
  * <p>Among hundreds of nodes one is always coming or going, and each new list costs the leader a packet for every host. So there the
- * list stands until a sixteenth of it is wrong. Meanwhile a node that is gone does not answer, and hosts pass over those that their views spare.
+ * list stands until a sixteenth of it is wrong. Meanwhile a node that is gone does not answer, and nor does one that is slow or has a hub.
  */
 final class Borrowing {
     private static final int NODES_PER_OUTDATED = 16;

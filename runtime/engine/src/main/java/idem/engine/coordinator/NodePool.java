@@ -97,6 +97,10 @@ final class NodePool {
         return !statuses.isEmpty();
     }
 
+    boolean hasHeard(int node) {
+        return statuses.containsKey(node);
+    }
+
     Progress progress() {
         return statuses.values().stream().map(Report.Status::progress).reduce(Progress.NONE, Progress::plus);
     }
@@ -177,7 +181,7 @@ final class NodePool {
      */
     List<Integer> laggards(Set<Integer> owners) {
         Set<Integer> doubted = isLarge() ? doubts.among(live.size()) : Set.of();
-        return live.stream()
+        return hosts().stream()
                 .filter(member -> member.slow()
                         || ((member.preempted() || doubted.contains(member.node())) && !owners.contains(member.node())))
                 .map(Member::node)

@@ -434,7 +434,7 @@ public final class RunHost implements AutoCloseable {
         switch (direction) {
             case Direction.View view -> see(view);
             case Direction.Views views -> see(views.own());
-            case Direction.Spare(List<Integer> nodes) -> spare(nodes);
+            case Direction.Spare(List<Integer> nodes) -> network.dedicate(nodes);
             case Direction.PinsArrived arrived ->
                 arrived.shards().forEach(index -> runners.tell(index, shard -> shard.pinsArrived(arrived.epoch())));
             case Direction.DealtAgain(int epoch) -> lifecycle.answered(epoch);
@@ -513,7 +513,7 @@ public final class RunHost implements AutoCloseable {
             }
         } else if (view.standing().isAfter(ownership.standing())) {
             adoptOrGiveUp(() -> {
-                spare(view.spared());
+                network.dedicate(view.spared());
                 if (!view.owners().after(ownership.epoch()).isEmpty()) {
                     sharing.history().seeTenants(null);
                 }
@@ -528,11 +528,6 @@ public final class RunHost implements AutoCloseable {
             reporter.doubt();
             reporter.hearWithheld();
         }
-    }
-
-    private void spare(List<Integer> nodes) {
-        network.dedicate(nodes);
-        lender.spare(nodes);
     }
 
     private void prefetch(StandbyState offer) {

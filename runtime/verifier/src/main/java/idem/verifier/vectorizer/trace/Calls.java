@@ -54,7 +54,8 @@ record Calls(Walker walker, State state, Effects effects) {
             Map.entry("rint(D)D", RINT),
             Map.entry("fma(DDD)D", FMA));
 
-    private static final Set<String> ELEMENTARY_FUNCTIONS = Set.of("exp", "log", "pow", "sin", "cos");
+    private static final Set<String> ELEMENTARY_FUNCTIONS = Set.of("exp", "log", "pow");
+    private static final Set<String> CIRCULAR_FUNCTIONS = Set.of("sin", "cos", "tan");
 
     Symbol trace(MethodInsnNode call, List<? extends Symbol> arguments) {
         try {
@@ -76,6 +77,12 @@ record Calls(Walker walker, State state, Effects effects) {
         Operation instruction = INSTRUCTIONS.get(call.name + call.desc);
         if (instruction != null) {
             return apply(instruction, call, arguments);
+        } else if (CIRCULAR_FUNCTIONS.contains(call.name)) {
+            Symbol angle = arguments.getFirst();
+            Symbol isThorough = walker.arithmetic.zeroOrOne(walker.graph.constant(walker.isThorough(angle.node())));
+            return costly(
+                    new MethodInsnNode(call.getOpcode(), Methods.FUNCTIONS, call.name, "(DZ)D"),
+                    List.of(angle, isThorough));
         }
         return ELEMENTARY_FUNCTIONS.contains(call.name)
                 ? costly(new MethodInsnNode(call.getOpcode(), Methods.FUNCTIONS, call.name, call.desc), arguments)
@@ -165,9 +172,14 @@ record Calls(Walker walker, State state, Effects effects) {
     /** Enters a long function of doubles. Under a branch, it is skipped whenever no lane takes that branch. */
     private Symbol costly(MethodInsnNode call, List<? extends Symbol> arguments) {
         boolean isUnderBranch = state.path.stream().anyMatch(condition -> !condition.isLoop());
-        if (!isUnderBranch
-                || arguments.stream().allMatch(argument -> argument.node().isInvariant())) {
-            return enter(call, arguments);
+        boolean isInvariant =
+                arguments.stream().allMatch(argument -> argument.node().isInvariant());
+        if (!isUnderBranch || isInvariant) {
+            Symbol result = enter(call, arguments);
+            if (isInvariant && state.path.isEmpty() && !result.node().is(Operation.CONSTANT)) {
+                effects.roots().add(walker.graph.apply(Operation.HOISTED, result.node()));
+            }
+            return result;
         }
         Graph graph = walker.graph;
         Node once = graph.open(LOOP, effects.scope(), state.condition());
@@ -200,7 +212,7 @@ record Calls(Walker walker, State state, Effects effects) {
     }
 
     private Symbol enter(MethodInsnNode call, List<? extends Symbol> arguments) {
-        Methods.Target target = walker.methods.target(call, arguments);
+        Methods.Target target = walker.methods.target(call, arguments, walker.guesses);
         List<Symbol> passed = new ArrayList<>(arguments);
         if (target.receiver() != null) {
             passed.set(0, guessed(arguments.getFirst(), target.receiver()));

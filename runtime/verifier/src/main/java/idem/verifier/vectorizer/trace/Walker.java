@@ -8,6 +8,7 @@ import idem.verifier.classes.Method;
 import idem.verifier.classes.Site;
 import idem.verifier.vectorizer.ir.Budget;
 import idem.verifier.vectorizer.ir.Graph;
+import idem.verifier.vectorizer.ir.LoopBody;
 import idem.verifier.vectorizer.ir.Node;
 import idem.verifier.vectorizer.ir.NotVectorizable;
 import idem.verifier.vectorizer.trace.ControlFlow.Edge;
@@ -42,11 +43,13 @@ final class Walker {
     private static final int MOST_NESTED_CALLS = 40;
 
     /**
-     * These draw again only for a few of 2^31 values, and such an iteration is left to the program's own loop. So each lane
+     * These seldom draw again, unless the bound is huge, and such an iteration is left to the program's own loop. So each lane
      * knows its generator's state without waiting for the lane before it.
      */
-    private static final Set<String> REJECTION_SAMPLERS =
-            Set.of("java/util/Random.nextInt", "jdk/internal/util/random/RandomSupport.boundedNextInt");
+    private static final Set<String> REJECTION_SAMPLERS = Set.of(
+            "java/util/Random.nextInt",
+            "jdk/internal/util/random/RandomSupport.boundedNextInt",
+            "jdk/internal/util/random/RandomSupport.boundedNextLong");
 
     /** What a stretch of code is. */
     enum Region {
@@ -56,20 +59,39 @@ final class Walker {
         VECTORIZED_LOOP
     }
 
+    /** A loop is traced in the usual manner, and then in one of the others if that may help. */
+    enum Manner {
+        USUAL,
+        /** Inner loops of a few turns, whose bounds are constants, are traced turn by turn. */
+        UNROLLED,
+        /** No angle is reduced thoroughly. */
+        BRIEF
+    }
+
     final Graph graph;
     final Arithmetic arithmetic;
     final Heap heap;
     final Methods methods;
+    final Guesses guesses;
+
+    final Manner manner;
+
+    /** Whether there may have been an inner loop that can be unrolled. */
+    boolean hasMetConstantBound;
+
+    boolean hasBeenThorough;
 
     private final Deque<Method> callers = new ArrayDeque<>();
     private int instructions;
     private @Nullable Site lastSite;
 
-    Walker(Methods methods, Budget budget) {
+    Walker(Methods methods, Guesses guesses, Manner manner, Budget budget) {
         graph = new Graph(budget);
         arithmetic = new Arithmetic(graph);
         heap = new Heap(graph);
         this.methods = methods;
+        this.guesses = guesses;
+        this.manner = manner;
     }
 
     /** {@return the last instruction of the program's own that was traced} */
@@ -80,6 +102,22 @@ final class Walker {
 
     boolean isExhausted() {
         return instructions > MOST_INSTRUCTIONS || graph.budget.isExhausted();
+    }
+
+    /** {@return whether an angle may often be near an axis} One that is a multiple of a counter is, unlike one that is drawn or loaded. */
+    boolean isThorough(Node angle) {
+        if (manner == Manner.BRIEF) {
+            return false;
+        }
+        LoopBody sources = LoopBody.of(List.of(angle));
+        graph.budget.spend(sources.nodes().size());
+        boolean isCounted = sources.where(node -> !node.isInvariant()).stream()
+                .noneMatch(node -> switch (node.operation()) {
+                    case LOAD, FIELD, DRAW, SHIFT_RIGHT_UNSIGNED -> true;
+                    default -> false;
+                });
+        hasBeenThorough |= isCounted;
+        return isCounted;
     }
 
     static Frame<Symbol> emptyFrame(Method method) {
