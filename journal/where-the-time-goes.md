@@ -87,3 +87,13 @@ Two changes came with it, each by reasoning.
 ## A reset that breaks the new connections too
 Each reset of a tenth of the third fleet had cost one link 1.5 or 2.4 s. Those are the time for which one end waits for the other to dial, and that plus a path's timeout. We infer that the harness, which takes a while to go through a machine's connections, also broke some that had just been opened again.
 In the simulator, a second reset 1 to 12 ms after the first stopped results for up to 1.10 s. With the dialler's greeting and the ends' signals repeated, that is 0.40 s (`RepeatedResetTest`). We did not time the two apart.
+
+## Machines that are left out still borrow tasks
+In the second half of that run the working machines were full, four fifths of their workers' time was tasks, and 83 machines did nothing. A stall matters to a round, but not to a task that is due many periods later, and vectors are no slower where wake-ups are dear.
+So those machines now borrow. A lender gives one only tasks that it would not reach before the machine's other loans are done. A node that is rated slow, or has a hub, refuses by itself, since the list of borrowers may be old.
+
+In the simulator, 14 of 100 machines were stalled for a quarter of the time, and `Pipeline` left its work to tasks. It saved 80 results in 13 s with their loans, and 69 without. That is one seed.
+
+## A verdict that came late
+Under faults on this fleet, sick machines were rated slow about 0.5 to 0.8 s after their spells began, but one after 1.2 s and one after 2.6. A starved node had reported its best time, multiplied by the slowdown that it measured, from 7 to 12.
+By the rules, seven times a fast machine's best passes beside a busy panel, which ends the trial. The late one's panel had been the busiest. A starved node now always reports twelve times. **That this was the cause is reasoning.**

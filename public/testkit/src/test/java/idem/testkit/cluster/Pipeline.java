@@ -11,8 +11,10 @@ import idem.api.Wiring;
 import idem.testkit.simulation.Subject;
 import idem.testkit.simulation.Workload;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 
 /**
  * {@link Periods} as the main job pipelines it. A catalogue hands out work many periods ahead, each with the future of an
@@ -51,7 +53,12 @@ public final class Pipeline implements Program {
     }
 
     static Subject on(int nodes, int periods) {
-        return Workload.sized(Pipeline.class, "nodes=" + nodes, "periods=" + periods)
+        return on(nodes, periods, 0);
+    }
+
+    /** Unless the {@code lag} is 0, policies leave their work to tasks, and claim so many periods later. */
+    static Subject on(int nodes, int periods, int lag) {
+        return Workload.sized(Pipeline.class, "nodes=" + nodes, "periods=" + periods, "lag=" + lag)
                 .subject();
     }
 
@@ -61,6 +68,8 @@ public final class Pipeline implements Program {
                 .replace('\n', ',')
                 .split(",", -1);
         int policies = POLICIES_PER_NODE * Integer.parseInt(cells[3]) / POLICIES_PER_BOOK * POLICIES_PER_BOOK;
+        int periods = Integer.parseInt(cells[5]);
+        int lag = Integer.parseInt(cells[7]);
         Source catalogue = wiring.declare("catalogue", Source.class);
         Indexer group = wiring.declare("group", Indexer.class);
         List<Account> books = new ArrayList<>();
@@ -73,13 +82,15 @@ public final class Pipeline implements Program {
         List<Stage> regions = new ArrayList<>();
         List<Work> region = new ArrayList<>();
         for (int policy = 0; policy < policies; policy++) {
-            region.add(wiring.create("policy-" + policy, Work.class, new Policy(books.get(policy % books.size()))));
+            Account book = books.get(policy % books.size());
+            Work work = lag == 0 ? new Policy(book) : new LaggingPolicy(book, lag, periods, new ArrayDeque<>());
+            region.add(wiring.create("policy-" + policy, Work.class, work));
             if (region.size() == POLICIES_PER_REGION || policy == policies - 1) {
                 regions.add(wiring.create("region-" + regions.size(), Stage.class, new Region(region)));
                 region = new ArrayList<>();
             }
         }
-        wiring.define(catalogue, new Catalogue(Integer.parseInt(cells[5]), regions, group));
+        wiring.define(catalogue, new Catalogue(periods, regions, group));
         catalogue.run();
     }
 
@@ -135,6 +146,21 @@ public final class Pipeline implements Program {
             long damage = compute(events[1], POLICY_TURNS);
             book.claim(period, payload(damage + index.get()));
             book.mark(period + 1);
+        }
+    }
+
+    private record Unclaimed(int period, Future<Long> index, Future<Long> damage) {}
+
+    private record LaggingPolicy(Account book, int lag, int periods, Queue<Unclaimed> unclaimed) implements Work {
+        @Override
+        public void assess(int period, Future<Long> index, long[] events) {
+            unclaimed.add(new Unclaimed(period, index, Idem.task(seed -> compute(seed, POLICY_TURNS), events[1])));
+            while (unclaimed.size() > (period == periods - 1 ? 0 : lag)) {
+                Unclaimed oldest = unclaimed.remove();
+                long factor = oldest.index().get();
+                book.claim(oldest.period(), payload(oldest.damage().get() + factor));
+                book.mark(oldest.period() + 1);
+            }
         }
     }
 

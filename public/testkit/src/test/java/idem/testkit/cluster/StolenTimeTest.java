@@ -54,6 +54,26 @@ class StolenTimeTest {
         assertThat(world.violations).isEmpty();
     }
 
+    @Test
+    void theyStillBorrowTasks() {
+        var simulation = new ClusterSimulation(
+                Pipeline.on(NODES, 5_000, 24), Conditions.standard(NODES), ClusterConfig.USUAL_DIRECT_UP_TO, SEED);
+        World world = simulation.world;
+        world.servers.forEach(server -> server.stolenNs = 0L);
+        List<Server> victims = world.servers.subList(NODES - NODES / 7, NODES);
+        victims.forEach(victim -> stallAgainAndAgain(victim, world));
+        assertThat(simulation.startAfter(Scene.seconds(16))).isTrue();
+        simulation.await("no result came", Scene.seconds(60), () -> !simulation.client.results.isEmpty());
+
+        System.out.println("results in 5 s: " + resultsIn(5, simulation));
+        assertThat(victims).noneMatch(victim -> ownsShards(victim, world)).allMatch(victim -> borrowedBy(victim) > 0);
+        assertThat(world.violations).isEmpty();
+    }
+
+    private static long borrowedBy(Server server) {
+        return requireNonNull(server.node).count("tasks_borrowed");
+    }
+
     private static void stallAgainAndAgain(Server server, World world) {
         long stallNs = world.dice.upTo(MOST_STALL_MS) * Timeline.MS;
         world.pause(server, stallNs);

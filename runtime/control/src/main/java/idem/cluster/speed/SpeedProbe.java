@@ -33,6 +33,9 @@ final class SpeedProbe {
     /** A busy node's tests take up to three times as long as its best. */
     private static final int ALARMING_SINCE_BEST = 4;
 
+    /** A starved node reports so many times its best time. With less, a fast machine would pass beside busy ones, and its trial begin anew. */
+    private static final int STARVED_SLOWDOWN = 12;
+
     /** One collection makes one sample late, and a throttle most of them. */
     private static final int LATE_SAMPLES = 3;
 
@@ -65,7 +68,7 @@ final class SpeedProbe {
     private int lastRequest = SpeedMessage.UNASKED;
     private int alarms;
     private boolean confirming;
-    private boolean slow;
+    private volatile boolean slow;
     private boolean testing;
     private boolean hasRuns;
 
@@ -103,6 +106,11 @@ final class SpeedProbe {
             slow = asked.slow();
             test();
         }
+    }
+
+    /** Any thread may call it. */
+    boolean isSlow() {
+        return slow;
     }
 
     /** Each leader numbers its requests from the start. */
@@ -165,9 +173,8 @@ final class SpeedProbe {
     private void sample(long dueNs) {
         // Only a node that has runs is in a hurry, and one whose last test was bad has said so already.
         boolean isWatched = hasRuns && !slow && !testing && reportedNetNs / bestNetNs < ALARMING_SINCE_BEST;
-        long slowdown = starvation.observe(isWatched ? loop.nanoTime() - dueNs : 0, loop.nanoTime());
-        if (slowdown > 1) {
-            long starvedNs = slowdown * bestNetNs;
+        if (starvation.observe(isWatched ? loop.nanoTime() - dueNs : 0, loop.nanoTime())) {
+            long starvedNs = STARVED_SLOWDOWN * bestNetNs;
             reportedNetNs = starvedNs;
             confirming = true;
             toLeader.accept(new Report(SpeedMessage.UNASKED, new Timing(starvedNs, starvedNs), false, ++alarms));

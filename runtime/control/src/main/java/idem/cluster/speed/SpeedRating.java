@@ -62,6 +62,11 @@ public final class SpeedRating implements AutoCloseable {
         return own == null ? shared : own.ratings();
     }
 
+    /** Says whether the leader has told this node that it is slow. */
+    public boolean isSlow() {
+        return probe.isSlow();
+    }
+
     @Override
     public void close() {
         loop.close();

@@ -16,9 +16,6 @@ final class Starvation {
     private static final long LEAST_SPAN_NS = 80_000_000;
     private static final int LEAST_SLOWDOWN = 7;
 
-    /** A starved node that has little to do seems slower than it is. */
-    private static final int MOST_SLOWDOWN = 12;
-
     private final LongSupplier cpuNs;
 
     /** The late timers since the one with which the span began, or -1 if the last was on time. */
@@ -31,22 +28,22 @@ final class Starvation {
         this.cpuNs = cpuNs;
     }
 
-    /** Hears of a timer, and returns how many times as slow as usual the node has become, or 1 if it is not known to be starved. */
-    long observe(long lateNs, long nowNs) {
+    /** Hears of a timer, and says whether that shows the node to be starved. */
+    boolean observe(long lateNs, long nowNs) {
         if (lateNs < LATE_NS) {
             stops = -1;
-            return 1;
+            return false;
         }
         long spanNs = nowNs - sinceNs;
         if (++stops > 0 && (stops < LEAST_STOPS || spanNs < LEAST_SPAN_NS)) {
-            return 1;
+            return false;
         }
         long nowCpuNs = cpuNs.getAsLong();
         long slowdown = stops == 0 ? 1 : spanNs / Math.max(1, nowCpuNs - sinceCpuNs);
         stops = 0;
         sinceNs = nowNs;
         sinceCpuNs = nowCpuNs;
-        return slowdown < LEAST_SLOWDOWN ? 1 : Math.min(slowdown, MOST_SLOWDOWN);
+        return slowdown >= LEAST_SLOWDOWN;
     }
 
     boolean isSuspected() {

@@ -64,7 +64,7 @@ class SpeedProbeTest {
 
         assertThat(reports).extracting(Report::alarm).containsExactly(0, 1, 2);
         assertThat(testsBeforeReports).containsExactly(1, 1, 2);
-        assertThat(reports.get(1).timing().netNs()).isGreaterThan(5 * WHOLE_NS);
+        assertThat(reports.get(1).timing().netNs()).isGreaterThan(11 * WHOLE_NS);
     }
 
     @Test

@@ -39,6 +39,7 @@ final class Lender {
     private final RandomGenerator random;
     private final Set<Integer> toAsk = new TreeSet<>();
     private final Queue<Integer> lentTo = new ConcurrentLinkedQueue<>();
+    private Set<Integer> spared = Set.of();
     private List<Integer> borrowers = List.of();
     private List<Integer> neighbours = List.of();
 
@@ -58,6 +59,11 @@ final class Lender {
     void see(Direction.Borrowers named) {
         borrowers = named.nodes().stream().filter(other -> other != node).toList();
         neighbours = borrowers.stream().filter(network::isNeighbour).toList();
+    }
+
+    /** Hears which nodes the run spares. One that borrows all the same has no tasks of its own. */
+    void spare(List<Integer> nodes) {
+        spared = Set.copyOf(nodes);
     }
 
     void tick(TaskBacklog latest) {
@@ -93,8 +99,9 @@ final class Lender {
         ticksToSearch = ticksIfRefused;
         ticksIfRefused = Math.min(2 * ticksIfRefused, MOST_TICKS_BETWEEN_SEARCHES);
         double allNs = (double) Math.max(1, TaskBacklog.lendableNs(runners));
-        // This is what the node gets through while the loan is away.
-        double keptNs = (double) ns / room.spareCores() * backlog.spareCores();
+        // This is what the node gets through while the loan is away. It overtakes a borrower's own tasks, but not other loans.
+        long awayNs = ns + (spared.contains(room.node()) ? room.waitingNs() : 0);
+        double keptNs = (double) awayNs / room.spareCores() * backlog.spareCores();
         for (ShardRunner runner : runners) {
             double part = (double) runner.status().lendableNs() / allNs;
             if (part > 0) {

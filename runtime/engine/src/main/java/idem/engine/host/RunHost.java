@@ -102,6 +102,8 @@ public final class RunHost implements AutoCloseable {
     /** The latest epoch of which a shard here will store no checkpoint, or -1. */
     private int declinedEpoch = -1;
 
+    private boolean isSpared;
+
     public RunHost(
             int node,
             BlobRef plan,
@@ -434,7 +436,7 @@ public final class RunHost implements AutoCloseable {
         switch (direction) {
             case Direction.View view -> see(view);
             case Direction.Views views -> see(views.own());
-            case Direction.Spare(List<Integer> nodes) -> network.dedicate(nodes);
+            case Direction.Spare(List<Integer> nodes) -> spare(nodes);
             case Direction.PinsArrived arrived ->
                 arrived.shards().forEach(index -> runners.tell(index, shard -> shard.pinsArrived(arrived.epoch())));
             case Direction.DealtAgain(int epoch) -> lifecycle.answered(epoch);
@@ -492,15 +494,17 @@ public final class RunHost implements AutoCloseable {
         lender.hearOfResults(fromNode);
     }
 
+    /** The asker's list of borrowers may be out of date. A node that is spared and has shards is a hub's. */
     private void offerRoom(int asker) {
-        if (sharing.hasRoom()) {
+        if (sharing.hasRoom() && !network.isRatedSlow() && !(isSpared && !runners.isEmpty())) {
             TaskBacklog own = taskBacklog();
             network.toHost(asker, new Direction.Room(node, own.waitingNs(), (int) (1e3 * own.spareCores())).toPacket());
         }
     }
 
     private TaskBacklog taskBacklog() {
-        return new TaskBacklog(TaskBacklog.lendableNs(runners.all()), borrower.owedNs(), cores - reporter.busyCores());
+        double busyCores = runners.isEmpty() ? 0 : reporter.busyCores();
+        return new TaskBacklog(TaskBacklog.lendableNs(runners.all()), borrower.owedNs(), cores - busyCores);
     }
 
     private void see(Direction.View view) {
@@ -513,7 +517,7 @@ public final class RunHost implements AutoCloseable {
             }
         } else if (view.standing().isAfter(ownership.standing())) {
             adoptOrGiveUp(() -> {
-                network.dedicate(view.spared());
+                spare(view.spared());
                 if (!view.owners().after(ownership.epoch()).isEmpty()) {
                     sharing.history().seeTenants(null);
                 }
@@ -528,6 +532,12 @@ public final class RunHost implements AutoCloseable {
             reporter.doubt();
             reporter.hearWithheld();
         }
+    }
+
+    private void spare(List<Integer> nodes) {
+        network.dedicate(nodes);
+        lender.spare(nodes);
+        isSpared = nodes.contains(node);
     }
 
     private void prefetch(StandbyState offer) {

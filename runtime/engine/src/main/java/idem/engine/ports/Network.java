@@ -40,6 +40,11 @@ public interface Network {
     /** Names the nodes that this run needs to be spared other nodes' frames and checkpoints, in place of those named before. */
     default void dedicate(List<Integer> nodes) {}
 
+    /** Says whether the leader has told this node that it is slow. */
+    default boolean isRatedSlow() {
+        return false;
+    }
+
     /** Says whether so much is arriving at this node that packets for it may be seconds late, with nothing broken. */
     default boolean isSwamped() {
         return false;

@@ -362,7 +362,7 @@ public final class ClusterMember implements AutoCloseable {
             Hosts old = hosts;
             if (old == null || old.node() != self.node()) {
                 stopHosting();
-                hosts = new Hosts(self.node(), self.disk(), who, transport, membership, store, machine);
+                hosts = new Hosts(self.node(), self.disk(), who, transport, membership, store, machine, rating);
                 LOG.info("joined as {}", self);
             }
         }

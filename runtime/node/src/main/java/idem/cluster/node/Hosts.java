@@ -7,6 +7,7 @@ import idem.cluster.membership.Membership;
 import idem.cluster.node.Machine.Hosted;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.View;
+import idem.cluster.speed.SpeedRating;
 import idem.cluster.store.BlobStore;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Label;
@@ -47,6 +48,7 @@ public final class Hosts implements AutoCloseable {
     private final Membership membership;
     private final BlobStore store;
     private final Machine machine;
+    private final SpeedRating rating;
     private final Map<Long, Tagged> byRun = new ConcurrentHashMap<>();
     private final ForeignRuns foreign = new ForeignRuns();
     private final List<Early> early = new ArrayList<>();
@@ -62,7 +64,8 @@ public final class Hosts implements AutoCloseable {
             Transport transport,
             Membership membership,
             BlobStore store,
-            Machine machine) {
+            Machine machine,
+            SpeedRating rating) {
         this.node = node;
         this.disk = disk;
         this.who = who;
@@ -70,6 +73,7 @@ public final class Hosts implements AutoCloseable {
         this.membership = membership;
         this.store = store;
         this.machine = machine;
+        this.rating = rating;
     }
 
     int node() {
@@ -187,7 +191,7 @@ public final class Hosts implements AutoCloseable {
 
     RunPorts.Ports ports(long tag) {
         return new RunPorts.Ports(
-                new RunNetwork(tag, node, transport, membership.directory(), membership::lastLeader),
+                new RunNetwork(tag, node, transport, membership.directory(), membership::lastLeader, rating::isSlow),
                 store.forRun(RunTag.numberIn(tag)));
     }
 

@@ -11,6 +11,7 @@ import idem.engine.ports.Network;
 import idem.engine.ports.SharedBytes;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +24,11 @@ public final class RunNetwork implements Network {
     private final Transport transport;
     private final Directory directory;
     private final Supplier<@Nullable Leader> lastLeader;
+    private final BooleanSupplier isSlow;
 
     public RunNetwork(
-            long runTag, int self, Transport transport, Directory directory, Supplier<@Nullable Leader> lastLeader) {
+            long runTag, int self, Transport transport, Directory directory, Supplier<@Nullable Leader> lastLeader, BooleanSupplier isSlow) {
+        this.isSlow = isSlow;
         this.runTag = runTag;
         this.self = self;
 
@@ -83,6 +86,11 @@ public final class RunNetwork implements Network {
                         .map(directory::addressOf)
                         .filter(Objects::nonNull)
                         .collect(Collectors.toSet()));
+    }
+
+    @Override
+    public boolean isRatedSlow() {
+        return isSlow.getAsBoolean();
     }
 
     @Override

@@ -63,7 +63,7 @@ final class WarmUpNetwork implements AutoCloseable {
     }
 
     Network networkOf(Member member, long run) {
-        return new RunNetwork(run, member.node(), transportOf(member), directory, () -> leader);
+        return new RunNetwork(run, member.node(), transportOf(member), directory, () -> leader, () -> false);
     }
 
     @Override
