@@ -99,7 +99,8 @@ final class Lender {
         ticksToSearch = ticksIfRefused;
         ticksIfRefused = Math.min(2 * ticksIfRefused, MOST_TICKS_BETWEEN_SEARCHES);
         double allNs = (double) Math.max(1, TaskBacklog.lendableNs(runners));
-        // This is what the node gets through while the loan is away. It overtakes a borrower's own tasks, but not other loans.
+        // This is what the node gets through while the loan is away. It overtakes a borrower's own tasks, but not other
+        // loans.
         long awayNs = ns + (spared.contains(room.node()) ? room.waitingNs() : 0);
         double keptNs = (double) awayNs / room.spareCores() * backlog.spareCores();
         for (ShardRunner runner : runners) {

@@ -27,7 +27,12 @@ public final class RunNetwork implements Network {
     private final BooleanSupplier isSlow;
 
     public RunNetwork(
-            long runTag, int self, Transport transport, Directory directory, Supplier<@Nullable Leader> lastLeader, BooleanSupplier isSlow) {
+            long runTag,
+            int self,
+            Transport transport,
+            Directory directory,
+            Supplier<@Nullable Leader> lastLeader,
+            BooleanSupplier isSlow) {
         this.isSlow = isSlow;
         this.runTag = runTag;
         this.self = self;
