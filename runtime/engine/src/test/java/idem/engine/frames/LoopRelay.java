@@ -2,16 +2,22 @@ package idem.engine.frames;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.engine.snapshot.Image;
 import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
 import idem.engine.snapshot.NoExternals;
 import idem.verifier.heap.StaticObjects;
 import idem.verifier.runtime.kernel.Kernel;
+import java.io.DataOutputStream;
+import java.io.IOException;
 import java.lang.reflect.Method;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +56,7 @@ final class LoopRelay {
         Object result;
         if (hasBegun) {
             System.out.println(model.getName());
-            Object frames = new ImageReader(statics, List.of(Files.readAllBytes(snapshot))).readGraph(NoExternals.NONE);
+            Object frames = new ImageReader(statics, readBlobs(snapshot)).readGraph(NoExternals.NONE);
             result = context.resume((Continuation) Objects.requireNonNull(frames), rewritten.resumePoints);
         } else {
             result = call(model);
@@ -58,13 +64,32 @@ final class LoopRelay {
         if (context.suspending()) {
             var image = new ImageWriter(statics);
             image.writeGraph(context.takeContinuation(), NoExternals.NONE);
-            Files.write(snapshot, image.finish().blob());
+            writeBlobs(image.finish(), snapshot);
         } else {
             assertThat(result)
                     .as(model.getName())
                     .isEqualTo(call(plain.loadClass(LoopBenchmark.CLASS).getMethod(model.getName(), int.class)));
             Files.write(snapshot, new byte[0]);
         }
+    }
+
+    private static void writeBlobs(Image image, Path snapshot) throws IOException {
+        try (var out = new DataOutputStream(Files.newOutputStream(snapshot))) {
+            for (byte[] blob : Stream.concat(image.apart().stream(), Stream.of(image.blob()))
+                    .toList()) {
+                out.writeInt(blob.length);
+                out.write(blob);
+            }
+        }
+    }
+
+    private static List<byte[]> readBlobs(Path snapshot) throws IOException {
+        List<byte[]> blobs = new ArrayList<>();
+        for (var in = ByteBuffer.wrap(Files.readAllBytes(snapshot)); in.hasRemaining(); ) {
+            blobs.add(new byte[in.getInt()]);
+            in.get(blobs.getLast());
+        }
+        return blobs;
     }
 
     private static @Nullable Object call(Method model) throws ReflectiveOperationException {
