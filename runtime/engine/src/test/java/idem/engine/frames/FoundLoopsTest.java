@@ -10,6 +10,9 @@ import idem.verifier.suspension.LoopReport;
 import idem.verifier.suspension.Suspendable;
 import idem.verifier.vectorizer.LoopVerdict.Scalar;
 import idem.verifier.vectorizer.LoopVerdict.Vectorized;
+import idem.verifier.vectorizer.ir.Budget;
+import idem.verifier.vectorizer.plan.LoopPlan;
+import idem.verifier.vectorizer.x86.Width;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -103,6 +106,18 @@ class FoundLoopsTest {
                 .extracting(LoopReport::verdict)
                 .isInstanceOfSatisfying(
                         Scalar.class, scalar -> assertThat(scalar.reason()).contains(reason));
+    }
+
+    /** Scalar code mispredicts this branch, and takes three times as long. */
+    @Test
+    void aChoiceByChanceGainsEvenWithAvx2() {
+        String darts =
+                "var r = new java.util.SplittableRandom(a); for (int i = 0; i < n; i++) { double x = r.nextDouble(), y = r.nextDouble(); if (x * x + y * y < 1) a++; } sum = a;";
+        var verdict = (Vectorized)
+                loopsOf("programs.Model", PROGRAM.formatted(darts)).getFirst().verdict();
+
+        assertThat(LoopPlan.of(verdict.plans().getFirst().body(), Width.AVX2.lanes(), new Budget(Budget.MOST_STEPS)))
+                .matches(LoopPlan::isProfitable);
     }
 
     /** Each took seconds or minutes to judge, and a program may have any number of them. */

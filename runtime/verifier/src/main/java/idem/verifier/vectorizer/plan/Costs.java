@@ -8,7 +8,9 @@ import static idem.verifier.vectorizer.ir.Operation.SUM;
 import idem.verifier.vectorizer.ir.Kind;
 import idem.verifier.vectorizer.ir.Node;
 import idem.verifier.vectorizer.ir.Operation;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.List;
 
 /** Estimates the time that one iteration spends on nodes, in simple scalar instructions, of which a core does 10 to 25 in a nanosecond. */
 record Costs(int lanes, boolean isPacked) {
@@ -18,6 +20,7 @@ record Costs(int lanes, boolean isPacked) {
     private static final double VECTOR_INSTRUCTION = 2.3;
     private static final double SUMMED_TERM = 6;
     private static final double GATHERED_LANE = 5;
+    private static final int MOST_SEARCHED = 24;
 
     double scalar(Collection<Node> nodes) {
         return nodes.stream()
@@ -49,13 +52,32 @@ record Costs(int lanes, boolean isPacked) {
             case ADD, SUBTRACT, MULTIPLY -> node.kind() == Kind.DOUBLE ? 2 : 1;
             case STORE, STORE_NEXT, STORE_FIELD, FROM_BITS, TO_BITS, LONG_TO_DOUBLE, SMALL_TO_DOUBLE -> 2;
             // A selection stands for a branch, which C2 keeps as one and which may be mispredicted.
-            case SELECT -> 12;
+            case SELECT -> isByChance(node) ? 60 : 12;
             case LOAD, MIN, MAX, DOUBLE_TO_INT, DOUBLE_TO_LONG -> 4;
             case DIVIDE_INTS -> node.operand(1).is(CONSTANT) ? 4 : 12;
             case DIVIDE, REMAINDER -> 12;
             case SQRT, DRAW -> 24;
             default -> 1;
         };
+    }
+
+    /** {@return whether an iteration chooses between whole numbers by a test of what it has just drawn} Every generator has such a shift. */
+    private static boolean isByChance(Node selection) {
+        if (selection.kind() != Kind.LONG || selection.depth() != 1) {
+            return false;
+        }
+        var pending = new ArrayDeque<>(List.of(selection.operand(0)));
+        for (int searched = 0; searched < MOST_SEARCHED && !pending.isEmpty(); searched++) {
+            Node source = pending.remove();
+            if (source.is(Operation.SHIFT_RIGHT_UNSIGNED)) {
+                return true;
+            } else if (!source.is(Operation.PHI)) {
+                source.operands().stream()
+                        .filter(operand -> !operand.isInvariant())
+                        .forEach(pending::add);
+            }
+        }
+        return false;
     }
 
     double vector(Node node) {
