@@ -44,10 +44,10 @@ Each runs once on a new node, so its time includes compiling. A result that foll
 
 | machine | before | after |
 | --- | --- | --- |
-| Zen 5 with AVX-512, at a load of 150 on 32 cores | 13 over 1.3 in one run | 0.57, 0.63, 0.67; 2, 4 and 3 over 1.3 |
-| A quiet EPYC with AVX2, in turns; not pooled | 1.04, 1.07, 1.03; 13, 16 and 16 over 1.3 | 0.77, 0.80, 0.87, or about 0.9 if pooled; 7 over 1.3 |
+| Zen 5 with AVX-512, at a load of 150 on 32 cores | 12 over 1.3, in one run at a lower load | 0.57, 0.63, 0.67; 2, 4 and 3 over 1.3 |
+| A quiet EPYC with AVX2, in turns; not pooled | 1.04, 1.07, 1.03; 13, 16 and 16 over 1.3 | 0.77, 0.80, 0.87, or 0.87, 0.90, 0.99 if pooled; 7 over 1.3 |
 
-The second row is of `a87b1ab80`, before choices by chance were priced, which has since mended `piDarts` and `alias`. Its others were `walk`, `floatPaths`, `paddedTable`, `ising`, `cents` and `listOfRecords`.
+The second row is of `a87b1ab80`, before choices by chance were priced, which has since mended one of the seven, `piDarts`. The others were `walk`, `floatPaths`, `paddedTable`, `ising`, `cents` and `listOfRecords`.
 With AVX-512 the medians over 1.2 were `paddedTable` at 2.5, `floatPaths` at 1.32, `returnPeriod` at 1.24 and `walk` at 1.23. Timed by themselves, `ising` takes 1.45 and `streamSum` 1.2 to 1.4.
 
 ## What stands in the way
