@@ -73,6 +73,8 @@ These are a warm node's core-seconds, on four busy cores with 30 million rows. A
 | Totals are found by the places that rows carry, rows are sorted by radix, and a join makes no map for a hash with one key | 17.8, 18.0, 19.3, 19.6, 21.8 | 20.2, 21.3, 27.1: no gain shows, though the profile's share of those parts fell from 22% to 17% |
 | A block's output is reduced once, and not as it grows (`587dae133`); removed | 17.2, 18.5, 18.8, 20.0 | |
 
+**A wrong guess** was that only an adversary gives many keys one hash, so that a chain would do where the map had trees. An independent review packed two ints into a long, and its group-by took four times as long as before.
+
 What is left of the group-by is 28% for merging totals, 18% for reading, of which most unpacks each page again for each block in it, and 12% for polls and finding the thread's context. In the join no method has over 7%: each row is copied about ten times.
 Half of Spark's time would take a quarter of the present work for the group-by, and a tenth for the join. That needs functions that are compiled over columns, and no change to these classes would do it.
 
