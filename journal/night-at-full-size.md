@@ -76,3 +76,6 @@ We asked for 600 machines and could have 499. The build was `53732f308`. Without
 
 ## Reuse at full size
 **Question.** Do the shares of [the table of reuse](../docs/reuse.md), a treaty's 5 s and the 3% for recording hold for the whole `night`? That takes 32 idle cores for longer than a benchmark may run, so it had one such machine.
+
+## The fifth fleet
+**Questions.** What do a lighter leader, rarer moves and leaving out the machines with dear wake-ups gain, under faults and without? Should the machines that are left out borrow tasks?
