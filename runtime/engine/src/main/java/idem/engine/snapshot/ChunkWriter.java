@@ -122,7 +122,8 @@ final class ChunkWriter {
         waitingBytes += section.waitingBytes;
     }
 
-    Image finish(long mostBlobBytes) {
+    /** Unless it {@code mayPart} the chunks that will last from the rest, only an overflow makes a second blob. */
+    Image finish(long mostBlobBytes, boolean mayPart) {
         long[] liveBytes = new long[previous.length() + 1];
         long[] queuedBytes = new long[liveBytes.length];
         long lastingBytes = 0;
@@ -132,6 +133,7 @@ final class ChunkWriter {
             queuedBytes[chunk.age] += chunk.queued ? chunk.length : 0;
         }
         Compaction plan = Compaction.of(previous, liveBytes, queuedBytes, lastingBytes);
+        boolean parts = mayPart && plan.apart();
         List<Chunk> fresh = new ArrayList<>();
         List<Chunk> survivors = new ArrayList<>();
         List<Chunk> kept = new ArrayList<>();
@@ -141,10 +143,10 @@ final class ChunkWriter {
                 chunk.age = Integer.bitCount(keptSince);
                 kept.add(chunk);
             } else {
-                ((chunk.age > 0 || chunk.queued || chunk.lasting) && plan.apart() ? survivors : fresh).add(chunk);
+                ((chunk.age > 0 || chunk.queued || chunk.lasting) && parts ? survivors : fresh).add(chunk);
             }
         }
-        List<List<Chunk>> apart = plan.apart() ? cut(survivors, mostBlobBytes) : new ArrayList<>();
+        List<List<Chunk>> apart = parts ? cut(survivors, mostBlobBytes) : new ArrayList<>();
         apart.addAll(cut(fresh, mostBlobBytes));
         List<Chunk> last = apart.removeLast();
         if (Integer.bitCount(plan.kept()) + apart.size() >= MOST_BLOBS) {

@@ -162,12 +162,12 @@ public final class ImageWriter {
 
     /** Ends the image. The writer is of no use afterwards. */
     public Image finish() {
-        return out.flush().finish(MOST_BLOB_BYTES);
+        return out.flush().finish(MOST_BLOB_BYTES, true);
     }
 
-    /** Ends an image that needs no other and has no queues, and returns it as one blob. */
+    /** Ends an image that needs no other, and returns it as one blob. */
     public byte[] finishAsOneBlob() {
-        return out.flush().finish(Long.MAX_VALUE).blob();
+        return out.flush().finish(Long.MAX_VALUE, false).blob();
     }
 
     /** Makes what follows independent of what came before. */

@@ -262,6 +262,17 @@ class ImageTest {
     }
 
     @Test
+    void anImageOfOneBlobHasWhatFillsAnArray() {
+        long[] filled = Arrays.copyOf(random.longs(100_000).toArray(), 1_000_000);
+        var out = new ImageWriter(STATICS);
+        out.writeGraph(filled, NONE);
+
+        var in = new ImageReader(STATICS, List.of(out.finishAsOneBlob()));
+
+        assertThat(in.readGraph(NONE)).isEqualTo(filled);
+    }
+
+    @Test
     void aQueuesElementsAreStoredOnceThoughMuchElseChanges() {
         int rounds = 60;
         int addedEachRound = 15;
