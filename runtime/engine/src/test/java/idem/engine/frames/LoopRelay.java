@@ -58,7 +58,7 @@ final class LoopRelay {
         if (context.suspending()) {
             var image = new ImageWriter(statics);
             image.writeGraph(context.takeContinuation(), NoExternals.NONE);
-            Files.write(snapshot, image.finish().blob());
+            Files.write(snapshot, image.finishAsOneBlob());
         } else {
             assertThat(result)
                     .as(model.getName())

@@ -53,6 +53,6 @@ class LargeImageTest {
     private static Image imageOf(byte[] state, ImageChain previous) {
         var out = new ChunkWriter(previous);
         out.addArray(state, 0, state.length);
-        return out.finish(BLOB_BYTES);
+        return out.finish(BLOB_BYTES, true);
     }
 }
