@@ -216,6 +216,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [the-floor-of-a-sample](the-floor-of-a-sample.md): how a sample of the main job came to take less than the best C, and what new trial loops showed.
 - [a-loop-compiler](a-loop-compiler.md): why loops are compiled to machine code in scalar and vector stages, and what each step gained.
 - [kernels-that-do-not-pay](kernels-that-do-not-pay.md): how kernels count the work that they waste, and where 34 ordinary models stand against stock Java.
+- [more-kinds-of-loops](more-kinds-of-loops.md): lists, objects, tangents and narrow lanes in kernels, and what still keeps loops and collections from their targets.
 - [faults-on-real-processes](faults-on-real-processes.md): the harness that times a run and breaks its nodes.
 - [review-of-wrong-answers](review-of-wrong-answers.md): what an independent review tried against the fixes of wrong answers and losses, and its verdict on the changed tests.
 - [review-of-collections-and-wasted-work](review-of-collections-and-wasted-work.md): what an independent review tried against parallel collections, against kernels that count their waste, and against remembered tasks.
