@@ -496,7 +496,7 @@ public record Ledger(
      * Finding that out takes a pass over all results, which is spared unless repair has moved some of them.
      */
     private Ledger withoutUnwantedMoves(Ledger before) {
-        if (before.countMovedBesideResults() == countMovedBesideResults()) {
+        if (moved.isEmpty() || before.countMovedBesideResults() == countMovedBesideResults()) {
             return this;
         }
         Map<String, List<Integer>> wanted = new HashMap<>(moved);

@@ -69,6 +69,27 @@ class BlobFolderTest {
         assertThat(filesIn("copies")).isEmpty();
     }
 
+    @Test
+    void aSmallBlobThatIsStoredAgainIsRenewedAndIsRewrittenOnlyIfItIsDamaged() throws IOException {
+        Content blob = Content.of(new RetentionClass.Durable(), bytes(100));
+        BlobRequest.Write write = blob.writes(1).iterator().next();
+        Path file = root.resolve("copies").resolve(blob.sha256());
+        folder.write(write);
+        Path first = Files.createLink(root.resolve("first"), file);
+        DurableCopy scanned = folder.stock().durable().getFirst();
+
+        folder.write(write);
+        folder.dropUnlessRewritten(scanned);
+        assertThat(Files.isSameFile(file, first)).isTrue();
+
+        Files.write(file, new byte[100]);
+        folder.write(write);
+        assertThat(file).hasBinaryContent(blob.bytes());
+
+        write.piece().array()[write.piece().start()] ^= 1;
+        assertThatThrownBy(() -> folder.write(write)).hasMessageContaining("damaged");
+    }
+
     /** Or a submission that is being stored would be collected as an orphan when the clock is set forward. */
     @Test
     void aBlobDoesNotAgeByTheTimeOfDay() throws IOException {

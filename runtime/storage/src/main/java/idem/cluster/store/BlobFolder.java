@@ -12,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -150,11 +151,12 @@ public final class BlobFolder implements Volume {
 
     @Override
     public void write(BlobRequest.Write write) throws IOException {
-        Path whole = drafts.write(
-                write,
-                write.retentionClass() instanceof RetentionClass.Checkpoint
-                        ? roomForLayers()
-                        : freeBytes() - BlobStore.HEADROOM_BYTES);
+        boolean isLayer = write.retentionClass() instanceof RetentionClass.Checkpoint;
+        long roomBytes = isLayer ? roomForLayers() : freeBytes() - BlobStore.HEADROOM_BYTES;
+        if (!isLayer && roomBytes >= write.size() && holdsAlready(write)) {
+            return;
+        }
+        Path whole = drafts.write(write, roomBytes);
         if (whole != null) {
             try {
                 shelve(whole, new Copy(write.sha256(), write.retentionClass()));
@@ -309,6 +311,21 @@ public final class BlobFolder implements Volume {
     public void dropAbandonedUploads() throws IOException {
         drafts.dropAbandoned();
         drafts.dropSpares();
+    }
+
+    /** Runs of one program store the same small blobs again and again. Reading one back spares the disk two syncs. */
+    private boolean holdsAlready(BlobRequest.Write write) {
+        if (write.offset() > 0 || write.piece().length() != write.size() || !writtenMs.containsKey(write.sha256())) {
+            return false;
+        }
+        MessageDigest sent = Sha256.digest();
+        sent.update(write.piece().array(), write.piece().start(), write.size());
+        try {
+            return Sha256.of(sent).equals(write.sha256()) && hold(write.sha256(), write.size(), 0);
+        } catch (IOException _) {
+            // The new copy replaces the one that can't be read.
+            return false;
+        }
     }
 
     /** A checkpoint can be recomputed, so its pieces' checksums are enough, and it is not hashed again by each holder. */
