@@ -1,7 +1,7 @@
 """Judges a record against the promises in PROMISES.md. It sees nothing but the record."""
 import collections, copy, functools, re
 import access, ailing, archiving, check_keeping, check_queue, collecting, dealing, deleting, expecting, fencing, leftovers, recomputing
-import records, renting, upgrading
+import records, renting, stalling, upgrading
 
 Sight = collections.namedtuple("Sight", "event number identity name phase count saved listed error")
 STATE_GONE = r"every copy of the (program|state that the wiring made from its input) is lost \(.*?\)"
@@ -86,7 +86,7 @@ def check(events):
             broken.append((promise, why))
 
     for part in (access, ailing, archiving, check_keeping, check_queue, collecting, dealing, deleting, expecting, fencing, leftovers,
-                 recomputing, renting, upgrading):
+                 recomputing, renting, stalling, upgrading):
         for holds, promise, why in part.judge(events):
             need(holds, promise, why)
     # Those have judged the commands that must fail, and the runs of an earlier build.

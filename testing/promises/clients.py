@@ -7,7 +7,7 @@ from session import Session
 ONCE = "Counting-once"  # It is run only at the start, so that no later run can make good the loss of its results.
 ENDLESS = "Serving-endless"  # Only a scenario that will stop it submits this.
 LONG = "Passing-long"  # Only a scenario that needs a run to outlast a node submits this.
-FRESH = "Clearing Carousel Locks Harvest Vaults Granaries Sluices Caravans Monsoon Fisheries Orchards Convoys".split()
+FRESH = "Clearing Carousel Locks Harvest Vaults Granaries Sluices Caravans Monsoon Fisheries Orchards Convoys Silos".split()
 
 
 def draw_jobs(rng, scale):

@@ -1,6 +1,7 @@
 """Scenarios for where saved data is kept. `Scenarios` mixes them in, and check_keeping.py judges what only they record."""
 import concurrent.futures, contextlib, os, random, time
 from typing import Any
+from records import UNTOLD
 
 FIRST_FORMAT_TO_START_AGAIN, STARTS_AGAIN_WITHIN_SECONDS = 7, 180
 
@@ -49,6 +50,19 @@ def cancel_once_it_goes_on(lab: Any, number: int) -> None:
     lab.note("observed", promise="D44", case="whether the run that was running saved more after the upgrade", seen=went_on, wanted=True)
     lab.ask("cancel", number, must="D44", why="the run had started again")
     lab.ask("results", number, out=True, verify=["tally", "--allow-incomplete", "--fast"])
+
+
+def spoil(rng: random.Random, path: str) -> None:
+    """Changes a byte of a copy, cuts it short or deletes it, in a way that outlasts a power cut."""
+    with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:
+        how, first = rng.choice(["flipped", "flipped", "cut", "deleted"]), file.read(1)
+        if how == "flipped":
+            os.pwrite(file.fileno(), bytes(byte ^ 0x55 for byte in first), 0)
+        elif how == "cut":
+            file.truncate(1)
+        else:
+            os.remove(path)
+        os.fsync(file.fileno())
 
 
 class Keeping:
@@ -218,3 +232,27 @@ class Keeping:
         time.sleep(20)
         for op, out in ("results", True), ("status", False):
             self.lab.ask(op, *[1] * (op == "results"), out=out, staged=True, destroyed=[])
+
+    def stored_again(self: Any, minutes: float) -> None:
+        """A run publishes what an earlier one did, of which most copies are spoiled under running nodes. Then the power fails."""
+        rng, deadline, self.pace = random.Random(self.seed), self.lab.now() + 60 * minutes, 0.2
+        while self.lab.now() < deadline and self.healed():
+            program = [*self.clients.program("Counting-once")[:3], f"--set=seed={rng.randrange(1 << 30)}", *self.clients.jobs["Counting-once"][1:]]
+            files = self.lab.ask("reference", *program, out=True, staged=True, job="again")["files"]
+            self.expect("P1", "a first run", "submit", *program, files=files)
+            paths = {path: os.stat(path).st_ino for path in self.blobs() if os.path.basename(path) in files.values()}
+            doomed = set(rng.sample(sorted(files.values()), len(files) // 2))
+            spoiled = {path for path in paths if os.path.basename(path) in doomed or rng.random() < 0.3}
+            self.say("rot", self.members, files=len(spoiled))
+            for path in sorted(spoiled):
+                spoil(rng, path)
+            run = self.expect("D138", "a run whose results had spoiled copies", "submit", *program, files=files)["json"].get("identity")
+            def count_copies(files: dict[str, str] = files, sound: dict[str, int] = {p: paths[p] for p in paths.keys() - spoiled}) -> None:
+                copies = self.lab.intact_copies(self.members)
+                few = sorted(name for name, sha in files.items() if copies[sha] <= len(self.members) // 2)
+                self.observe("D138", "the results that a power cut left on a minority", few, [])
+                self.observe(UNTOLD, "whether a sound copy was not written again", any(os.stat(p).st_ino == n for p, n in sound.items()), True)
+
+            self.power_cut(rng, len(self.members), count_copies)
+            self.healed()
+            self.expect("D138", "its results after the power cut", "results", run, files=files)

@@ -24,6 +24,7 @@ from recomputing import Recomputing, odd_nodes_are_twins
 from renting import SERVERS, Renting, node_options
 from reusing import Reusing
 from splitting import Splitting
+from stalling import Stalling
 from staying import Staying
 from upgrading import Upgrading
 
@@ -31,7 +32,7 @@ KINDS_OF_FILE = "index", "log_*", "identity*", "mark*", "vote*", "raft-meta*"
 
 
 class Scenarios(Faults, Access, Ailing, Archiving, Buckets, Bundled, Continuing, Dealing, Deleting, Expecting, Fencing, Keeping, Leftovers,
-                Operating, Packing, Programming, Queueing, Recomputing, Renting, Reusing, Splitting, Staying, Upgrading):
+                Operating, Packing, Programming, Queueing, Recomputing, Renting, Reusing, Splitting, Stalling, Staying, Upgrading):
     def voters(self):
         return self.having(lambda n: n["role"] != "worker")
 
@@ -746,4 +747,5 @@ SCENARIOS = {"storm": (5, None, {}), "back_to_back": (5, None, {}), "grow": (7, 
              "skipped_objects": (4, None, {}), "suspended_runs": (3, None, {}), "three_voters": (3, None, {}), "handed_over": (5, None, {}),
              "two_processes": (3, None, {}), "packed_results": (4, None, {}), "lost_packs": (3, None, {}), "allotted_runs": (9, None, {}),
              "staying_clients": (3, None, {}), "bucket_input": (3, None, dict(node_environment=ENVIRONMENT)), "fair_shares": (3, None, {}),
+             "stalled_voters": (3, None, {}), "stored_again": (3, None, dict(own_disks=True)),
              "chunks": (6, None, {}), **{name: (9, SERVERS, dict(node_options=node_options)) for name in ("lost_zone", "preempted")}}
