@@ -23,11 +23,12 @@ final class KeyedTotals {
     void add(Object key, Object value) {
         int place = Keys.placeOf(key);
         int entry = index.find(place);
-        while (entry != PlaceIndex.NONE && !Objects.equals(key, keys.get(entry))) {
-            entry = index.findBefore(entry);
-        }
         if (entry == PlaceIndex.NONE) {
-            index.add(place);
+            entry = index.add(place);
+        } else if (!Objects.equals(key, keys.get(entry))) {
+            entry = index.findOrAddDisplaced(key);
+        }
+        if (entry == keys.size()) {
             keys.add(key);
             totals.add(Columns.copy(value));
         } else {
@@ -47,13 +48,15 @@ final class KeyedTotals {
         int[] places = rows.places();
         int[] firstRows = new int[rows.count()];
         for (int row = 0; row < firstRows.length; row++) {
+            int known = index.size();
             int entry = index.find(places[row]);
-            while (entry != PlaceIndex.NONE && !keys.areEqual(row, firstRows[entry])) {
-                entry = index.findBefore(entry);
-            }
-            // No entry is beyond its first row, so totals overwrite only values that have been used.
             if (entry == PlaceIndex.NONE) {
                 entry = index.add(places[row]);
+            } else if (!keys.areEqual(row, firstRows[entry])) {
+                entry = index.findOrAddDisplaced(keys.get(row));
+            }
+            // No entry is beyond its first row, so totals overwrite only values that have been used.
+            if (entry == known) {
                 firstRows[entry] = row;
                 totals[entry] = totals[row];
             } else {
@@ -74,6 +77,15 @@ final class KeyedTotals {
 
         KeyColumn(Object column) {
             keys = column instanceof long[] || column instanceof int[] ? column : Columns.values(column);
+        }
+
+        Object get(int row) {
+            if (keys instanceof long[] longs) {
+                return longs[row];
+            } else if (keys instanceof int[] ints) {
+                return ints[row];
+            }
+            return ((Object[]) keys)[row];
         }
 
         boolean areEqual(int row, int other) {

@@ -1,8 +1,13 @@
 package idem.api.data;
 
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 
-/** Numbers entries from 0 as they are added, and finds those that have a place, which is a key's hash. It makes no object for an entry. */
+/**
+ * Numbers entries from 0 as they are added, and finds them by their places, which are their keys' hashes. It makes no object for
+ * the first key of a place. Later ones are <i>displaced</i> into a map, which stays fast if thousands of comparable keys share a hash.
+ */
 final class PlaceIndex {
     static final int NONE = -1;
 
@@ -11,6 +16,8 @@ final class PlaceIndex {
 
     /** For each entry, its place, and the entry before it in its slot. */
     private int[] links;
+
+    private final Map<Object, Integer> displaced = new HashMap<>();
 
     private int size;
 
@@ -23,14 +30,19 @@ final class PlaceIndex {
         return size;
     }
 
-    /** Returns the latest entry with the place, or {@link #NONE}. */
+    /** Returns the entry of the place's first key, or {@link #NONE}. */
     int find(int place) {
-        return findFrom(heads[place & (heads.length - 1)] - 1, place);
+        int entry = heads[place & (heads.length - 1)] - 1;
+        while (entry != NONE && links[2 * entry] != place) {
+            entry = links[2 * entry + 1];
+        }
+        return entry;
     }
 
-    /** Returns the entry before this one that has the same place, or {@link #NONE}. */
-    int findBefore(int entry) {
-        return findFrom(links[2 * entry + 1], links[2 * entry]);
+    /** Returns the entry of a key whose place another has taken. A new one gets a negative place, which no hash finds. */
+    int findOrAddDisplaced(Object key) {
+        Integer entry = displaced.putIfAbsent(key, size);
+        return entry != null ? entry : add(~size);
     }
 
     int add(int place) {
@@ -44,14 +56,6 @@ final class PlaceIndex {
         links[2 * size] = place;
         link(size);
         return size++;
-    }
-
-    private int findFrom(int first, int place) {
-        int entry = first;
-        while (entry != NONE && links[2 * entry] != place) {
-            entry = links[2 * entry + 1];
-        }
-        return entry;
     }
 
     /** The places of a bucket share their top bits, so the slot is in the low ones. */

@@ -210,6 +210,46 @@ class CollectionsTest {
                 .isEqualTo(expected.stream().sorted().toList());
     }
 
+    /** All its keys have one hash, and each fails the run once it has been compared with a quarter as many as there are. */
+    public static final class OneHash implements Program {
+        static final int KEYS = 2_000;
+
+        record Key(long id, int[] comparisons) implements Comparable<Key> {
+            @Override
+            public boolean equals(Object other) {
+                if (++comparisons[0] > KEYS / 4) {
+                    throw new IllegalStateException("the key " + id + " is searched for among all the others");
+                }
+                return other instanceof Key key && key.id == id;
+            }
+
+            @Override
+            public int hashCode() {
+                return 0;
+            }
+
+            @Override
+            public int compareTo(Key other) {
+                return Long.compare(id, other.id);
+            }
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            Pipeline data = Pipeline.of(wiring).withWorkers(2);
+            var keys = data.range(0, 10 * KEYS)
+                    .reduceByKey(number -> new Key(number % KEYS, new int[1]), _ -> 1, Integer::sum)
+                    .filter(count -> count.value() == 10)
+                    .count();
+            data.publish(out -> out.publish("keys", "" + keys.get()), "keys");
+        }
+    }
+
+    @Test
+    void comparableKeysThatShareAHashAreNotSearchedOneByOne() {
+        assertThat(rehearse(OneHash.class, MemoryInput.EMPTY).text("keys")).isEqualTo("" + OneHash.KEYS);
+    }
+
     /** The hot key has more than one segment of rows, and the table has several row groups. */
     @Test
     void aHotKeyIsJoinedAlikeWhetherItIsHeldOrStreamed() {
