@@ -220,6 +220,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [review-of-wrong-answers](review-of-wrong-answers.md): what an independent review tried against the fixes of wrong answers and losses, and its verdict on the changed tests.
 - [review-of-collections-and-wasted-work](review-of-collections-and-wasted-work.md): what an independent review tried against parallel collections, against kernels that count their waste, and against remembered tasks.
 - [review-of-reuse](review-of-reuse.md): how an independent review tried to get a stale answer from skipped objects and large tasks, and what it did not reach.
+- [review-of-new-loops-and-keys](review-of-new-loops-and-keys.md): what an independent review tried as a new user, and against the new loops, keyed totals, batches and seals; and why keys that share a hash go to a map.
 - [review-of-marks-queue-and-outages](review-of-marks-queue-and-outages.md): what an independent review tried against shared marks, suspended runs and outages, and its three fixes.
 - [review-of-values-tables-and-s3](review-of-values-tables-and-s3.md): what an independent review tried against sent values, CSV, checksums, S3 and `oasis`, and its verdict on the changed tests.
 - [exceeding-the-roles](exceeding-the-roles.md): what an independent review got each role to do.
