@@ -17,7 +17,7 @@ Three things were left as they are:
 
 | part | what was tried | compared with |
 | --- | --- | --- |
-| Loops | 1,350 random methods, of which 1,098 got a kernel: packed ints and floats, long division, fields of many objects, eight kinds of list, guessed classes, unrolled loops and angles. Each had 568 inputs, with lengths of 0 to 70 at 18 offsets, aliases, nulls, subclasses, polluted lists, extreme numbers and exceptions. Kernels were eager, at both widths. | Plain Java without C2, by a hash of all arrays, fields, sums and kinds of exception |
+| Loops | 1,350 random methods, of which 1,098 got a kernel: packed ints and floats, long division, fields of many objects, eight kinds of list, guessed classes, unrolled loops and angles. Each had 568 inputs, mostly with lengths of 0 to 70 at random offsets, aliases, nulls, subclasses, polluted lists, extreme numbers and exceptions. Kernels were eager, at both widths. | Plain Java without C2, by a hash of all arrays, fields, sums and kinds of exception |
 | The same at 301e7001a | 550 more, some with draws from a `Random` | The same |
 | Angles | `sin`, `cos` and `tan` in scalar code, thorough and brief, at 140 million angles. Those were near each multiple of half a right angle up to 2 million, and around each threshold. | `StrictMath` |
 | Recovery | Six objects in long loops, with kernels as nodes use them. Two nodes were killed in turn, and came back with AVX2. | Plain Java |
@@ -27,7 +27,7 @@ Three things were left as they are:
 
 To show that the loops' test can fail, two faults were planted in a copy of the compiler: a packed `min` that ignores NaNs and signs, and a field's load that ignores aliases. Eight of 200 methods then differed.
 
-It did not try a list that a vectorized loop changes, since such loops stay scalar, or processors other than one AMD EPYC.
+A loop that changes its list stays scalar, so 80 more methods went over lists, and 35 of them had a kernel and a list that was changed between two stretches of one iterator. None differed. All of this ran on one AMD EPYC.
 
 ## Keys that share a hash
 
