@@ -97,6 +97,11 @@ public abstract class Stub implements ObjectReference {
         return stub.at;
     }
 
+    /** Reads a field from each of a stub's cache lines. */
+    public static int touch(Stub stub) {
+        return stub.page + (stub.pages == null ? 0 : 1);
+    }
+
     /** Has a stub ask its outlet before it writes again, and returns the last request's key. */
     public static long closeCursor(Stub stub) {
         stub.method = CLOSED;

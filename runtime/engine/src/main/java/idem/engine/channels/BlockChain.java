@@ -36,6 +36,11 @@ abstract class BlockChain {
         return firstFull;
     }
 
+    /** Returns about how much the channel has lately sent at a time. */
+    final int expectedWords() {
+        return expectedWords;
+    }
+
     final boolean hasFullBlocks() {
         return firstFull != 0;
     }

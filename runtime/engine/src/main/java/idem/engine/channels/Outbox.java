@@ -129,6 +129,7 @@ public final class Outbox extends BlockChain implements Outlet {
             childName = ObjectIds.isChild(receiver) ? name : "";
             keyed = receiverProtocol.merged() && sender != receiver;
             stub = receiverProtocol.newStub(this, sends);
+            joinMarkOutlet();
         }
         return stub;
     }
@@ -339,6 +340,7 @@ public final class Outbox extends BlockChain implements Outlet {
     void shareMarks() {
         markChannel = sends.markChannelNumber(sender, receiverShard);
         route = Route.MARK_CHANNEL;
+        joinMarkOutlet();
     }
 
     /** Adds a mark to a mark channel, unless its last has that key. */
@@ -475,8 +477,15 @@ public final class Outbox extends BlockChain implements Outlet {
         var _ = spareWords();
     }
 
+    /** A wired outbox has its stub first, and a restored one its mark channel. */
+    private void joinMarkOutlet() {
+        if (stub != null && markChannel != UNSHARED) {
+            sends.markChannel(markChannel).add(stub);
+        }
+    }
+
     private void markElsewhere(long key, Route taken) {
-        Outbox marks = sends.markChannel(markChannel);
+        Outbox marks = sends.markChannel(markChannel).outbox;
         if (taken == Route.AFTER_POSITION) {
             MarkChannels.putPosition(marks, receiver, written + divertedWords);
         }

@@ -37,7 +37,7 @@ public final class SendTable extends CursorPages implements Senders {
     private final Outboxes outboxes = new Outboxes();
 
     /** Stubs name these by number. */
-    private final List<Outbox> markChannels = new ArrayList<>(0);
+    private final List<MarkOutlet> markChannels = new ArrayList<>(0);
 
     private final Map<Channel, Integer> markChannelNumbers = new HashMap<>();
 
@@ -309,24 +309,24 @@ public final class SendTable extends CursorPages implements Senders {
 
     @Override
     protected boolean mark(int channel, int receiver, long key) {
-        Outbox marks = markChannels.get(channel);
-        if (!isRunningHere(marks.sender)) {
+        MarkOutlet marks = markChannels.get(channel);
+        if (!isRunningHere(marks.outbox.sender)) {
             return false;
         }
         markedKey = key;
-        MarkChannels.putMark(marks, receiver, key);
+        marks.mark(receiver, key);
         return true;
     }
 
     /** Returns the number of one of the {@link MarkChannels}, which it makes if need be. */
     int markChannelNumber(long sender, int receiverShard) {
         return markChannelNumbers.computeIfAbsent(Channel.marks(sender, receiverShard), channel -> {
-            markChannels.add(outbox(channel));
+            markChannels.add(new MarkOutlet(outbox(channel)));
             return markChannels.size() - 1;
         });
     }
 
-    Outbox markChannel(int number) {
+    MarkOutlet markChannel(int number) {
         return markChannels.get(number);
     }
 
