@@ -39,10 +39,6 @@ final class MarkChannels {
     private final Map<Long, QuietSenders> byReceiver = new LinkedHashMap<>();
     private @Nullable QuietSenders latest;
 
-    /** It only keeps the JIT from leaving {@link QuietSenders#prefetch} out. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchedSum;
-
     /** How a channel's next mark travels. It follows from the sender's calls alone, so a replay writes the same streams. */
     enum Route {
         OWN_CHANNEL,
@@ -132,9 +128,6 @@ final class MarkChannels {
         for (int at = from; at < to; at++) {
             QuietSenders quiet = find(receivers[at]);
             rank = quiet.rankOf(sender, rank);
-            if (at == from) {
-                prefetchedSum = quiet.prefetch(rank, to - from);
-            }
             quiet.mark(rank, key);
         }
     }

@@ -76,16 +76,6 @@ final class QuietSenders {
         return low;
     }
 
-    /** Reads a rank's numbers in so many merges, from this one on, so that their cache misses overlap. */
-    long prefetch(int rank, int merges) {
-        long sum = 0;
-        QuietSenders next = this;
-        for (int left = merges; left > 0 && next != null; left--, next = next.successor) {
-            sum += 2 * rank < next.rows.length ? next.rows[2 * rank + 1] : 0;
-        }
-        return sum;
-    }
-
     boolean isQuiet(int rank) {
         return rows[2 * rank + 1] < 0;
     }
