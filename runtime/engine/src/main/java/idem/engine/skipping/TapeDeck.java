@@ -29,7 +29,10 @@ public final class TapeDeck {
     private final byte[] salt;
     private final Executor shard;
     private final Consumer<String> failure;
-    private final Hashing hashing = new Hashing();
+
+    /** It is null until a piece needs a key, which in most shards none does. */
+    private @Nullable Hashing hashing;
+
     private int fetches;
     private int[] scratch = {};
 
@@ -137,6 +140,9 @@ public final class TapeDeck {
     }
 
     private byte[] keyOf(String object, Tape tape, int piece) {
+        if (hashing == null) {
+            hashing = new Hashing();
+        }
         return hashing.add(requireNonNull(cache).build())
                 .add(salt)
                 .add(object)
