@@ -182,6 +182,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [wide-merges](wide-merges.md): why a merge of 12,000 senders was five times as dear, and the sort that uses all of a node's cores.
 - [running-ahead](running-ahead.md): assessments that waited a period in memory and in checkpoints, and what the model and the runtime each did about it.
 - [lone-marks](lone-marks.md): marks without blocks, and why an idle object still costs several times its target.
+- [the-bytes-of-million](the-bytes-of-million.md): what each machine sends for a result, why hops are slow, and what the other remedies are worth.
 - [quiet-senders](quiet-senders.md): one channel for all of a sender's marks to a shard, and merges that keep quiet senders in an array.
 - [shallow-troughs](shallow-troughs.md): a rule for when books checkpoint that gained nothing at full size, and what a checkpoint holds.
 - [a-million-at-the-start](a-million-at-the-start.md): the client's link and cores, an idle object's bytes, and warming up local clusters.

@@ -46,6 +46,9 @@ An assessment has about 8.1 bytes of entropy, nearly all in the mantissa of its 
 **Arrays that are being filled.** Their new chunks went into a blob that was mostly dead by the next checkpoint, and were then stored again. A chunk now goes with the survivors at once, if most of its array is unchanged or zero.
 In one run of the cut each, images stored 194 and 189 MB of new chunks of arrays, and stored 139 and 43 MB of them again.
 
+**That change broke runs,** until the whole suite found it. Wiring, recordings and round trips take an image as one blob, and relied on a first image having nothing apart but queues. One with a mostly empty array now had,
+and lost it: the run failed with a damaged image. We had run the tests of checkpoints and the main job, whose books make their arrays after the wiring, and had not read the other callers. `ImageTest` has the case.
+
 ## What the other remedies are worth
 We wrote a queueing model of the loop, with a link each way and a core for each hub, and no faults. Each of its machines is as slow as the real one was in those two seconds. It is a model with one fitted number,
 the rate of a link: 330 MB/s gives 156 s, where the real path less its faults comes to about 165. The rows are means of three seeds.
