@@ -32,6 +32,9 @@ and `1.250` beside a column of pairs such as `"1,2"`. Between commas, `1.000` is
 
 **Variants.** 184 variants of four small tables, as spreadsheets and people save them, were read in splits. No number was misread. A row of totals was read as one more row, as before, and the manual now says so.
 
+**A decimal comma in another split.** A split asked only the first 1,000 rows and its own, so `250.000` was 250 there while the whole file was refused. The pass that cuts the splits already parses each row with quotes, and only those can
+have such a comma. It now looks at them, and tells every split. Only the splits of a file that shows its first decimal comma so late have changed as values, so only runs on such files get other receipts.
+
 **What remains.** A column that mixes a code such as `4.10` with `250.000` has the bytes of a column of decimals.
 
 **Test.** `CsvReadingsTest` has the readings, whole and in splits, and the writer's. `AmbiguousCsvTest` declares marks for `rollup`, and verifies the run.

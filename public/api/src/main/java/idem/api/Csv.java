@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class Csv extends Table {
     private static final byte NOT_SAMPLED = 0;
 
+    /** Stands for the mark of a split whose file shows a decimal comma only after its first rows. */
+    private static final byte LATE_COMMA = 1;
+
     /** From here on, a spreadsheet saves a whole number with an exponent, and only its first digits. */
     private static final BigDecimal SHORTENED_BY_SPREADSHEETS = new BigDecimal("1e11");
 
@@ -99,19 +102,33 @@ public final class Csv extends Table {
 
     /** Only a pass from the start can tell a line's end from a line break within quotes. */
     List<Split> cut(long bytes) {
-        List<Split> splits = new ArrayList<>();
+        List<CsvSplit> splits = new ArrayList<>();
+        var commas = new DecimalCommas();
         for (long firstRow = 0; ; firstRow += splits.getLast().rows()) {
             long start = rows.position();
             long linesBefore = rows.linesPassed();
             long count = 0;
-            while (rows.position() - start < bytes && rows.skip()) {
+            while (rows.position() - start < bytes && (rows.skipPlainRow() || nextInto(commas))) {
                 count++;
             }
             if (count == 0) {
-                return splits;
+                break;
             }
             splits.add(new CsvSplit(file, header, markOfFile(), start, rows.position(), linesBefore, firstRow, count));
         }
+        if (commas.areShown() && !DecimalCommas.inFirstOf(header.rowsBelow(file)).areShown()) {
+            splits.replaceAll(split -> split.with(LATE_COMMA));
+        }
+        return new ArrayList<>(splits);
+    }
+
+    /** Between commas, only a row with quotes can have a decimal comma. */
+    private boolean nextInto(DecimalCommas commas) {
+        boolean found = rows.next();
+        if (found && commaSeparated && declaredMark == NumberStyle.UNKNOWN && markOfFile() != NumberStyle.POINT) {
+            commas.readCurrent(rows);
+        }
+        return found;
     }
 
     @Override
@@ -301,13 +318,15 @@ public final class Csv extends Table {
         return columnMarks[field];
     }
 
-    /** {@return whether the file shows a decimal comma} A split must be read alone, so it asks only its own rows and the first. */
+    /** {@return whether the file shows a decimal comma} A split must be read alone, so it was told of the other splits' rows. */
     private boolean hasDecimalCommas() {
         if (!soughtDecimalCommas) {
             soughtDecimalCommas = true;
-            hasDecimalCommas = markOfFile() != NumberStyle.POINT
-                    && NumberStyle.showComma(
-                            header.rowsBelow(file), split == null ? header.rowsBelow(file) : rowsOf(split));
+            hasDecimalCommas = markOfFile() == LATE_COMMA
+                    || (markOfFile() != NumberStyle.POINT
+                            && DecimalCommas.inFirstOf(header.rowsBelow(file))
+                                    .read(split == null ? header.rowsBelow(file) : rowsOf(split), Long.MAX_VALUE)
+                                    .areShown());
         }
         return hasDecimalCommas;
     }

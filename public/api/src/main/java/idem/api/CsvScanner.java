@@ -126,6 +126,11 @@ final class CsvScanner {
 
     /** Does as {@link #next} does, but faster, since it need not find the fields nor check the encoding. */
     boolean skip() {
+        return skipPlainRow() || next();
+    }
+
+    /** {@return true after moving past a row that has no quotes} It may also leave any other row to {@link #next}. */
+    boolean skipPlainRow() {
         byte[] bytes = window();
         if (nextRow < filled && bytes[nextRow] > ' ' && bytes[nextRow] != separator) {
             int at = find(bytes, nextRow, '"' * ONES);
@@ -139,7 +144,7 @@ final class CsvScanner {
                 return true;
             }
         }
-        return next();
+        return false;
     }
 
     /** {@return false if the row may go on beyond the window} */

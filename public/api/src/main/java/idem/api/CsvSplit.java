@@ -10,4 +10,8 @@ record CsvSplit(
         long linesBefore,
         long firstRow,
         long rows)
-        implements Split {}
+        implements Split {
+    CsvSplit with(byte mark) {
+        return new CsvSplit(file, header, mark, start, end, linesBefore, firstRow, rows);
+    }
+}

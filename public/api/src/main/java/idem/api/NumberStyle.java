@@ -18,9 +18,6 @@ final class NumberStyle {
     /** How many rows may show a mark. */
     static final int SAMPLED_ROWS = 1_000;
 
-    /** Such as 1,2,3, beside which 1,2 is a list too. */
-    private static final Pattern LIST = Pattern.compile("\\h*+\\d++(?:,\\d++){2,}+\\h*+");
-
     private static final int MAX_CHARS = 1_100;
     private static final Pattern WITH_POINT = form("\\.", ",");
     private static final Pattern WITH_COMMA = form(",", ".");
@@ -57,47 +54,6 @@ final class NumberStyle {
             // The broken row is refused when the cursor gets there.
         }
         return notPoint == notComma ? UNKNOWN : notComma ? POINT : COMMA;
-    }
-
-    /** {@return whether a number can only have a decimal comma, other than in a column of lists} It asks the first rows of one scanner, and all of the other. */
-    static boolean showComma(CsvScanner first, CsvScanner own) {
-        BitSet withCommas = new BitSet();
-        BitSet withLists = new BitSet();
-        findCommas(first, SAMPLED_ROWS, withCommas, withLists);
-        findCommas(own, Long.MAX_VALUE, withCommas, withLists);
-        withCommas.andNot(withLists);
-        return !withCommas.isEmpty();
-    }
-
-    private static boolean hasComma(CsvScanner rows, int field) {
-        byte[] window = rows.window();
-        for (int at = rows.start(field); at < rows.end(field); at++) {
-            if (window[at] == COMMA) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private static void findCommas(CsvScanner rows, long mostRows, BitSet withCommas, BitSet withLists) {
-        try {
-            for (long row = 0; row < mostRows && rows.next(); row++) {
-                for (int field = 0; field < rows.fields(); field++) {
-                    if (!hasComma(rows, field)) {
-                        continue;
-                    }
-                    String text = rows.text(field);
-                    if (needsComma(text)) {
-                        withCommas.set(field);
-                    } else if (LIST.matcher(text).matches()
-                            && plain(text, POINT).isEmpty()) {
-                        withLists.set(field);
-                    }
-                }
-            }
-        } catch (InvalidInputException _) {
-            // The broken row is refused when the cursor gets there.
-        }
     }
 
     /** {@return whether {@code text} is a number only if its comma is the decimal mark} */

@@ -43,7 +43,6 @@ class AmbiguousCsvTest {
     }
 
     @Test
-    @OpenBug(name = "csv-decimal-comma-shows-late", symptom = "the amount")
     void andIfThatRowIsInAnotherSplit() {
         assertReadOrRefused(
                 () -> Table.open(Table.splits(fileOf(LATE_COMMA), 8_000).getFirst()), "250.000", 250_000);
