@@ -116,7 +116,8 @@ public final class Csv extends Table {
             }
             splits.add(new CsvSplit(file, header, markOfFile(), start, rows.position(), linesBefore, firstRow, count));
         }
-        if (commas.areShown() && !DecimalCommas.inFirstOf(header.rowsBelow(file)).areShown()) {
+        if (commas.areShown()
+                && !DecimalCommas.inFirstOf(header.rowsBelow(file)).areShown()) {
             splits.replaceAll(split -> split.with(LATE_COMMA));
         }
         return new ArrayList<>(splits);
