@@ -225,8 +225,24 @@ public record RunListing(
     }
 
     private static List<SavedResult> distinct(Stream<SavedResult> results) {
-        Map<List<Object>, SavedResult> seen = new LinkedHashMap<>();
-        results.forEach(result -> seen.merge(List.of(result.name(), result.content()), result, SavedResult::alsoOn));
+        Map<Version, SavedResult> seen = new LinkedHashMap<>();
+        results.forEach(result -> seen.merge(
+                new Version(result), result, (one, same) -> one.equals(same) ? one : one.alsoOn(same)));
         return List.copyOf(seen.values());
+    }
+
+    /** A result's name and {@link SavedResult#content}. Names seldom have two contents, and those are dear to work out. */
+    private record Version(SavedResult result) {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Version(SavedResult its)
+                    && (result.equals(its)
+                            || (result.name().equals(its.name()) && result.content().equals(its.content())));
+        }
+
+        @Override
+        public int hashCode() {
+            return result.name().hashCode();
+        }
     }
 }

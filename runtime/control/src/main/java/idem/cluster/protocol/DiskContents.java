@@ -35,20 +35,18 @@ public record DiskContents(
         this(runs, RunStarts.NONE, Tombstones.NONE, copies, nodes, Map.of(), 0, 0, List.of());
     }
 
-    /** Adds another {@link InventoryPart} of the same folder. */
-    public DiskContents plus(DiskContents more) {
-        return new DiskContents(
-                RunListing.byRun(Stream.concat(runs.stream(), more.runs.stream())),
-                starts.plus(more.starts),
-                tombstones.plus(more.tombstones),
-                Stream.concat(copies.stream(), more.copies.stream()).collect(Collectors.toSet()),
-                Stream.concat(nodes.stream(), more.nodes.stream()).distinct().toList(),
-                mayVoteByAnyOf(Stream.of(mayVote, more.mayVote)),
-                Math.max(lastRun, more.lastRun),
-                Math.max(recoveredAtMs, more.recoveredAtMs),
-                Stream.concat(unreadable.stream(), more.unreadable.stream())
-                        .distinct()
-                        .toList());
+    /** Puts together the {@link InventoryPart}s of one folder. */
+    public static DiskContents sumOf(List<DiskContents> parts) {
+        return parts.size() == 1 ? parts.getFirst() : new DiskContents(
+                RunListing.byRun(parts.stream().flatMap(part -> part.runs.stream())),
+                parts.stream().map(DiskContents::starts).reduce(RunStarts::plus).orElseThrow(),
+                parts.stream().map(DiskContents::tombstones).reduce(Tombstones::plus).orElseThrow(),
+                parts.stream().flatMap(part -> part.copies.stream()).collect(Collectors.toSet()),
+                parts.stream().flatMap(part -> part.nodes.stream()).distinct().toList(),
+                mayVoteByAnyOf(parts.stream().map(DiskContents::mayVote)),
+                parts.stream().mapToLong(DiskContents::lastRun).max().orElseThrow(),
+                parts.stream().mapToLong(DiskContents::recoveredAtMs).max().orElseThrow(),
+                parts.stream().flatMap(part -> part.unreadable.stream()).distinct().toList());
     }
 
     /** Adds up several values of {@link #mayVote}. Any of them may be the latest, so one that names a server wins. */

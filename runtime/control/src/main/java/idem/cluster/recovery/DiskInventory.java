@@ -1,5 +1,7 @@
 package idem.cluster.recovery;
 
+import java.util.HashSet;
+import idem.engine.run.ResultList;
 import idem.cluster.ledger.HoldsAndCancels;
 import idem.cluster.ledger.KnownRun;
 import idem.cluster.ledger.RunListing;
@@ -108,24 +110,26 @@ public final class DiskInventory {
     /** Two histories may have cut the same bytes in two ways. Then one is taken whose chunks were all found, if there is one. */
     private FoundRun judge(RunListing run) {
         List<SavedResult> all = run.results();
-        Map<String, Set<String>> hashes = all.stream()
-                .collect(Collectors.groupingBy(
-                        SavedResult::name, Collectors.mapping(SavedResult::sha256, Collectors.toSet())));
-        Map<String, SavedResult> best = all.stream()
-                .collect(Collectors.toMap(SavedResult::name, result -> result, BinaryOperator.minBy(BEST_CUT_FIRST)));
-        Predicate<SavedResult> agreed =
-                result -> hashes.getOrDefault(result.name(), Set.of()).size() == 1;
+        Map<String, SavedResult> best = new HashMap<>();
+        Set<String> disputed = new HashSet<>();
+        all.forEach(result -> best.merge(result.name(), result, (one, other) -> {
+            if (!one.sha256().equals(other.sha256())) {
+                disputed.add(one.name());
+            }
+            return BEST_CUT_FIRST.compare(one, other) <= 0 ? one : other;
+        }));
+        Predicate<SavedResult> agreed = result -> !disputed.contains(result.name());
         Function<List<SavedResult>, Stream<SavedResult>> chosen = some -> some.stream()
                 .filter(agreed)
                 .map(result -> best.getOrDefault(result.name(), result))
                 .distinct();
         return new FoundRun(
                 run.withResults(
-                        chosen.apply(run.confirmed()).toList(),
+                        ResultList.of(chosen.apply(run.confirmed())),
                         chosen.apply(run.unconfirmed())
                                 .filter(result -> !result.isMissing())
                                 .toList()),
-                all.stream().filter(agreed.negate()).toList(),
+                disputed.isEmpty() ? List.of() : all.stream().filter(agreed.negate()).toList(),
                 startOf(run),
                 false);
     }

@@ -195,17 +195,19 @@ public record Survivors(
     private static CompletableFuture<Reply> inventory(Calls calls, Address node, Duration patience) {
         return calls.send(node, new Request.WhoLeads(), patience)
                 .thenCompose(_ -> calls.send(node, new Request.Inventory(null), READING_TIMEOUT)
-                        .thenCompose(first -> withPartsFrom(1, (Reply.Inventory) first, calls, node))
+                        .thenCompose(first -> withOtherParts((Reply.Inventory) first, calls, node))
                         .exceptionally(_ -> new Reply.Refused("its reading failed")))
                 .exceptionally(_ -> new Reply.Done());
     }
 
-    private static CompletableFuture<Reply> withPartsFrom(int next, Reply.Inventory sum, Calls calls, Address node) {
-        return next >= sum.parts()
-                ? CompletableFuture.completedFuture(sum)
-                : calls.send(node, new Request.Inventory(new InventoryPart(next, sum.parts())), READING_TIMEOUT)
-                        .thenApplyAsync(part -> sum.contents().plus(((Reply.Inventory) part).contents()))
-                        .thenCompose(contents -> withPartsFrom(
-                                next + 1, new Reply.Inventory(sum.node(), contents, sum.parts()), calls, node));
+    private static CompletableFuture<Reply> withOtherParts(Reply.Inventory first, Calls calls, Address node) {
+        List<DiskContents> parts = new ArrayList<>(List.of(first.contents()));
+        CompletableFuture<?> read = CompletableFuture.completedFuture(null);
+        for (int next = 1; next < first.parts(); next++) {
+            var request = new Request.Inventory(new InventoryPart(next, first.parts()));
+            read = read.thenCompose(_ -> calls.send(node, request, READING_TIMEOUT))
+                    .thenAccept(part -> parts.add(((Reply.Inventory) part).contents()));
+        }
+        return read.thenApplyAsync(_ -> new Reply.Inventory(first.node(), DiskContents.sumOf(parts), first.parts()));
     }
 }

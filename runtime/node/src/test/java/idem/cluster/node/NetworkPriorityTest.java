@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class NetworkPriorityTest {
-    private static final Address SELF = Address.parse("node0:7700");
+    private static final Address SELF = Address.parse("host-0:7700");
 
     @Test
     void itIsGivenOnceAndOnlyOnAVoterAmongManyMachines() {
@@ -23,7 +23,7 @@ class NetworkPriorityTest {
 
     private static List<Disk> nodesOn(int machines) {
         return IntStream.range(0, 200)
-                .mapToObj(id -> new Disk(id, Address.parse("node" + id + ":7700"), "machine" + id % machines))
+                .mapToObj(id -> new Disk(id, Address.parse("host-" + id + ":7700"), "machine" + id % machines))
                 .toList();
     }
 }

@@ -1,5 +1,6 @@
 package idem.cli.report;
 
+import idem.cluster.transport.Address;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.recovery.FoundRun;
@@ -21,9 +22,9 @@ public record RecoveryReport(Survivors found, List<String> traceless) {
 
     public List<String> lines() {
         List<String> lines = new ArrayList<>();
-        lines.add("nodes that answered: " + firstFew(found.nodes()));
+        lines.add("nodes that answered: " + firstFew(withoutAttachedWorkers(found.nodes())));
         if (!found.silent().isEmpty()) {
-            lines.add("nodes that did not: " + firstFew(found.silent()));
+            lines.add("nodes that did not: " + firstFew(withoutAttachedWorkers(found.silent())));
         }
         found.unreadable()
                 .forEach(what ->
@@ -123,5 +124,10 @@ public record RecoveryReport(Survivors found, List<String> traceless) {
     private static String firstFew(List<?> items) {
         return items.stream().limit(MOST_NAMED).map(String::valueOf).collect(Collectors.joining(", "))
                 + (items.size() > MOST_NAMED ? " and " + (items.size() - MOST_NAMED) + " more" : "");
+    }
+
+    /** A server's second process is named only if it fared otherwise than the server. */
+    private static List<Address> withoutAttachedWorkers(List<Address> nodes) {
+        return nodes.stream().filter(node -> !node.isAttached() || !nodes.contains(node.node())).toList();
     }
 }
