@@ -77,6 +77,20 @@ The times are upper bounds from polling `status`, one trial each.
 | A recovery makes a new group of one. | 61 s, of which the recovery took 31. In a first trial with five times the work for each result, and a build on the same cores, none came in 240 s. The replay alone needed over 130 s there. |
 | A disk is emptied. | They never stopped. `status` counted the files down, and said `settled` after 12 s. |
 
+## Every row, on real processes
+Three to nine nodes ran a job that saved 10 to 300 results a second, on four cores that two such trials often shared. Each row is one trial. Every result had the reference's bytes, except that the slow processors' were not compared.
+
+| outage | what happened |
+| --- | --- |
+| A dies, 70 s later B dies, and A returns. Each was the leader. | Results flowed 9.1 s after A's start. A's machine had not been rebooted. |
+| All reboot, and one never returns: of three, and of five. All three pause for 20 s, and one dies. | Each waited, and its error named the command. That took 5.8, 18.3 and 10.6 s, and results flowed 1.8, 0 and 5.5 s after it. |
+| A recovery makes a new group of one. | It took 21 s, and the run had caught up 3.7 s later. |
+| Four of nine nodes die, with every holder of a checkpoint and the leader, when the run is about 28 s old. | It went back after 31 to 36 s, and saved again at 52 s, or at 49 in an earlier trial. The replay was quicker than the first pass, since its code was warm, so the wait was up to twice the replay. |
+| The leader runs for 10 ms in every 100. | It handed over within 2 s, and had lost its replica after 27 s. The longest wait for a result was 3.1 s. |
+| A follower with no shards does. | It was rated slow for only 4 s, and kept its replica, with which it kept up. No result waited for over 0.4 s. |
+| One voter's link carries 4 Mbit/s, and it then restarts with an empty disk. | As the leader of six, it held no result up for over 0.5 s, and a spare took its place 17 s after the restart. As one of three, it had a new replica after 17 s. There was no needless election. |
+| A disk is emptied. | The cluster was not settled until that disk had its files again, after 17 s. Behind the slow link it was still not settled after 50 s. |
+
 ## The proofs, read again
 Two of the five arguments that a wait must stay took the stored bytes as given, where we may add to them.
 

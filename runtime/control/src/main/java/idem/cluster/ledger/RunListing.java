@@ -226,8 +226,8 @@ public record RunListing(
 
     private static List<SavedResult> distinct(Stream<SavedResult> results) {
         Map<Version, SavedResult> seen = new LinkedHashMap<>();
-        results.forEach(result -> seen.merge(
-                new Version(result), result, (one, same) -> one.equals(same) ? one : one.alsoOn(same)));
+        results.forEach(result ->
+                seen.merge(new Version(result), result, (one, same) -> one.equals(same) ? one : one.alsoOn(same)));
         return List.copyOf(seen.values());
     }
 
@@ -237,7 +237,8 @@ public record RunListing(
         public boolean equals(Object other) {
             return other instanceof Version(SavedResult its)
                     && (result.equals(its)
-                            || (result.name().equals(its.name()) && result.content().equals(its.content())));
+                            || (result.name().equals(its.name())
+                                    && result.content().equals(its.content())));
         }
 
         @Override

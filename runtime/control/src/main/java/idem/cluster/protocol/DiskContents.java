@@ -37,16 +37,33 @@ public record DiskContents(
 
     /** Puts together the {@link InventoryPart}s of one folder. */
     public static DiskContents sumOf(List<DiskContents> parts) {
-        return parts.size() == 1 ? parts.getFirst() : new DiskContents(
-                RunListing.byRun(parts.stream().flatMap(part -> part.runs.stream())),
-                parts.stream().map(DiskContents::starts).reduce(RunStarts::plus).orElseThrow(),
-                parts.stream().map(DiskContents::tombstones).reduce(Tombstones::plus).orElseThrow(),
-                parts.stream().flatMap(part -> part.copies.stream()).collect(Collectors.toSet()),
-                parts.stream().flatMap(part -> part.nodes.stream()).distinct().toList(),
-                mayVoteByAnyOf(parts.stream().map(DiskContents::mayVote)),
-                parts.stream().mapToLong(DiskContents::lastRun).max().orElseThrow(),
-                parts.stream().mapToLong(DiskContents::recoveredAtMs).max().orElseThrow(),
-                parts.stream().flatMap(part -> part.unreadable.stream()).distinct().toList());
+        return parts.size() == 1
+                ? parts.getFirst()
+                : new DiskContents(
+                        RunListing.byRun(parts.stream().flatMap(part -> part.runs.stream())),
+                        parts.stream()
+                                .map(DiskContents::starts)
+                                .reduce(RunStarts::plus)
+                                .orElseThrow(),
+                        parts.stream()
+                                .map(DiskContents::tombstones)
+                                .reduce(Tombstones::plus)
+                                .orElseThrow(),
+                        parts.stream().flatMap(part -> part.copies.stream()).collect(Collectors.toSet()),
+                        parts.stream()
+                                .flatMap(part -> part.nodes.stream())
+                                .distinct()
+                                .toList(),
+                        mayVoteByAnyOf(parts.stream().map(DiskContents::mayVote)),
+                        parts.stream().mapToLong(DiskContents::lastRun).max().orElseThrow(),
+                        parts.stream()
+                                .mapToLong(DiskContents::recoveredAtMs)
+                                .max()
+                                .orElseThrow(),
+                        parts.stream()
+                                .flatMap(part -> part.unreadable.stream())
+                                .distinct()
+                                .toList());
     }
 
     /** Adds up several values of {@link #mayVote}. Any of them may be the latest, so one that names a server wins. */

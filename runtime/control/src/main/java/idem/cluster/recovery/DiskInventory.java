@@ -1,7 +1,5 @@
 package idem.cluster.recovery;
 
-import java.util.HashSet;
-import idem.engine.run.ResultList;
 import idem.cluster.ledger.HoldsAndCancels;
 import idem.cluster.ledger.KnownRun;
 import idem.cluster.ledger.RunListing;
@@ -10,19 +8,19 @@ import idem.cluster.ledger.RunStarts;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.DiskContents;
 import idem.engine.ports.BlobRef;
+import idem.engine.run.ResultList;
 import idem.engine.run.SavedResult;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -129,7 +127,9 @@ public final class DiskInventory {
                         chosen.apply(run.unconfirmed())
                                 .filter(result -> !result.isMissing())
                                 .toList()),
-                disputed.isEmpty() ? List.of() : all.stream().filter(agreed.negate()).toList(),
+                disputed.isEmpty()
+                        ? List.of()
+                        : all.stream().filter(agreed.negate()).toList(),
                 startOf(run),
                 false);
     }

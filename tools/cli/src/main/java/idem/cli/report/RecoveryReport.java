@@ -1,10 +1,10 @@
 package idem.cli.report;
 
-import idem.cluster.transport.Address;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.recovery.FoundRun;
 import idem.cluster.recovery.Survivors;
+import idem.cluster.transport.Address;
 import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
 import java.util.ArrayList;
@@ -128,6 +128,8 @@ public record RecoveryReport(Survivors found, List<String> traceless) {
 
     /** A server's second process is named only if it fared otherwise than the server. */
     private static List<Address> withoutAttachedWorkers(List<Address> nodes) {
-        return nodes.stream().filter(node -> !node.isAttached() || !nodes.contains(node.node())).toList();
+        return nodes.stream()
+                .filter(node -> !node.isAttached() || !nodes.contains(node.node()))
+                .toList();
     }
 }
