@@ -28,4 +28,16 @@ Verdicts count time in that thread's ticks, on purpose, so a window of under a s
 
 **Results whose holders were cut off** cost little. One was stored again, since two of its four voters had gone, and that was over before the shards had new owners.
 
+## On 499 machines again
+This was one run on another fleet, at `b72a63a67`, which also had a lighter coordinator. So it does not show what each change gained. There was no needless election.
+
+| fault | a new leader | its verdict is made | and committed | shards have new owners |
+| --- | --- | --- | --- | --- |
+| the leader is killed, twice | 0.5, 0.2 | 0.8, 0.5 | 1.3, 0.7 | it had none |
+| a cut takes fifty, but not the leader | | 1.2 | 1.3 | 1.4 |
+| a cut takes fifty, and the leader, after the run's end | 1.6 | 2.7 | 2.8 | |
+
+In the 14 s after the first kill, the leader was idle for up to a third of each 2 s, and not at all only at the cut. Repair took 2 to 5 ticks, and control 7 to 12 after its first 2 s. **A cut that takes the leader was not met under load.**
+Repair still took 13 to 16 ticks once in each later term, and the cold compiler 8 to 23 throughout.
+
 **Not built.** Voters could warm the leader's code up while they follow, since they are two thirds idle, and the compilers took a sixth of a new leader's core. That needs a second, harmless copy of each handler's inputs.

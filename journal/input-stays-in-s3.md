@@ -89,6 +89,10 @@ A profile had put writing and deleting the files at four times the reads from th
 The target of 70% is out of reach on shared cores. The server and `curl` take about 2 core-seconds for a pass, and SHA-256 alone took about 3.
 Two CRCs in its place would cost a tenth of that, by reasoning. They were not built: an ETag is an MD5, so whoever can write the object could then give a replay other bytes.
 
+**Where the rest goes,** on four cores that nothing else used. A warm pass took 2.4 to 2.7 s, and eight `curl`s 0.6 to 0.7, which is 27%. The nodes used 7.5 core-seconds, and MinIO 1.9, where whole objects cost it 1.1.
+A profile of three passes had 4.9 core-seconds a pass in the nodes' Java threads: 1.35 in SHA-256, which is the 1.5 GB/s that OpenSSL reaches there, and 0.65 in reading sockets. Nothing else took over 0.15, and the JVM's own threads had the other 2.6.
+The server, the hash and the sockets alone thus take 1.0 s of four cores, which is the whole of the target. Nothing was changed.
+
 ## Parquet by column
 
 Hashes of small blocks, in a blob for each object, would have been a second way to check bytes. Chunks may have any size, so the hasher instead also cuts a Parquet object at its columns, and remembers both cuts.

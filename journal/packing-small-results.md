@@ -55,6 +55,8 @@ A million take 240 MiB of a voter's disk, of which the packs are 22, the index a
 That is far from the disk's own speed, since the work goes by results and not by bytes. The 764 MiB of the last row came back in 8.1 s, where `cp` and a sync took 5.4 s, but that sync also waited for others' writes.
 
 With two of three disks destroyed, `cluster recover` found all of a million in 209 s, and `results --data` listed them in 37 s. Both still make an object of each result, and the command took gigabytes.
+A profile of another such recovery, of 192 s, had the command merging the disk's parts pair by pair, and working out each result's content as its key. It now merges once, and compares names first. That took 121 s, and 53 core-seconds of the command's where it had 104,
+with the same listing. These are single runs under a profiler, the first beside a build, and the changes were not timed apart. The node still takes 115 core-seconds. The largest part is its replay of the whole log for each part of its inventory, since its heap may have no room to keep that ledger.
 Eight writers that together published only 1,000 a second made packs of about 13, so slow writers pay up to 100 bytes more of the heap for each result.
 
 The sweep of disk faults was run with `-Didem.packs=true` on a random half of the 819 trials that touch blobs or the index. In 388 the fault was survived, in 25 it was not reached, and none failed.
