@@ -1,5 +1,6 @@
 package idem.fuzzer.edits;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.reuse.Tally;
@@ -23,6 +24,18 @@ class EditFuzzerTest {
         assertThat(coverage.of(Tally.REUSED)).isGreaterThan(1000);
         assertThat(coverage.counts())
                 .containsKeys("reuses with damaged caches", "reuses with all caches lost", "reuses on a new build");
+    }
+
+    @Test
+    void everyModelHasEveryPartEdited() {
+        var dice = new Dice(1);
+        for (long seed = 0; seed < 3; seed++) {
+            var model = new Model(seed, List.of());
+
+            assertThat(Stream.generate(() -> model.edited(dice).edits.getLast().part())
+                            .limit(100))
+                    .contains(Model.Part.values());
+        }
     }
 
     @Test
