@@ -16,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -28,13 +30,19 @@ public final class Rebalancer {
     /** From this size on, the control group's nodes run no shards: they cost little, and the leader needs its core. */
     public static final int SPARE_VOTERS_FROM = 100;
 
+    /** Some node of such a cluster is always in trouble, and whatever involves every host is dear. */
+    public static final int LARGE_FROM = SPARE_VOTERS_FROM;
+
     /** The time between two measurements, and between two searches. After moves, a search waits for twice as long. */
     private static final long ROUND_NS = 1_000_000_000;
 
     /** A search looks at every shard, and the hosts of a large cluster take this long to report again. */
     private static final long SEARCH_GAP_NS_PER_NODE = 4_000_000;
 
-    /** Where moves are dear, those that only even the cores come this far apart, and so take about a twentieth of the run. */
+    /** Between searches, it looks so often for shards that can't wait for one. */
+    private static final long SHED_CHECK_GAP_NS_PER_NODE = 500_000;
+
+    /** Where moves are dear, or stop hundreds of nodes, those that only even the cores come this far apart, and so take about a twentieth of the run. */
     private static final long BALANCING_GAP_NS = 20_000_000_000L;
 
     /** The share of its time for which a run waits is known no better than this. */
@@ -44,7 +52,7 @@ public final class Rebalancer {
     private static final double MOST_WAIT_SECONDS = 0.05;
 
     /** For this long after a node has gone or come back, a run may be idle because paths are still being found. */
-    private static final long UNSETTLED_NS = 10_000_000_000L;
+    private static final long UNSTEADY_NS = 10_000_000_000L;
 
     /** A run on one node can't show what crossing would cost it. So that fades, until it tries again. */
     private static final double WAIT_KEPT_PER_ROUND = 0.98;
@@ -65,8 +73,10 @@ public final class Rebalancer {
     private final PlacementOrder line;
     private final Effort effort;
     private final LoadEstimator loads;
-    private final Bottlenecks bottlenecks = new Bottlenecks();
+    private final Bottlenecks bottlenecks;
+    private final boolean isLarge;
     private final MoveDamper damper = new MoveDamper();
+    private final Evacuation evacuation = new Evacuation();
     private final Returns returns;
     private final Traffic[] traffic;
     private final long[] stateBytes;
@@ -82,7 +92,8 @@ public final class Rebalancer {
     private long measuredNs;
     private long searchDueNs;
     private long searchedNs;
-    private long settledNs;
+    private long shedCheckedNs;
+    private long steadyAtNs;
     private long balancedNs;
     private double waitSeconds;
     private boolean sized;
@@ -97,6 +108,8 @@ public final class Rebalancer {
         this.line = line;
         loads = new LoadEstimator(shards);
         members.forEach(member -> loads.assumeWarm(member.node()));
+        isLarge = members.size() >= LARGE_FROM;
+        bottlenecks = new Bottlenecks(isLarge);
         returns = new Returns(members, nowNs);
         traffic = new Traffic[shards];
         Arrays.fill(traffic, Traffic.NONE);
@@ -105,8 +118,9 @@ public final class Rebalancer {
         stallSeconds = new double[shards];
         measuredNs = nowNs;
         searchedNs = nowNs;
-        settledNs = nowNs;
-        balancedNs = nowNs;
+        shedCheckedNs = nowNs;
+        steadyAtNs = nowNs;
+        balancedNs = isLarge ? nowNs - BALANCING_GAP_NS / 2 : nowNs;
         waitSeconds = line.colocated().length == shards ? FIRST_WAIT_SECONDS : 0;
     }
 
@@ -148,7 +162,7 @@ public final class Rebalancer {
 
     /** Hears that a node has been suspected, has returned, or waits for a commit. The stall that goes with that is no reason to gather. */
     public void hearOfFault(long nowNs) {
-        settledNs = nowNs + UNSETTLED_NS;
+        steadyAtNs = nowNs + UNSTEADY_NS;
     }
 
     /** Places every shard by the shape of the graph alone. The same members always get the same shards. */
@@ -207,9 +221,11 @@ public final class Rebalancer {
     public Map<Integer, Integer> successors(
             int[] owners, List<Member> members, Set<Integer> asking, Map<Integer, Integer> known) {
         List<Member> willing = willing(members);
+        double[] seconds =
+                IntStream.range(0, owners.length).mapToDouble(this::lossSeconds).toArray();
         Set<Integer> shards = IntStream.range(0, owners.length)
                 .boxed()
-                .sorted(Comparator.comparingDouble(this::lossSeconds).reversed())
+                .sorted((one, other) -> Double.compare(seconds[other], seconds[one]))
                 .limit(Math.max(LEAST_GUARDED, owners.length / SHARDS_PER_GUARDED))
                 .filter(asking::contains)
                 .collect(Collectors.toSet());
@@ -233,7 +249,7 @@ public final class Rebalancer {
             searchDueNs = nowNs + (isGathered(owners) ? (long) (Assignment.HORIZON_SECONDS * 1e9) : 2 * ROUND_NS);
         }
         // Where losses follow each other closely, no search would ever be due.
-        if (nowNs - searchDueNs < 0 && !(nowNs - searchedNs >= ROUND_NS && haveShardsToShed(members, owners))) {
+        if (nowNs - searchDueNs < 0 && !(nowNs - searchedNs >= ROUND_NS && haveShardsToShed(members, owners, nowNs))) {
             return Map.of();
         }
         searchedNs = nowNs;
@@ -246,14 +262,17 @@ public final class Rebalancer {
         PlacementProblem problem = problem(owners, owners, willing);
         boolean evacuates = problem.shards().stream().anyMatch(shard -> shard.node() == NOWHERE);
         boolean hasHubs = new Dedication(line, willing.size()).isInForce();
+        evacuation.see(owners, members, hasHubs, nowNs);
         if (evacuates && !hasHubs) {
             return moves(owners, Placer.house(problem), willing);
         }
-        Map<Integer, Integer> relief = hasHubs ? relieve(owners, willing, problem, evacuates) : Map.of();
-        if (!relief.isEmpty()) {
+        boolean evacuationWaits = evacuates && mayEvacuationWait(owners, problem, nowNs);
+        Map<Integer, Integer> relief =
+                hasHubs ? relieve(owners, willing, problem, evacuates, evacuationWaits) : Map.of();
+        if (!relief.isEmpty() || evacuationWaits) {
             return relief;
         }
-        if (nowNs - balancedNs < BALANCING_GAP_NS && areMovesDear(willing)) {
+        if (nowNs - balancedNs < BALANCING_GAP_NS && (areMovesDear(willing) || (isLarge && hasHubs))) {
             return Map.of();
         }
         effort.count(Effort.Step.SHARD_WEIGHED, 2L * owners.length);
@@ -275,20 +294,36 @@ public final class Rebalancer {
         return moves;
     }
 
-    /** Says whether any node that is left out for being preempted still has shards, or any shard is misplaced. */
-    private boolean haveShardsToShed(List<Member> members, int[] owners) {
-        var leaving = new BitSet();
-        members.stream()
-                .filter(member -> member.preempted() && member.draining())
-                .forEach(member -> leaving.set(member.node()));
-        return (!leaving.isEmpty() && IntStream.of(owners).anyMatch(leaving::get))
-                || (line.dedicated().length > 0 && !Arrays.equals(owners, wellPlaced(owners, willing(members))));
+    /** Says whether any node that is left out for being preempted should give its shards up by now, results wait for one among hundreds, or any shard is misplaced. */
+    private boolean haveShardsToShed(List<Member> members, int[] owners, long nowNs) {
+        if (nowNs - shedCheckedNs < SHED_CHECK_GAP_NS_PER_NODE * members.size()) {
+            return false;
+        }
+        shedCheckedNs = nowNs;
+        List<Member> willing = willing(members);
+        boolean hasHubs = new Dedication(line, willing.size()).isInForce();
+        evacuation.see(owners, members, hasHubs, nowNs);
+        return evacuation.isDue(nowNs)
+                || (isLarge && hasHubs && relievesCores(willing) && bottlenecks.areAny())
+                || (line.dedicated().length > 0 && !Arrays.equals(owners, wellPlaced(owners, willing)));
+    }
+
+    private boolean mayEvacuationWait(int[] owners, PlacementProblem problem, long nowNs) {
+        IntPredicate mustLeave = shard -> problem.shards().get(shard).node() == NOWHERE;
+        return IntStream.of(line.dedicated()).noneMatch(mustLeave)
+                && IntStream.range(0, owners.length)
+                        .filter(mustLeave)
+                        .allMatch(shard -> evacuation.tolerates(owners[shard], nowNs));
     }
 
     /** A run with hubs stops for each round of moves, and on nodes of many cores a round has a second's worth to send again. */
     private boolean areMovesDear(List<Member> willing) {
         return new Dedication(line, willing.size()).isInForce()
                 && willing.stream().allMatch(member -> member.cores() > 1);
+    }
+
+    private boolean relievesCores(List<Member> willing) {
+        return !outgrewNode && !areMovesDear(willing);
     }
 
     /**
@@ -318,15 +353,16 @@ public final class Rebalancer {
      * from the nodes whose links are overloaded or that results wait for. They are housed as lost ones are, since the emptiest node is often a slow one.
      */
     private Map<Integer, Integer> relieve(
-            int[] owners, List<Member> willing, PlacementProblem problem, boolean evacuates) {
+            int[] owners, List<Member> willing, PlacementProblem problem, boolean evacuates, boolean evacuationWaits) {
         int[] staying = wellPlaced(owners, willing);
         if (!evacuates && !outgrewNode) {
             Placer.crowdingLinks(problem).forEach(shard -> staying[shard] = NOWHERE);
         }
-        if (!outgrewNode && !areMovesDear(willing)) {
-            bottlenecks.review(evacuates || !Arrays.equals(owners, staying)).forEach(node -> halve(node, staying));
+        boolean isDue = evacuates && !evacuationWaits;
+        if (relievesCores(willing)) {
+            bottlenecks.review(isDue || !Arrays.equals(owners, staying)).forEach(node -> halve(node, staying));
         }
-        return evacuates || !Arrays.equals(owners, staying) ? rehouse(owners, staying, willing) : Map.of();
+        return isDue || !Arrays.equals(owners, staying) ? rehouse(owners, staying, willing) : Map.of();
     }
 
     /** Leaves a node its heaviest shard, those that are dear to move, and others up to half of its load. */
@@ -362,7 +398,7 @@ public final class Rebalancer {
     /** Returns the owners, without those of the misplaced shards. */
     private int[] wellPlaced(int[] owners, List<Member> willing) {
         int[] staying = owners.clone();
-        if (!outgrewNode && !areMovesDear(willing)) {
+        if (relievesCores(willing)) {
             new Dedication(line, willing.size()).misplaced(owners, willing).forEach(shard -> staying[shard] = NOWHERE);
         }
         return staying;
@@ -385,9 +421,9 @@ public final class Rebalancer {
         IntStream.of(owners).forEach(warm::set);
         var taken = new BitSet();
         successors.values().forEach(taken::set);
-        int[] prepared = IntStream.range(0, owners.length)
-                .map(shard -> Math.max(NOWHERE, Arrays.binarySearch(nodes, successors.getOrDefault(shard, NOWHERE))))
-                .toArray();
+        int[] prepared = new int[owners.length];
+        Arrays.fill(prepared, NOWHERE);
+        successors.forEach((shard, node) -> prepared[shard] = Math.max(NOWHERE, Arrays.binarySearch(nodes, node)));
         var dedication = new Dedication(line, willing.size());
         Set<Integer> fastest = Dedication.fastestOf(willing);
         // Each round of a run with hubs waits for the slowest replay, and the emptiest nodes are often empty for being
@@ -401,13 +437,18 @@ public final class Rebalancer {
                 .filter(shard -> prepared[shard] == NOWHERE && Arrays.binarySearch(nodes, staying[shard]) < 0)
                 .count();
         effort.count(Effort.Step.HOME_WEIGHED, unprepared * nodes.length);
-        return Placer.house(problem(owners, staying, willing), prepared, (shard, position) -> {
-            int node = nodes[position];
-            return (node == owners[shard] ? Placer.OWN_NODE : 0)
-                    + (taken.get(node) ? Placer.TAKEN : 0)
-                    + ((dedication.covers(shard) ? !fastest.contains(node) : laggards.get(node)) ? Placer.NOT_FAST : 0)
-                    + (warm.get(node) ? 0 : Placer.COLD);
-        });
+        IntUnaryOperator toAll = node -> (taken.get(node) ? Placer.TAKEN : 0) + (warm.get(node) ? 0 : Placer.COLD);
+        int[] toHubs = IntStream.of(nodes)
+                .map(node -> toAll.applyAsInt(node) + (fastest.contains(node) ? 0 : Placer.NOT_FAST))
+                .toArray();
+        int[] toOthers = IntStream.of(nodes)
+                .map(node -> toAll.applyAsInt(node) + (laggards.get(node) ? Placer.NOT_FAST : 0))
+                .toArray();
+        return Placer.house(
+                problem(owners, staying, willing),
+                prepared,
+                (shard, position) -> (nodes[position] == owners[shard] ? Placer.OWN_NODE : 0)
+                        + (dedication.covers(shard) ? toHubs : toOthers)[position]);
     }
 
     private boolean isGathered(int[] owners) {
@@ -438,7 +479,7 @@ public final class Rebalancer {
             double idle = Math.max(0, 1 - now.peak());
             wait = Math.clamp(wait, (idle - WAITING_DOUBT) / now.crossing(), (idle + WAITING_DOUBT) / now.crossing());
         }
-        return Math.min(wait, nowNs - settledNs < 0 ? waitSeconds : MOST_WAIT_SECONDS);
+        return Math.min(wait, nowNs - steadyAtNs < 0 ? waitSeconds : MOST_WAIT_SECONDS);
     }
 
     /** Takes the {@code present} owners, and the same without the shards that are to be housed. */
@@ -473,7 +514,7 @@ public final class Rebalancer {
         }
         // Every round of a run with hubs would wait for a shard on such a node. Where moves are dear, it must be filled
         // while it can be.
-        boolean awaitsPaths = dedication.isInForce() && !outgrewNode && !areMovesDear(members);
+        boolean awaitsPaths = dedication.isInForce() && relievesCores(members);
         List<PlacementProblem.Node> nodes = new ArrayList<>();
         for (Member member : members) {
             boolean closed = (awaitsPaths && returns.isReconnecting(member.node()))
