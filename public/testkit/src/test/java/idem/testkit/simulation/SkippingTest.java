@@ -1,5 +1,7 @@
 package idem.testkit.simulation;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.logging.Logger;
 import static idem.testkit.simulation.EditedGraphs.CYCLE;
 import static idem.testkit.simulation.EditedGraphs.FAN;
 import static idem.testkit.simulation.EditedGraphs.ONE_WAY;
@@ -216,6 +218,21 @@ class SkippingTest {
     @MethodSource
     void aWrongGuessSavesNothingWrong(EditedModel base, EditedModel edited, String why) {
         assertThat(after(base, edited).whyNot()).contains(why);
+    }
+
+    @Test
+    void aPlanThatIsGivenUpIsNotLoggedAsAFailure() {
+        List<String> logged = new CopyOnWriteArrayList<>();
+        Logger logger = Logger.getLogger("idem.engine.host.ShardRunner");
+        logger.setFilter(line -> logged.add(line.getMessage()));
+        try {
+            EditedModel base = FAN.file("habit.txt", "amount");
+            var _ = after(base, base.file("deals.txt", "a b x c d e"));
+        } finally {
+            logger.setFilter(null);
+        }
+
+        assertThat(logged).isEmpty();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package idem.engine.host;
 
+import idem.engine.shard.ShardCancellation;
 import idem.engine.calls.SharedParts;
 import idem.engine.checkpoint.Bundler;
 import idem.engine.futures.Relay;
@@ -686,7 +687,9 @@ public final class RunHost implements AutoCloseable {
             if (cause instanceof StackOverflowError) {
                 hasRunOutOfStack = true;
             }
-            var _ = world.thenAccept(loaded -> loaded.program().retireClasses());
+            if (!(cause instanceof ShardCancellation)) {
+                var _ = world.thenAccept(loaded -> loaded.program().retireClasses());
+            }
             if (MachineErrors.isLackOfMemory(cause)) {
                 outOfMemory(why);
             } else {

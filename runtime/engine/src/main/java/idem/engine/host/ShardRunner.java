@@ -354,7 +354,9 @@ final class ShardRunner implements Driver, Contention.Contender {
     public void fail(String why, Throwable cause) {
         if (!dismissed) {
             dismissed = true;
-            LOG.log(System.Logger.Level.WARNING, "a shard fails its run: " + why, cause);
+            if (!(cause instanceof ShardCancellation)) {
+                LOG.log(System.Logger.Level.WARNING, "a shard fails its run: " + why, cause);
+            }
             overseer.fail(why, cause);
         }
     }

@@ -120,7 +120,7 @@ final class ShardParts {
                 collector,
                 futures,
                 tracer,
-                new TapeDeck(world.cache(), program.tapeSalt(), driver::post, this::fail),
+                new TapeDeck(world.cache(), program.tapeSalt(), driver::post, this::giveUpPlan),
                 world.tuning().queueBytes());
         channelTable.tell(population, sends);
         results = new Results(index, incarnation, world, driver, tracer);
@@ -165,6 +165,11 @@ final class ShardParts {
 
     private void await(Cell future) {
         services.await(future);
+    }
+
+    private void giveUpPlan(String why) {
+        driver.fail(why, cancellation);
+        throw cancellation;
     }
 
     private void fail(String why) {
