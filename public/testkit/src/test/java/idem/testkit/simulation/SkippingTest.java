@@ -1,7 +1,5 @@
 package idem.testkit.simulation;
 
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.logging.Logger;
 import static idem.testkit.simulation.EditedGraphs.CYCLE;
 import static idem.testkit.simulation.EditedGraphs.FAN;
 import static idem.testkit.simulation.EditedGraphs.ONE_WAY;
@@ -24,6 +22,8 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.logging.Logger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

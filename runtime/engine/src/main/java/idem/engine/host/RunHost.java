@@ -1,6 +1,5 @@
 package idem.engine.host;
 
-import idem.engine.shard.ShardCancellation;
 import idem.engine.calls.SharedParts;
 import idem.engine.checkpoint.Bundler;
 import idem.engine.futures.Relay;
@@ -24,6 +23,7 @@ import idem.engine.reuse.CacheMessage;
 import idem.engine.reuse.TaskCache;
 import idem.engine.scheduling.ShardScheduler;
 import idem.engine.shard.Shard;
+import idem.engine.shard.ShardCancellation;
 import idem.engine.shard.ShardEnvironment;
 import idem.engine.tasks.TaskLoan;
 import idem.engine.trace.NodeTrace;

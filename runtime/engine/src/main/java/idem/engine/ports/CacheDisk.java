@@ -9,6 +9,12 @@ import java.util.function.Function;
  * be lost, cut short or damaged at any time. No method blocks.
  */
 public interface CacheDisk {
+    /** Ends the name of a file of replies. Losing one costs only the tasks in it. */
+    String REPLIES = ".replies";
+
+    /** Ends the name of a file of tapes' pieces. Losing one may cost a whole run, so replies make room for those. */
+    String TAPES = ".tapes";
+
     /** Stores a file of this run's, unless the disk lacks room or is too far behind. */
     void add(String name, byte[] content);
 

@@ -11,10 +11,12 @@ final class Recorder {
     private static final int MOST_TICKS_OPEN = 250;
 
     private final CacheDisk disk;
+    private final String ending;
     private @Nullable Segment open;
     private int ticksOpen;
 
-    Recorder(CacheDisk disk) {
+    Recorder(CacheDisk disk, String ending) {
+        this.ending = ending;
         this.disk = disk;
     }
 
@@ -56,7 +58,7 @@ final class Recorder {
 
     private void store(@Nullable Segment segment) {
         if (segment != null) {
-            segment.addTo(disk);
+            segment.addTo(disk, ending);
         }
     }
 }

@@ -24,6 +24,9 @@ final class Seeker {
 
     private static final int FIRST_SURVEY_GAP_TICKS = 25;
 
+    /** An open question is put again at these ages. */
+    private static final List<Long> REPEAT_TICKS = List.of(15L, 45L, 105L, 180L);
+
     private enum Stage {
         /** No shard has asked anything. */
         UNUSED,
@@ -32,7 +35,7 @@ final class Seeker {
         READY
     }
 
-    private record Asked(Lookup lookup, int node, int[] places, long tick) {}
+    private record Asked(Lookup lookup, int node, int[] places, CacheMessage.Question question, long tick) {}
 
     private final Supplier<List<Integer>> liveNodes;
     private final BiConsumer<Integer, CacheMessage> network;
@@ -119,6 +122,7 @@ final class Seeker {
             if (++ticks >= nextSurveyTick) {
                 survey(effects);
             }
+            askAgain(effects);
             giveUpOnSilentNodes(effects);
             advance(effects);
         }
@@ -155,7 +159,7 @@ final class Seeker {
                         IntStream.of(places)
                                 .mapToLong(place -> queries.get(place).prefix())
                                 .toArray());
-                asked.put(question.number(), new Asked(lookup, node, places, ticks));
+                asked.put(question.number(), new Asked(lookup, node, places, question, ticks));
                 lookup.openQuestions++;
                 effects.add(() -> network.accept(node, question));
             }
@@ -171,6 +175,14 @@ final class Seeker {
                 question.lookup.offers.add(new Lookup.Offer(question.places[i], new SealedReply(replies.get(i))));
             }
         }
+    }
+
+    /** A busy link drops packets, and one piece of a tape that does not come costs a whole run. */
+    private void askAgain(List<Runnable> effects) {
+        asked.values().stream()
+                .takeWhile(open -> ticks - open.tick >= REPEAT_TICKS.getFirst())
+                .filter(open -> REPEAT_TICKS.contains(ticks - open.tick))
+                .forEach(open -> effects.add(() -> network.accept(open.node, open.question)));
     }
 
     private void giveUpOnSilentNodes(List<Runnable> effects) {

@@ -19,7 +19,6 @@ import java.util.function.IntPredicate;
  * </pre>
  */
 final class Segment {
-    private static final String ENDING = ".replies";
     private static final int FULL_BYTES = 1 << 20;
     private static final int COUNTS_BYTES = 2 * Integer.BYTES;
     private static final int ROW_BYTES = 16;
@@ -36,7 +35,8 @@ final class Segment {
 
     /** Is empty if the file is no segment, or its head makes no sense. */
     static Optional<Head> readHead(CacheDisk.Bases disk, String file, IntPredicate isWantedCaller) {
-        ByteBuffer counts = ByteBuffer.wrap(file.endsWith(ENDING) ? disk.read(file, 0, COUNTS_BYTES) : new byte[0]);
+        boolean isSegment = file.endsWith(CacheDisk.REPLIES) || file.endsWith(CacheDisk.TAPES);
+        ByteBuffer counts = ByteBuffer.wrap(isSegment ? disk.read(file, 0, COUNTS_BYTES) : new byte[0]);
         if (counts.remaining() < COUNTS_BYTES) {
             return Optional.empty();
         }
@@ -78,7 +78,7 @@ final class Segment {
     }
 
     /** It must not be empty. */
-    void addTo(CacheDisk disk) {
+    void addTo(CacheDisk disk, String ending) {
         ByteBuffer out =
                 ByteBuffer.allocate(COUNTS_BYTES + ROW_BYTES * (costNsByFunction.size() + entries.size()) + replyBytes);
         out.putInt(costNsByFunction.size()).putInt(entries.size());
@@ -91,6 +91,6 @@ final class Segment {
             name = 31 * name + entry.query().prefix() + entry.query().caller();
         }
         entries.forEach(entry -> out.put(entry.reply().bytes()));
-        disk.add(HexFormat.of().toHexDigits(name) + ENDING, out.array());
+        disk.add(HexFormat.of().toHexDigits(name) + ending, out.array());
     }
 }

@@ -28,7 +28,8 @@ public final class TaskCache {
     private final Tally tally;
     private final TapeBudget tapeBudget;
     private final Digests digests;
-    private final Recorder recorder;
+    private final Recorder replies;
+    private final Recorder tapes;
     private final Seeker seeker;
     private final AtomicLong hits;
     private final LargeArguments largeArguments;
@@ -50,7 +51,8 @@ public final class TaskCache {
         this.disk = disk;
         this.settings = settings;
         this.tally = tally;
-        recorder = new Recorder(disk);
+        replies = new Recorder(disk, CacheDisk.REPLIES);
+        tapes = new Recorder(disk, CacheDisk.TAPES);
         tapeBudget = new TapeBudget(() -> liveNodes.get().size());
         digests = new Digests(settings.indexBytes() / 8);
         seeker = new Seeker(liveNodes, this::send, chance);
@@ -84,9 +86,13 @@ public final class TaskCache {
         return costNs >= settings.leastTaskNs() * words / WORDS_PER_LEAST_TASK && settings.remembers();
     }
 
-    /** Stores the replies that a shard has gathered in one turn, or a piece of a tape. */
-    public void keep(List<StoredReply> replies) {
-        recorder.add(replies);
+    /** Stores the replies that a shard has gathered in one turn. */
+    public void keep(List<StoredReply> gathered) {
+        replies.add(gathered);
+    }
+
+    public void keepPieceOfTape(StoredReply piece) {
+        tapes.add(List.of(piece));
     }
 
     public TapeBudget tapeBudget() {
@@ -163,12 +169,14 @@ public final class TaskCache {
 
     /** Call it every 20 ms. */
     public void tick() {
-        recorder.tick();
+        replies.tick();
+        tapes.tick();
         seeker.tick();
     }
 
     public void flush() {
-        recorder.flush();
+        replies.flush();
+        tapes.flush();
     }
 
     private AtomicLong missesOf(long function) {

@@ -99,7 +99,7 @@ public final class TapeDeck {
     void store(String object, Tape tape, int piece, int[] words, int count) {
         if (cache != null) {
             byte[] key = keyOf(object, tape, piece);
-            cache.keep(List.of(new StoredReply(queryOf(object, key), SealedReply.of(key, words, count, 0))));
+            cache.keepPieceOfTape(new StoredReply(queryOf(object, key), SealedReply.of(key, words, count, 0)));
         }
     }
 

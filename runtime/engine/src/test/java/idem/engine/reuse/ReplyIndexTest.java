@@ -57,7 +57,7 @@ class ReplyIndexTest {
     }
 
     private ReplyIndex indexOf(int tasks) {
-        var recorder = new Recorder(disk);
+        var recorder = new Recorder(disk, CacheDisk.REPLIES);
         recorder.add(IntStream.range(0, tasks)
                 .mapToObj(task -> new StoredReply(new Query(Hashing.prefixOf(keyOf(task)), 1, 1), replyOf(task)))
                 .toList());

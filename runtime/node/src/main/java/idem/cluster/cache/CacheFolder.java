@@ -6,6 +6,7 @@ import idem.cluster.store.Folders;
 import idem.cluster.time.ChangingKeys;
 import idem.cluster.transport.DistinctLog;
 import idem.cluster.transport.Sha256;
+import idem.engine.ports.CacheDisk;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A folder with a subfolder of files for each run. It takes at most a quarter of the room that the disk would have without it, so it
- * shrinks as the store grows. The runs that were used longest ago go first, each as a whole.
+ * shrinks as the store grows. The runs that were used longest ago go first, each as a whole. Those in use lose only as many files as they must, and their tapes last.
  *
  * <p>One thread at a time may use it. No trouble with a file goes further than the node's log.
  */
@@ -50,7 +51,14 @@ final class CacheFolder {
 
     /** Stores a file, unless there would be no room for it even without the runs that are not {@code inUse}. */
     void add(String run, String name, byte[] content, Collection<String> inUse) {
-        if (!makeRoom(content.length, namesOf(Stream.concat(Stream.of(run), inUse.stream())))) {
+        long most = mostBytes();
+        // A file that is stored leaves some slack, or each change on the disk would cost files.
+        long allowed = most - most / 8 - content.length;
+        evict(allowed, namesOf(Stream.concat(Stream.of(run), inUse.stream())));
+        if (usedBytes() > allowed && name.endsWith(CacheDisk.TAPES)) {
+            trim(nameOf(run), CacheDisk.REPLIES, allowed - most / 64);
+        }
+        if (usedBytes() > allowed) {
             log.report("the disk has no room to remember more tasks");
             return;
         }
@@ -89,25 +97,50 @@ final class CacheFolder {
 
     /** Gives back what has become too much, of the runs that are {@code inUse} last. */
     void shrink(Collection<String> inUse) {
-        if (!sizes().isEmpty() && !makeRoom(0, namesOf(inUse.stream()))) {
-            var _ = makeRoom(0, Set.of());
+        long most = sizes().isEmpty() ? 0 : mostBytes();
+        evict(most, namesOf(inUse.stream()));
+        for (String ending : List.of(CacheDisk.REPLIES, "")) {
+            List.copyOf(sizes().keySet()).forEach(name -> trim(name, ending, most));
         }
     }
 
-    private boolean makeRoom(long bytes, Set<String> spared) {
-        long used = sizes().values().stream().mapToLong(Long::longValue).sum();
-        long most = Math.min(MOST_BYTES, (freeBytes.getAsLong() + used - RESERVED_BYTES) / PARTS_OF_ROOM);
-        // A file that is stored leaves some slack, or the next change on the disk would cost a whole run's files.
-        long allowed = bytes == 0 ? most : most - most / 8 - bytes;
-        if (used > allowed) {
-            for (String name : List.copyOf(sizes().keySet())) {
-                if (used > allowed && !spared.contains(name)) {
-                    used -= sizes().getOrDefault(name, 0L);
-                    deleteNamed(name);
+    private long usedBytes() {
+        return sizes().values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    private long mostBytes() {
+        return Math.min(MOST_BYTES, (freeBytes.getAsLong() + usedBytes() - RESERVED_BYTES) / PARTS_OF_ROOM);
+    }
+
+    /** Deletes whole runs, until no more than so much is used. */
+    private void evict(long allowed, Set<String> spared) {
+        long used = usedBytes();
+        for (String name : used > allowed ? List.copyOf(sizes().keySet()) : List.<String>of()) {
+            if (used > allowed && !spared.contains(name)) {
+                used -= sizes().getOrDefault(name, 0L);
+                deleteNamed(name);
+            }
+        }
+    }
+
+    /** Deletes one run's files with that ending, until no more than so much is used. */
+    private void trim(String name, String ending, long allowed) {
+        long excess = usedBytes() - allowed;
+        if (excess <= 0) {
+            return;
+        }
+        for (File file : filesIn(root.resolve(name).toFile()).toList()) {
+            if (excess > 0 && file.getName().endsWith(ending)) {
+                long bytes = file.length();
+                if (file.delete()) {
+                    excess -= bytes;
+                    sizes().merge(name, -bytes, Long::sum);
                 }
             }
         }
-        return used <= allowed;
+        if (sizes().getOrDefault(name, 0L) <= 0) {
+            deleteNamed(name);
+        }
     }
 
     private void deleteNamed(String name) {

@@ -183,7 +183,7 @@ public final class NodeCache implements AutoCloseable {
 
         @Override
         public void add(String name, byte[] content) {
-            if (unwrittenBytes.get() < heapBytes / 64) {
+            if (unwrittenBytes.get() < heapBytes / (name.endsWith(TAPES) ? 32 : 64)) {
                 unwrittenBytes.addAndGet(content.length);
                 writer.execute(() -> {
                     unwrittenBytes.addAndGet(-content.length);

@@ -57,6 +57,33 @@ class CacheFolderTest {
     }
 
     @Test
+    void aRunInUseLosesNoMoreThanItMustAndItsTapesLast() {
+        CacheFolder folder = open();
+        Stream.of("1.replies", "2.tapes", "3.replies").forEach(name -> folder.add("a", name, FILE, List.of()));
+
+        room = 8_000;
+        folder.shrink(List.of("a"));
+        assertThat(folder.filesOf("a")).hasSize(2);
+
+        room = 4_000;
+        folder.shrink(List.of("a"));
+        assertThat(folder.filesOf("a")).singleElement().asString().endsWith("2.tapes");
+    }
+
+    @Test
+    void aTapeTakesThePlaceOfItsOwnRunsReplies() {
+        CacheFolder folder = open();
+        folder.add("base", "1.replies", FILE, List.of());
+        Stream.of("2.replies", "3.replies", "4.tapes", "5.replies", "6.tapes", "7.tapes")
+                .forEach(name -> folder.add("edit", name, FILE, List.of("base")));
+
+        assertThat(folder.filesOf("base")).hasSize(1);
+        assertThat(folder.filesOf("edit").stream()
+                        .map(file -> String.valueOf(Path.of(file).getFileName())))
+                .containsExactlyInAnyOrder("4.tapes", "6.tapes");
+    }
+
+    @Test
     void deletedRunsAndUnknownOnesGo() {
         CacheFolder folder = open();
         Stream.of("../a", "b", "c").forEach(run -> folder.add(run, "1", FILE, List.of()));

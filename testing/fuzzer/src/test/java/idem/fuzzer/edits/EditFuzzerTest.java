@@ -1,6 +1,5 @@
 package idem.fuzzer.edits;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.reuse.Tally;
@@ -9,6 +8,7 @@ import idem.testkit.simulation.Dice;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class EditFuzzerTest {
