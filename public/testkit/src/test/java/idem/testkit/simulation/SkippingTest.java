@@ -22,6 +22,8 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.logging.Logger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -216,6 +218,21 @@ class SkippingTest {
     @MethodSource
     void aWrongGuessSavesNothingWrong(EditedModel base, EditedModel edited, String why) {
         assertThat(after(base, edited).whyNot()).contains(why);
+    }
+
+    @Test
+    void aPlanThatIsGivenUpIsNotLoggedAsAFailure() {
+        List<String> logged = new CopyOnWriteArrayList<>();
+        Logger logger = Logger.getLogger("idem.engine.host.ShardRunner");
+        logger.setFilter(line -> logged.add(line.getMessage()));
+        try {
+            EditedModel base = FAN.file("habit.txt", "amount");
+            var _ = after(base, base.file("deals.txt", "a b x c d e"));
+        } finally {
+            logger.setFilter(null);
+        }
+
+        assertThat(logged).isEmpty();
     }
 
     @Test

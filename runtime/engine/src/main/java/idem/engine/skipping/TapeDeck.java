@@ -29,7 +29,10 @@ public final class TapeDeck {
     private final byte[] salt;
     private final Executor shard;
     private final Consumer<String> failure;
-    private final Hashing hashing = new Hashing();
+
+    /** It is null until a piece needs a key, which in most shards none does. */
+    private @Nullable Hashing hashing;
+
     private int fetches;
     private int[] scratch = {};
 
@@ -96,7 +99,7 @@ public final class TapeDeck {
     void store(String object, Tape tape, int piece, int[] words, int count) {
         if (cache != null) {
             byte[] key = keyOf(object, tape, piece);
-            cache.keep(List.of(new StoredReply(queryOf(object, key), SealedReply.of(key, words, count, 0))));
+            cache.keepPieceOfTape(new StoredReply(queryOf(object, key), SealedReply.of(key, words, count, 0)));
         }
     }
 
@@ -137,6 +140,9 @@ public final class TapeDeck {
     }
 
     private byte[] keyOf(String object, Tape tape, int piece) {
+        if (hashing == null) {
+            hashing = new Hashing();
+        }
         return hashing.add(requireNonNull(cache).build())
                 .add(salt)
                 .add(object)
