@@ -97,3 +97,13 @@ In the simulator, 14 of 100 machines were stalled for a quarter of the time, and
 ## A verdict that came late
 Under faults on this fleet, sick machines were rated slow about 0.5 to 0.8 s after their spells began, but one after 1.2 s and one after 2.6. A starved node had reported its best time, multiplied by the slowdown that it measured, from 7 to 12.
 By the rules, seven times a fast machine's best passes beside a busy panel, which ends the trial. The late one's panel had been the busiest. A starved node now always reports twelve times. **That this was the cause is reasoning.**
+
+## What stands in the way
+| target | what stands in its way | the measurement |
+| --- | --- | --- |
+| 36 s on 499 machines | Each of a loop's three stages waits for the last of 280 to 370 machines, and one of those is always stalled. | In the last 22 periods no task is left, and the machines are mostly idle. The loop still took 125 ms, which is 14 results a second, or 28 s for all. Nine machines in ten were through after 32 ms. |
+| | The cores. Vectors gain less on these machines than on ours, and each packet crosses a tunnel. | With no core ever idle, the run would have taken 33 s. Tasks took about 0.6 ns a sample, where the limit counts 0.41. |
+| The first result in 4 s | It is a chain of cold steps on single cores. | The client took 1.6 s, and the voters 1.4 more to store and check. Placing took 0.4, and the catalogue's first 8 MiB 0.5. The median machine's regions needed 0.4 s more, and its policies 1.1. |
+| The end known in 2 s | The leader's one core gathers 40,000 histories, and stores them as one blob. Hosts would have to store their parts themselves, which is another stored format. | The last checkpoints were stored 0.6 s after the last result. The leader was then under 3% idle for most of 2.3 s, in which it took in 8 MB and sent 31. |
+
+Fewer machines in the loop would shorten its tail: the best hundred could hold all the objects, and lend their tasks to the rest. That was not tried.
