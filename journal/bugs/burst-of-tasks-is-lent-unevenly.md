@@ -25,4 +25,7 @@ The lender also takes these tasks for 78 ms each, and tolerates being 0.2 s behi
 
 The first would have made the test pass, and gains nothing, so neither was kept.
 
+**A second look,** at every loan of two seeds, found two more causes. A simulated node offers room for up to three cores, and computes as fast as one. And with one core each, where the twelve seeds took 0.97 to 1.37 s, the stalled node still held five to seven
+old tasks when it resumed. The lender does not time a loan out, and went on lending it newer ones. A remedy would have to take a late loan back, and return results one at a time.
+
 **Test.** `TasksTest.thatHoldsForLongerTasksToo` has the same limits, and is expected to fail.
