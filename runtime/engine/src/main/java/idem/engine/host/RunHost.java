@@ -23,6 +23,7 @@ import idem.engine.reuse.CacheMessage;
 import idem.engine.reuse.TaskCache;
 import idem.engine.scheduling.ShardScheduler;
 import idem.engine.shard.Shard;
+import idem.engine.shard.ShardCancellation;
 import idem.engine.shard.ShardEnvironment;
 import idem.engine.tasks.TaskLoan;
 import idem.engine.trace.NodeTrace;
@@ -686,7 +687,9 @@ public final class RunHost implements AutoCloseable {
             if (cause instanceof StackOverflowError) {
                 hasRunOutOfStack = true;
             }
-            var _ = world.thenAccept(loaded -> loaded.program().retireClasses());
+            if (!(cause instanceof ShardCancellation)) {
+                var _ = world.thenAccept(loaded -> loaded.program().retireClasses());
+            }
             if (MachineErrors.isLackOfMemory(cause)) {
                 outOfMemory(why);
             } else {
