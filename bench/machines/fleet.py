@@ -44,7 +44,7 @@ class Machine:
     spent: list[tuple[float, dict[str, int]]]
 
     @staticmethod
-    def read(folder: Path) -> Machine:
+    def read(folder: Path, end: float) -> Machine:
         log = [line for line in text_of(file_in(folder, "node.log")).splitlines() if re.match(TIME, line)]
         timeline = records(file_in(folder, "timeline.jsonl"))[0]
         start = timeline["start"]
@@ -52,7 +52,7 @@ class Machine:
             samples=records(file_in(folder, "usage.jsonl")),
             sample_ns=next((floor["ns"] for floor in records(file_in(folder, "floor.jsonl"))), None),
             starts=[time_of(line) for line in log if re.search(r"starts shard \d+, with (?!warm-up)\S", line)],
-            stopped=max((time_of(line) for line in log if "stops shard" in line), default=None),
+            stopped=max((time_of(line) for line in log if "stops shard" in line and time_of(line) < end), default=None),
             struck=[fault["time"] for fault in records(file_in(folder, "faults.jsonl"))],
             keys={stage: times_of(series, start) for name, series in timeline["stages"].items() for stage in STAGES if name.endswith(stage)},
             indexes=times_of(timeline["values"].get(CATALOGUE, {"keys": [], "ms": []}), start),
@@ -114,7 +114,7 @@ class Run:
     def read(folders: list[Path]) -> Run:
         (home,) = [folder for folder in folders if file_in(folder, "runs.jsonl").exists()]
         client = records(file_in(home, "runs.jsonl"))[-1]
-        machines = [Machine.read(folder) for folder in folders if file_in(folder, "timeline.jsonl").exists()]
+        machines = [Machine.read(folder, client["ended"]) for folder in folders if file_in(folder, "timeline.jsonl").exists()]
         traces = [trace for path in home.glob("trace-*[0-9].json") for trace in records(path) if trace.get("critical_path")]
         ends = sorted({key for machine in machines for key in machine.keys.get("Policy", {})})
         saved = client["saved"]
