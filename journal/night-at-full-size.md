@@ -79,3 +79,6 @@ We asked for 600 machines and could have 499. The build was `53732f308`. Without
 
 ## The fifth fleet
 **Questions.** What do a lighter leader, rarer moves and leaving out the machines with dear wake-ups gain, under faults and without? Should the machines that are left out borrow tasks?
+
+## The last fleets
+**Questions.** Does a whole `million` have the right bytes under faults, and do the smaller batches show? On 499 machines, does the gain under faults hold with faults that come on time, and with a fresh seed? Are four runs at once faster than in turn?
