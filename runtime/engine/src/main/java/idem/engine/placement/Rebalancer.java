@@ -270,9 +270,7 @@ public final class Rebalancer {
         Map<Integer, Integer> relief =
                 hasHubs ? relieve(owners, willing, problem, evacuates, evacuationWaits) : Map.of();
         if (!relief.isEmpty() || evacuationWaits) {
-            return isLarge && !relief.isEmpty() && relievesCores(willing)
-                    ? withEvenCores(owners, relief, willing, nowNs)
-                    : relief;
+            return relief;
         }
         if (nowNs - balancedNs < BALANCING_GAP_NS && (areMovesDear(willing) || (isLarge && hasHubs))) {
             return Map.of();
@@ -365,20 +363,6 @@ public final class Rebalancer {
             bottlenecks.review(isDue || !Arrays.equals(owners, staying)).forEach(node -> halve(node, staying));
         }
         return isDue || !Arrays.equals(owners, staying) ? rehouse(owners, staying, willing) : Map.of();
-    }
-
-    /** Adds the moves that would even the cores afterwards, as of nodes that are back from a cut. They would otherwise take a round of their own. */
-    private Map<Integer, Integer> withEvenCores(
-            int[] owners, Map<Integer, Integer> moves, List<Member> willing, long nowNs) {
-        int[] after = owners.clone();
-        moves.forEach((shard, node) -> after[shard] = node);
-        PlacementProblem problem = problem(after, after, willing);
-        if (!sized || problem.shards().stream().anyMatch(shard -> shard.node() == NOWHERE)) {
-            return moves;
-        }
-        effort.count(Effort.Step.SHARD_WEIGHED, 2L * owners.length);
-        balancedNs = nowNs;
-        return moves(owners, Placer.improve(problem), willing);
     }
 
     /** Leaves a node its heaviest shard, those that are dear to move, and others up to half of its load. */
