@@ -56,6 +56,8 @@ final class CheckpointScheduler {
      */
     private static final long COLD_NS = 12_000_000_000L;
 
+    private static final long ROUND_OF_MOVES_NS = 1_500_000_000;
+
     private final long beganNs;
     private final CheckpointBudget budget;
     private final Set<Integer> nodesAhead = new HashSet<>();
@@ -173,6 +175,12 @@ final class CheckpointScheduler {
      */
     boolean yieldsToReplay(long bytes, long nowNs) {
         return bytes > LARGE_REPLAY_BYTES && nowNs - replayedByNs < 0;
+    }
+
+    /** Says whether a call would cut a round of moves among hundreds of nodes in two, and so stall the run twice. It never does soon after a commit. */
+    boolean isImminent(long nowNs) {
+        return nowNs - restingSinceNs >= LEAST_REST_WITH_HUBS_NS - ROUND_OF_MOVES_NS
+                && isDue(nowNs + ROUND_OF_MOVES_NS);
     }
 
     boolean isDue(long nowNs) {

@@ -491,10 +491,10 @@ public final class Coordinator {
         // A move would begin the search for the end again.
         boolean isEnding = seemsOver && termination.census().held() == 0;
         // Each change of owners has the hosts of a run that is recovering agree anew.
-        boolean isRecovering = awaitsVerdict
+        boolean isBadTime = awaitsVerdict
                 || results.isWithholding()
-                || (pool.isLarge() && now.hasHubs() && results.awaitsReplays());
-        boolean mayMove = !isEnding && !isRecovering && !(due && movedSinceCommit(now.execution()));
+                || (pool.isLarge() && now.hasHubs() && (results.awaitsReplays() || scheduler.isImminent(nowNs)));
+        boolean mayMove = !isEnding && !isBadTime && !(due && movedSinceCommit(now.execution()));
         boolean moving = mover.rebalance(now, mayMove, due, nowNs);
         if (due && !moving) {
             callForCheckpoints(now);

@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 
 /**
  * Says when the shards must leave the nodes that are left out only for being {@linkplain Member#preempted preempted}. The worst machines are
- * named anew every few seconds, and each round of moves stops a run with hubs. So after the first round they wait, unless shards move anyway.
+ * named anew every few seconds, and each round of moves stops a run with hubs. So they wait, unless shards move anyway.
  */
 final class Evacuation {
     /** It spans two namings. */
@@ -15,8 +15,13 @@ final class Evacuation {
 
     private final BitSet preempted = new BitSet();
     private boolean isPending;
-    private long patienceNs;
+    private long patienceNs = PATIENCE_NS;
     private long dueNs;
+
+    /** Hears that the run is new. What machines lose while they are idle says little, so the first that are named under load don't wait. */
+    void start() {
+        patienceNs = 0;
+    }
 
     /** Takes the node of each shard. */
     void see(int[] owners, List<Member> members, boolean hasHubs, long nowNs) {

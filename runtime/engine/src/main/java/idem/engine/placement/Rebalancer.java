@@ -192,6 +192,7 @@ public final class Rebalancer {
     public Map<Integer, Integer> start(List<Member> members, int lot, double turn) {
         List<Member> candidates = new ArrayList<>(willing(members));
         loads.hearSpeeds(candidates);
+        evacuation.start();
         Collections.rotate(candidates, (int) (turn * candidates.size()));
         var dedication = new Dedication(line, candidates.size());
         PlacementOrder rest = dedication.withoutRoomIn(line);

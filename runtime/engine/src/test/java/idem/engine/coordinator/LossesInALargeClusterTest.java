@@ -41,6 +41,7 @@ class LossesInALargeClusterTest {
     private List<Integer> spared = List.of();
     private long nowMs;
     private int notes;
+    private int askedToMove;
     private boolean called;
     private int views;
     private RunState state = RunState.submitted(new BlobRef("ab", 1, List.of(0)), List.of(), NODES)
@@ -147,6 +148,18 @@ class LossesInALargeClusterTest {
     }
 
     @Test
+    void noRoundOfMovesBeginsJustBeforeACall() {
+        pass(FIRST_CALL_MS - 1_000);
+        int node = state.ownerOf(100);
+        members.set(node, new Member(node, node, node, 1, false, false, 0, false, 300, true));
+
+        pass(1_000);
+
+        assertThat(askedToMove).isZero();
+        assertThat(called).isTrue();
+    }
+
+    @Test
     void lendersGetANewListOnlyOnceMuchOfTheirsIsWrong() {
         int lender = state.ownerOf(400);
         coordinator.receive(lender, status(true, Direction.Borrowers.NONE.digest()));
@@ -245,6 +258,7 @@ class LossesInALargeClusterTest {
                 }
                 case Direction.Prefetch _ -> askedToFetch.add(node);
                 case Direction.Borrowers named -> borrowers.add(named);
+                case Direction.Successors _ -> askedToMove++;
                 default -> {}
             }
         }

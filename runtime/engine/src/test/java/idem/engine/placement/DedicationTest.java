@@ -126,6 +126,16 @@ class DedicationTest {
         assertThat(owners).doesNotContain(first, second, third);
     }
 
+    @Test
+    void aNewLeaderLetsEvenTheFirstOfThemWait() {
+        List<Member> later = preempting(owners[partition.shards() / 2]);
+        var next = new Rebalancer(partition.line(), partition.shards(), later, 0);
+
+        assertThat(next.improve(owners.clone(), later, 0)).isEmpty();
+        assertThat(next.improve(owners.clone(), later, 3_000_000_000L)).isEmpty();
+        assertThat(next.improve(owners.clone(), later, 15_000_000_000L)).isNotEmpty();
+    }
+
     private List<Member> preempting(Integer... nodes) {
         return members.stream()
                 .map(member -> List.of(nodes).contains(member.node())
