@@ -162,6 +162,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [stolen-time](stolen-time.md): why `night` had got slower, what it waits for on 499 rented machines, and which of them a run leaves out.
 - [where-the-time-goes](where-the-time-goes.md): the tables of long tails, of what the cores did, and of why the last machines were last.
 - [losses-among-hundreds](losses-among-hundreds.md): what losses and sick machines cost on 499 machines, what was changed, and when a move repays.
+- [a-starved-coordinator](a-starved-coordinator.md): where faults and sick machines put 70 s on 499 machines, and what a coordinator among hundreds now gathers or leaves undone.
 - [a-new-leader-among-hundreds](a-new-leader-among-hundreds.md): what a leader's death and a cut cost on 499 machines, and where a new leader's core went.
 - [what-a-hop-waits-for](what-a-hop-waits-for.md): the stages of a slow hop, and each remedy for the main job's loop, timed alone on 64 VMs.
 - [the-slowest-machine](the-slowest-machine.md): lending between neighbours, sparing slow machines, and lost segments.
