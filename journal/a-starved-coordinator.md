@@ -3,7 +3,7 @@
 **Problem.** On [the third fleet](night-at-full-size.md#the-third-fleet) of 499 machines, `night` took 56 s without trouble and 126 s with the standard faults and sick machines.
 
 ## The account
-We laid all nodes' logs on one time line, beside the critical path. A stall is the time that the results would have needed at 11 a second, taken from the time that they did need. These are our readings, good to about half a second each.
+We laid all nodes' logs on one time line, beside the critical path. A stall is the time that the results would have needed at 11 a second, taken from the time that they did need. These are rough readings of single events, some of which overlap.
 
 | cause | times | seconds | where they went |
 | --- | --- | --- | --- |
@@ -47,6 +47,23 @@ All but the coordinator's cheaper loops apply from 100 nodes on. **No change was
 | Wanting a successor is no news. | Nearly every shard comes to want one in each epoch. | 24,034 statuses became 15,293. |
 | The first checkpoint waits 12 s, and a node that results wait for is relieved at once. | In each of five traces one weak machine had most of the first 12 s. It held the first checkpoint up too, and no shard moves meanwhile. | The simulator has no cold code. |
 | Such a node is found by the last 9 s, and not 3. | We replayed both rules over five traces. After the first 12 s, the old one named nodes that went on to cost about half a second, which is less than a round. Most had been relieved, so that is biased. The new one names the same early nodes, and few others. | not counted |
+
+## On 499 machines again
+`b72a63a67` had the changes above but for the rules about a near call and a new leader's first round. It also had [a lighter leader](a-new-leader-among-hundreds.md), and loans to preempted machines. On another fleet, in one run with the right bytes,
+**it took 75.8 s with the faults and sick machines,** of which 6.7 were before it was accepted. So that gain is not this entry's alone. The longest wait was 6.2 s. **Both are still far from the targets,** of 36 and 4 s.
+
+| what is left | seconds |
+| --- | --- |
+| The first 17 s gave 52 results, with cold code, two spells, a pause and a leader's kill. | 12 |
+| The cut: 1.2 s to the verdict, 0.2 to the entry, and 3 for replays from the very start, since no checkpoint had yet been committed. | 4.5 |
+| The group's loss: 0.4 s to the entry, and 2.5 for 50 periods and every shard's hashes. | 3 |
+| A reset during a handover, and a lost disk. | 3.5 |
+| Five later spells, of which three took one entry. | 5 |
+| Five later checkpoints and five rounds of moves, mostly of hubs and their neighbours. | 6 |
+
+Most entries now follow their verdicts within about 0.3 s, so **what stands in the way is no longer the leader.** Each stall is a verdict of 0.5 to 1.2 s and then a replay of as long, in a program whose every round waits for every node. Only a second live copy of each shard could hide that, and the cores are 90% busy without one.
+
+The two longest waits each began with a planned move of one region, whose logs were too large to hand over. Its replay kept the gate shut for over a second, until the next fault came. Such a shard now first waits for a commit. **That has met no fleet.**
 
 ## What failed, or was not built
 - **Evening the cores in the same round** (`cd0b23a0c`), to refill the nodes that are back from a cut. 800 results took 77.8 s with it, and 76.4 without.

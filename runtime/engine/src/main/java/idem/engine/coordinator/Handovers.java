@@ -68,6 +68,7 @@ final class Handovers {
     /** The commit that the copies build on. */
     private int committed;
 
+    private int committedAtBeginning;
     private boolean isCallWaiting;
     private long callDueNs;
 
@@ -107,6 +108,7 @@ final class Handovers {
                     new Planned(move, execution.shards().get(move.shard()).owner()));
         }
         beganNs = nowNs;
+        committedAtBeginning = execution.committed();
         follow(execution);
         ask(nowNs);
     }
@@ -175,10 +177,15 @@ final class Handovers {
         planned.clear();
     }
 
-    /** Lists the moves to make now from checkpoints, since their shards can't be sealed. They wait for those that can. */
-    List<RunCommand.Move> replays(long nowNs) {
+    /**
+     * Lists the moves to make now from checkpoints, since their shards can't be sealed. They wait for those that can.
+     *
+     * @param isGateDear whether those that are too large should first try again after a commit, which trims their logs
+     */
+    List<RunCommand.Move> replays(boolean isGateDear, long nowNs) {
         boolean areAllTooLarge = in(Stage.TOO_LARGE).count() == planned.size();
-        return areAllTooLarge || nowNs - beganNs >= PATIENCE_NS
+        boolean awaitsCommit = isGateDear && committed == committedAtBeginning;
+        return (areAllTooLarge && !awaitsCommit) || nowNs - beganNs >= PATIENCE_NS
                 ? planned.values().stream().map(each -> each.move).toList()
                 : List.of();
     }

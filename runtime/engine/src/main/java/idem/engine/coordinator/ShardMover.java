@@ -205,7 +205,7 @@ final class ShardMover {
                     execution,
                     nowNs);
         }
-        List<RunCommand.Move> replays = handovers.replays(nowNs);
+        List<RunCommand.Move> replays = handovers.replays(pool.isLarge() && now.hasHubs(), nowNs);
         if (replays.isEmpty()) {
             return handovers.seal(isCallDue, nowNs);
         }

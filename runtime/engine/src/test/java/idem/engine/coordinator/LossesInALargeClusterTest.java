@@ -210,6 +210,25 @@ class LossesInALargeClusterTest {
         assertThat(handovers.finish(execution, able, 200_000_000)).hasSize(2);
     }
 
+    @Test
+    void aShardThatIsTooLargeToHandOverWaitsForACommitButNotForEver() {
+        int node = state.ownerOf(100);
+        members.set(node, new Member(node, node, node, 1, false, false, 0, false, 300, true));
+        pass(2_000);
+        assertThat(askedToMove).isPositive();
+        IntStream.range(0, NODES)
+                .filter(shard -> state.ownerOf(shard) == node)
+                .mapToObj(shard ->
+                        new Report.Handover(shard, ExecutionState.FIRST_INCARNATION, Report.Handover.Step.TOO_LARGE))
+                .forEach(report -> coordinator.receive(node, report.toPacket()));
+
+        pass(4_000);
+        assertThat(state.execution().nodes()).contains(node);
+
+        pass(4_000);
+        assertThat(state.execution().nodes()).doesNotContain(node);
+    }
+
     private byte[] status(boolean canLend, int borrowersDigest) {
         return new Report.Status(
                         state.execution().epoch(),
