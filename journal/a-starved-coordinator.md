@@ -63,6 +63,8 @@ All but the coordinator's cheaper loops apply from 100 nodes on. **No change was
 
 Most entries now follow their verdicts within about 0.3 s, so **what stands in the way is no longer the leader.** Each stall is a verdict of 0.5 to 1.2 s and then a replay of as long, in a program whose every round waits for every node. Only a second live copy of each shard could hide that, and the cores are 90% busy without one.
 
+The paused node's shards went along with a slow one's, 0.2 s before its own verdict. Three seconds later a node that was never suspected lost its shards, which we take for a wrong guess of [the rule for churn](../docs/internals/checkpoints.md#churn). It cost under a second, and that rule is unchanged.
+
 The two longest waits each began with a planned move of one region, whose logs were too large to hand over. Its replay kept the gate shut for over a second, until the next fault came. Such a shard now first waits for a commit. **That has met no fleet.**
 
 ## What failed, or was not built
