@@ -98,10 +98,130 @@ In the simulator, 14 of 100 machines were stalled for a quarter of the time, and
 Under faults on this fleet, sick machines were rated slow about 0.5 to 0.8 s after their spells began, but one after 1.2 s and one after 2.6. A starved node had reported its best time, multiplied by the slowdown that it measured, from 7 to 12.
 By the rules, seven times a fast machine's best passes beside a busy panel, which ends the trial. The late one's panel had been the busiest. A starved node now always reports twelve times. **That this was the cause is reasoning.**
 
+## `night` without faults, at `b72a63a6`
+This was another fleet of the same kind. The build had all the changes above, and others to the coordinator. Its client's machine was two to three times as slow at every step, which cost about 3 s before the run was accepted.
+
+`night --seed 1` on 499 machines, of which 499 left records: 402 results, with the right bytes.
+
+|  | seconds | how that is counted |
+| --- | --- | --- |
+| **it took** | **52.7** | From the launch of `idem submit` to the last result's file. |
+| **the limit** | **18.6** | 2 s to start, and then the longer of the group's link (12 s) and 499 cores: 10.2 s of samples at 0.44 ns, 0.4 of requests and 6.0 of packets. The run took 2.8 times that. |
+| if no core had idled | 29.7 | The same work, spread evenly over the time that was not stolen. |
+
+| phase | seconds since | machines | half | 90% | the last | the last, in the slowest 1% of periods |
+| --- | --- | --- | --- | --- | --- | --- |
+| start: shards begin | the launch | 412 | 6.35 | 6.50 | 7.04 |  |
+| start: region objects assess | the launch | 375 | 7.28 | 7.74 | 8.37 |  |
+| start: policy objects claim | the launch | 392 | 8.16 | 8.51 | 9.24 |  |
+| start: book objects add up | the launch | 292 | 8.23 | 8.54 | 9.30 |  |
+| a period: the index comes | its index is known | 378 | 0.003 | 0.009 | 0.040 | 0.29 |
+| a period: region objects assess | its index is known | 355 | -3.961 | -3.948 | -3.055 | 0.87 |
+| a period: policy objects claim | its index is known | 366 | 0.008 | 0.020 | 0.086 | 1.07 |
+| a period: book objects add up | its index is known | 284 | 0.016 | 0.036 | 0.118 | 1.37 |
+| end: shards stop | the last result | 381 | 2.43 | 2.44 | 2.49 |  |
+
+| one period, in seconds | typical | the slowest 1% |
+| --- | --- | --- |
+| from its index to the index that it sets | 0.156 | 1.39 |
+| from its index to its result's file | 0.369 | 1.68 |
+| of that, storing the result | 0.087 | 1.03 |
+| between two results | 0.076 | 0.86 |
+
+The run was accepted after 6.0 s, and its first result came after 9.7. Its end was known 3.4 s after the last.
+
+| until 90% of the results | share of all cores' time | on what, or for what |
+| --- | --- | --- |
+| computing: compilers and collector | 3.2% |  |
+| computing: workers | 37.4% | tasks 27%, loans 4%, messages 3%, LaggingPolicy 2% |
+| disk: idle, with a write pending | 0.1% |  |
+| disk: the store's threads | 0.2% |  |
+| sending: interrupts and tunnels, with the harness | 11.0% |  |
+| sending: the network's threads | 4.2% |  |
+| the node's other threads | 2.9% |  |
+| waiting: idle | 32.7% | an index, for LaggingPolicy 24%, requests to CoastalRegion 4%, requests to TreatyBook 2%, requests to CoastalPeril 2%, requests to LaggingPolicy 1% |
+| waiting: stolen by the hypervisor | 8.3% |  |
+
+The critical path, of 46.7 s: network 31%, core 27%, untraced 12%, running 8%, approach 4%, tasks 3%, replay 3%, sending 2%, messages 2%, queued 2%, checkpoint 2%, linger 1%.
+
+| long tail | seconds, in all periods | machines that were ever last | share of the worst 5 | why the last was last |
+| --- | --- | --- | --- | --- |
+| the index comes | 20.5 | 157 | 32% | stolen time 45%, none of these 44%, a slower machine 7%, more work 2%, a shard had just come 1% |
+| policies claim | 45.2 | 127 | 32% | stolen time 37%, a shard had just come 25%, waiting for others 23%, none of these 8%, a slower machine 7% |
+| books add up | 56.6 | 105 | 32% | waiting for others 53%, a shard had just come 26%, stolen time 12%, none of these 6%, a slower machine 2% |
+
+| one run each | `53732f30`, on its own fleet | `b72a63a6` | the same, with no loans to machines that are left out |
+| --- | --- | --- | --- |
+| seconds from acceptance to the last result | 53.5 | 46.7 | 48.8 |
+| results in the first 10 s of those | 9 | 43 | 50 |
+| the path after that, on the sixteenth with the dearest ticker | 55% | 11% | |
+| the policies' tail that was a slower machine's | 33% | 7% | 3% |
+
+- **The dear machines have left the path,** and most of the gain is in the first ten seconds. No run on one fleet has undone that change alone.
+- **The loans gained 2 s, which is within what single runs differ by.** We had expected 3 to 4. The machines were a quarter to two fifths idle for most of this run, so cores were not what it lacked. They stay, for that sign and the simulator's.
+- **The typical period hardly changed.** Its tail is now stolen time, and shards that have just moved. Nineteen waits of over 0.35 s came to 13 s. Each review still exchanges up to 13 machines, since the hypervisors' load wanders. Whether those moves repay has not been measured.
+
+## `night` under the standard faults and with sick machines, at `b72a63a6`
+It ran on the same fleet. **The client submitted about 11 s late,** probably while it waited for a status. So the first fault was missed, and the pause came before the run was accepted. The harness now gives that status a time limit.
+
+`night --seed 1` on 497 machines, of which 499 left records: 402 results, with the right bytes.
+
+|  | seconds | how that is counted |
+| --- | --- | --- |
+| **it took** | **75.8** | From the launch of `idem submit` to the last result's file. |
+| **the limit** | **18.0** | 2 s to start, and then the longer of the group's link (12 s) and 497 cores: 9.6 s of samples at 0.41 ns, 0.4 of requests and 6.0 of packets. The run took 4.2 times that. |
+| if no core had idled | 36.7 | The same work, spread evenly over the time that was not stolen. |
+
+| phase | seconds since | machines | half | 90% | the last | the last, in the slowest 1% of periods |
+| --- | --- | --- | --- | --- | --- | --- |
+| start: shards begin | the launch | 405 | 7.48 | 7.74 | 9.54 |  |
+| start: region objects assess | the launch | 365 | 8.13 | 8.65 | 10.62 |  |
+| start: policy objects claim | the launch | 386 | 9.25 | 9.77 | 10.77 |  |
+| start: book objects add up | the launch | 267 | 9.39 | 9.78 | 10.77 |  |
+| a period: the index comes | its index is known | 363 | 0.004 | 0.012 | 0.065 | 5.32 |
+| a period: region objects assess | its index is known | 320 | -5.249 | -5.229 | -3.319 | 4.44 |
+| a period: policy objects claim | its index is known | 342 | 0.010 | 0.026 | 0.106 | 5.32 |
+| a period: book objects add up | its index is known | 258 | 0.024 | 0.052 | 0.147 | 5.35 |
+| end: shards stop | the last result | 373 | 2.12 | 2.13 | 2.17 |  |
+
+| one period, in seconds | typical | the slowest 1% |
+| --- | --- | --- |
+| from its index to the index that it sets | 0.186 | 2.93 |
+| from its index to its result's file | 0.438 | 6.18 |
+| of that, storing the result | 0.093 | 5.57 |
+| between two results | 0.068 | 1.45 |
+
+The run was accepted after 6.7 s, and its first result came after 11.5. Its end was known 3.2 s after the last.
+
+| until 90% of the results | share of all cores' time | on what, or for what |
+| --- | --- | --- |
+| computing: compilers and collector | 3.2% |  |
+| computing: workers | 27.2% | tasks 18%, loans 4%, messages 3%, LaggingPolicy 1% |
+| disk: idle, with a write pending | 0.1% |  |
+| disk: the store's threads | 0.4% |  |
+| sending: interrupts and tunnels, with the harness | 11.8% |  |
+| sending: the network's threads | 4.4% |  |
+| the node's other threads | 3.2% |  |
+| waiting: idle | 40.5% | an index, for LaggingPolicy 27%, requests to TreatyBook 4%, requests to CoastalRegion 3%, requests to LaggingPolicy 3%, requests to CoastalPeril 2%, requests to Worker$Deferring 1% |
+| waiting: stolen by the hypervisor | 9.2% |  |
+
+The critical path, of 68.2 s: core 22%, network 18%, failover 16%, approach 7%, tasks 7%, running 6%, messages 5%, untraced 4%, replay 4%, sending 3%, forwarding 3%, linger 2%, queued 2%, fetch 1%, checkpoint 1%.
+
+| long tail | seconds, in all periods | machines that were ever last | share of the worst 5 | why the last was last |
+| --- | --- | --- | --- | --- |
+| the index comes | 112.9 | 123 | 72% | none of these 49%, a shard had just come 29%, a fault 13%, stolen time 8%, a slower machine 1% |
+| policies claim | 142.7 | 139 | 66% | a shard had just come 45%, waiting for others 33%, stolen time 12%, none of these 4%, a slower machine 4%, a fault 2% |
+| books add up | 116.0 | 112 | 56% | a shard had just come 64%, waiting for others 25%, none of these 4%, a slower machine 3%, stolen time 2%, a fault 2%, more work 1% |
+
+The typical period is within a fifth of the calm run's, so the loss is in the faults' own waits. A period's last machine is seldom the one that was struck: it is the one that got the lost shards, or it lacked an index from a node that was struck, which the table has under "none of these".
+
 ## What stands in the way
+The figures are from the run at `53732f30`, unless they name the other.
+
 | target | what stands in its way | the measurement |
 | --- | --- | --- |
 | 36 s on 499 machines | Each of a loop's three stages waits for the last of 280 to 370 machines, and one of those is always stalled. | In the last 22 periods no task is left, and the machines are mostly idle. The loop still took 125 ms, which is 14 results a second, or 28 s for all. Nine machines in ten were through after 32 ms. |
+| | Moves. Each round stops the loop for half a second or more. | At `b72a63a6`, a shard that had just come was a quarter of the policies' and the books' tails, and 12% of the path was lost with moves' traces. |
 | | The cores. Vectors gain less on these machines than on ours, and each packet crosses a tunnel. | With no core ever idle, the run would have taken 33 s. Tasks took about 0.6 ns a sample, where the limit counts 0.41. |
 | The first result in 4 s | It is a chain of cold steps on single cores. | The client took 1.6 s, and the voters 1.4 more to store and check. Placing took 0.4, and the catalogue's first 8 MiB 0.5. The median machine's regions needed 0.4 s more, and its policies 1.1. |
 | The end known in 2 s | The leader's one core gathers 40,000 histories, and stores them as one blob. Hosts would have to store their parts themselves, which is another stored format. | The last checkpoints were stored 0.6 s after the last result. The leader was then under 3% idle for most of 2.3 s, in which it took in 8 MB and sent 31. |

@@ -17,8 +17,8 @@ import java.util.stream.Collectors;
 public record Steals(Map<Integer, Integer> permilleByNode, Set<Integer> preempted) {
     public static final Steals NONE = new Steals(Map.of(), Set.of());
 
-    /** A smaller cluster seldom waits for a stall, and has more need of every core. The property is for one comparison on a fleet. */
-    static final int LEAST_NODES = Integer.getInteger("idem.preempt.from", 100);
+    /** A smaller cluster seldom waits for a stall, and has more need of every core. */
+    static final int LEAST_NODES = 100;
 
     private static final int NODES_PER_PREEMPTED = 6;
 
@@ -39,8 +39,7 @@ public record Steals(Map<Integer, Integer> permilleByNode, Set<Integer> preempte
     /** A machine whose wake-ups take longer than this many of the median one's loses that excess too, on most of its work. */
     private static final double WAKE_UPS_ALIKE = 1.15;
 
-    /** The property is for one comparison on a fleet. */
-    private static final double SHARE_LIKE_WAKE_UPS = Boolean.getBoolean("idem.preempt.stealOnly") ? 0 : 0.7;
+    private static final double SHARE_LIKE_WAKE_UPS = 0.7;
 
     /** Returns 0 for a node that has lost too little to say so. */
     public int permilleOf(int node) {

@@ -48,9 +48,7 @@ public final class Dedication {
     /** Lists the {@code live} nodes that may borrow tasks. No round waits for a loan, so those that are preempted may. */
     public static List<Integer> borrowers(List<Member> live, List<Integer> dedicated) {
         Set<Integer> spared = Set.copyOf(dedicated);
-        // The property is for one comparison on a fleet.
-        Stream<Member> preempted = live.stream()
-                .filter(member -> member.preempted() && !member.voter() && !Boolean.getBoolean("idem.preempt.noLoans"));
+        Stream<Member> preempted = live.stream().filter(member -> member.preempted() && !member.voter());
         return Stream.concat(Rebalancer.willing(live).stream(), preempted)
                 .map(Member::node)
                 .filter(node -> !spared.contains(node))
