@@ -8,19 +8,19 @@ import idem.cluster.ledger.RunStarts;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.DiskContents;
 import idem.engine.ports.BlobRef;
+import idem.engine.run.ResultList;
 import idem.engine.run.SavedResult;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -108,24 +108,28 @@ public final class DiskInventory {
     /** Two histories may have cut the same bytes in two ways. Then one is taken whose chunks were all found, if there is one. */
     private FoundRun judge(RunListing run) {
         List<SavedResult> all = run.results();
-        Map<String, Set<String>> hashes = all.stream()
-                .collect(Collectors.groupingBy(
-                        SavedResult::name, Collectors.mapping(SavedResult::sha256, Collectors.toSet())));
-        Map<String, SavedResult> best = all.stream()
-                .collect(Collectors.toMap(SavedResult::name, result -> result, BinaryOperator.minBy(BEST_CUT_FIRST)));
-        Predicate<SavedResult> agreed =
-                result -> hashes.getOrDefault(result.name(), Set.of()).size() == 1;
+        Map<String, SavedResult> best = new HashMap<>();
+        Set<String> disputed = new HashSet<>();
+        all.forEach(result -> best.merge(result.name(), result, (one, other) -> {
+            if (!one.sha256().equals(other.sha256())) {
+                disputed.add(one.name());
+            }
+            return BEST_CUT_FIRST.compare(one, other) <= 0 ? one : other;
+        }));
+        Predicate<SavedResult> agreed = result -> !disputed.contains(result.name());
         Function<List<SavedResult>, Stream<SavedResult>> chosen = some -> some.stream()
                 .filter(agreed)
                 .map(result -> best.getOrDefault(result.name(), result))
                 .distinct();
         return new FoundRun(
                 run.withResults(
-                        chosen.apply(run.confirmed()).toList(),
+                        ResultList.of(chosen.apply(run.confirmed())),
                         chosen.apply(run.unconfirmed())
                                 .filter(result -> !result.isMissing())
                                 .toList()),
-                all.stream().filter(agreed.negate()).toList(),
+                disputed.isEmpty()
+                        ? List.of()
+                        : all.stream().filter(agreed.negate()).toList(),
                 startOf(run),
                 false);
     }
