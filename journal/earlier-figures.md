@@ -396,3 +396,93 @@ These ran on the shared VM, two at a time, at loads from 12 to several hundred; 
 reference's. At most 5.5 million requests were replayed, and restoring took 0.1 to 0.7 s. The lost node had 36 of the 180 shards. In every
 run, 36 rolled back, and all nodes' `shards_started` and `shards_restored` came to 216, so no surviving shard did.
 [The journal](bounding-the-replay.md) has the design, what it costs, and where the bound gives way.
+
+## The figures of version 0.2.0
+
+These were on that page at `cd85a733`, and have since been taken again.
+
+| work | seconds | target | beside | hardware's limit, calculated |
+| --- | --- | --- | --- | --- |
+| `night`: 2.1 billion requests, on 499 machines of one core, under faults | 46.8, 42.8, 33.6 | 30, on 600: **missed** | version 0.1.0: 92.5 | about 20, on 600 |
+| `million`: 101 billion requests, on 64 machines of 8 cores, under faults | 163.5, 183.6, and over 186 | 180: **missed** | | about 55 |
+| `flood`, on 32 cores | 27.4, 24.5, 24.1 | half of Flink's, and two thirds of Pekko's: **missed** | Flink 28.4, 26.7, 25.4; Pekko 20.7, 19.7, 20.7 | about 3 |
+| `evening`, on 32 cores with AVX-512 | 22.8, 16.5, 16.5 | under Pekko's with vectors: **missed** in one run | Pekko 18.7, 17.3, 18.1; without vectors 69.1 | about 8 |
+
+### `night` on 499 machines
+
+These runs are of `5ea0324b`, on one-core VMs with TLS, the standard delay and [the standard faults](../docs/catloss.md). No more machines were to be had.
+[The harness](../bench/machines/README.md) timed them from the launch of a client with eight cores to the last saved result. Each had new nodes, which had warmed up.
+Kills kept unsynced writes, and the first fault came after 5 s. The second run had a fresh seed. Version 0.1.0 ran once on the same machines.
+
+![Results saved against time, in the slowest of the three runs](figures/night-at-5ea0324b.svg)
+
+| figure | measured | target |
+| --- | --- | --- |
+| The first result | 4.8, 5.3, 4.0 s | 3 |
+| The longest wait for a result, before the cut | 1.5, 1.6, 3.2 s | 2 |
+| The same after the cut, which comes at 35 s | 7.7, 3.6 s | |
+| KB that a node sends in a period, in the mean of 25 nodes | 380 in the first run, and 313 in the third | 300 |
+| From the last result until the run is known to be over | 3.5, 9.7, 15.9 s | |
+| `flood` on the same machines, without faults | 36.7 s | 20 |
+
+[The journal](night-on-600.md#third-series) has the critical paths.
+
+### Sick machines and shared clusters
+
+These are single runs of `night` at `2d16b905`, on another 499 such VMs, with AVX-512. Their hypervisors took 8% of their time, and fleets differ too much to compare these with the runs above.
+
+| run | seconds | target |
+| --- | --- | --- |
+| No faults | 56.4; `505b6631` took 67.0 | |
+| The standard faults, and [sick machines](../docs/catloss.md#sick-machines) | 125.9 | 36, and 1.25 times the run without either: **missed** |
+| The first result, in that run | 10.8 | 4: **missed** |
+| The longest wait for a result, in that run | 15.9 | 2, and 4 for the cut: **missed** |
+
+[The journal](night-at-full-size.md) has every run. On [64 machines](night-on-a-small-fleet.md), at `bb314d0d`, four runs of a ninth of `night` took 124.5 s at once, and one alone took 41.4.
+
+### `million` on 64 machines
+
+These runs are of `f2a72d08`, on VMs of eight cores, timed in the same way. The client had a heap of 4 GiB, and the first fault came after 14 s. The second run had seed 2.
+Each client was stopped after 186 s. The second run had then saved everything but had not ended. The third had saved 361 of its 402 results, which were not checked, and at that pace would have taken about 205 s.
+
+| figure | measured | target |
+| --- | --- | --- |
+| The first result | 15.0, 13.8, 13.7 s | 12 |
+| The longest wait for a result | 4.4, 6.2, 8.8 s | |
+| The whole, if a fifth of the machines get 30 s of notice in place of the faults | 133.3 s, with no recovery | no recovery |
+
+[The journal](million-on-64.md#final-runs) has the critical paths. On [a slower fleet](night-at-full-size.md#million-beside-the-release), `1f080c98` had saved 197 results after 130 s, and `505b6631` 158. Neither ran to its end.
+
+### Light requests on 32 cores
+
+    bench/run flood --nodes 4 --seed 640217
+    bench/run flood --nodes 8 --heap 2g --seed 640217
+    SEED=640217 bench/peers/run flink flood --workers 4 --slots 8 --heap 8g
+    SEED=640217 HEAP_GB=32 bench/peers/run pekko flood
+
+These took turns at `5c7534de`, on a quiet VM with 32 virtual cores of an AMD Zen 3. The first table has the runs on four nodes. Flink keeps one copy of its checkpoints, and Pekko has [no fault tolerance](../bench/peers/README.md).
+
+On eight nodes of 2 GiB, `flood` took 717, 628 and 645 core-seconds, where version 0.1.0 took 800, 717 and 732. That is 0.90 at worst, against a target of 0.45.
+[The journal](the-whole-process.md) says where they go.
+
+At `a31ef993`, on 32 virtual cores without AVX-512, `bench/run flood --nodes 4 --seed 1` took 21.9, 21.2 and 22.3 s on cold nodes. With `--warm-up 12` it took 21.7, 20.2 and 21.1 s, and its first result came after 3.4 s, against 4.7.
+
+### Other shapes of program
+
+These ran on a VM of 32 cores, each at the commit that its row names, and have not been timed there since. For `e55559ec` it had no AVX-512, and its host was busy: each series waited about 180 core-seconds for cores.
+
+| program | seconds | beside |
+| --- | --- | --- |
+| `million-short` on 4 nodes, `ea37ee08` | 154, 104, 90, and 2,964, 2,480, 2,389 core-seconds | target: 1,800 core-seconds, **missed**; without AVX-512, sampling alone is [about 700](room-for-logs.md#at-full-size) |
+| A million objects that are each called once: `fanout` with `holders=1000000` and `value_bytes=8` on 4 nodes, `e55559ec` | 12.3, 18.4, 13.9 to the end | target: 10 to the first result, **missed** |
+| `tree` on 8 nodes, `e55559ec` | 4.8, 5.0, 4.4 | `bc2a405`, on a quiet VM: 3.3, 2.7, 2.5 |
+| `stencil`, the same | 7.9, 6.2, 6.2 | 4.3, 4.1, 3.7 |
+| `fanout`, the same | 4.0, 4.1, 4.2 | 2.4, 2.1, 2.1 |
+| [Large state](../docs/state.md): `turnover` on 5 nodes, `88dfb7f7` | 41.5, 33.0, 33.4 | checkpoints are 22% to 27% of that |
+| [Large values](../docs/values.md): `scenarios` on 4 nodes of 2,100 MiB, `f7cffac2` | 16.4, 15.0, 14.9 | one plain thread: 24.7 |
+| `transpose` on 4 nodes of 4 GiB, `e55559ec` | 36.7, 45.1, 28.9 | one plain thread: 20.1 |
+| Short rounds: `auction` with 32 merges on 8 nodes, `e55559ec` | 14.4, 14.9, 13.3 | the reference: 8.1 |
+| Taking turns: `rally`, a million rounds on one node, `558484af` | 3.0, 3.3, 3.0 | Pekko: 5.6, 5.8, 6.8 |
+
+    bench/run scenarios --nodes 4 --heap 2100m        # and so for the others
+    bench/run plain scenarios                         # or reference

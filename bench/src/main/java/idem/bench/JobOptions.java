@@ -30,14 +30,14 @@ final class JobOptions {
     private boolean wholeHubs;
 
     /**
-     * Gains nothing: 133.1 s against 69.5 with tasks, in one run on 200 machines under faults (docs/performance.md). So
+     * Gains nothing: 133.1 s against 69.5 with tasks, in one run on 200 machines under faults (journal/earlier-figures.md). So
      * it is off. Turn it on to see what a model costs as users first write it. See journal/working-through-a-stall.md.
      */
     @Option(names = "--eager", description = "Run the main job as it is written without tasks.")
     private boolean eager;
 
     /**
-     * Gains about a fifth: 56.4 s against 69.5, in one run on 200 machines under faults (docs/performance.md). It is
+     * Gains about a fifth: 56.4 s against 69.5, in one run on 200 machines under faults (journal/earlier-figures.md). It is
      * off since the published figures are for the scalar loop. Turn it on where sampling takes most of the time, and
      * the processor has wide vectors. See journal/vectors-without-a-width.md.
      */
