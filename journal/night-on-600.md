@@ -50,7 +50,7 @@ No run was without [the relief of bottlenecks](the-slowest-machine.md#relieving-
 ## Third series
 **Question.** The start is quicker, repairs reach the leader in batches, and spot checks keep off the hubs' machines. What does `night` now take at its full size, which no smaller cluster can show?
 
-**It took 46.8, 42.8 and 33.6 s** on 499 machines at `5ea0324b`, so the target is missed. 600 were again not to be had. `b6d3a6d5` took 92.5 s on the same ones. [The manual](../docs/performance.md#night-on-499-machines) has the other figures.
+**It took 46.8, 42.8 and 33.6 s** on 499 machines at `5ea0324b`, so the target is missed. 600 were again not to be had. `b6d3a6d5` took 92.5 s on the same ones. [The manual](earlier-figures.md#night-on-499-machines) has the other figures.
 
 | seconds of the path | first | fresh seed | third |
 | --- | --- | --- | --- |

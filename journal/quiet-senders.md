@@ -42,6 +42,19 @@ Both builds gave the same receipts, and that of 100 rounds is the reference's.
 That is a fifth of the CPU in the medians. **The target of 0.02 is missed** five times over and more. The wall time fell far less, and we did not find what a round's 20 ms wait for.
 In the busy profile, half of the workers' time was the sender's loop, a fifth the receivers' arrays, and a fifth checkpoints.
 
+## Prefetching the references
+Half of the workers' time was the program's loop, which waited for each stub in turn. A turn's first mark on a channel now reads all that channel's stubs, if its last turn marked at least half of them (`MarkOutlet`).
+These are single runs of 600 rounds, on two nodes that shared four cores of a very busy AMD EPYC, with the reference's bytes.
+
+| | core-seconds |
+| --- | --- |
+| before | 211 |
+| reading the start of each stub | 168 |
+| **reading both ends,** since most stubs span two cache lines | 125 |
+| and the receiver reads its merges' rows ahead (`04f0d682`) | 126 |
+
+The last took the receivers from 16% of the samples to 12%, and nothing off the whole, so it was removed.
+
 ## Tests
 `QuietSendersTest` runs random senders under random faults. We planted three bugs: a round that ignores quiet senders, a mark that holds before its position, and a position that forgets spooled words.
 At first only the first was caught. The test's burst was in `IntStream.forEach`, which the check rewrites into a loop that can be suspended, so nothing was spooled. With `reduce` all three are.
