@@ -60,6 +60,8 @@ Each run is cut for the whole cluster, and so has more heavy hubs than a quarter
 | With sick machines: frames avoid the other runs' slow nodes | 2% more | kept, as a lone run's do |
 | The same, and the other runs' hubs | no more | rejected |
 
+On 32 real processes and five cores, a round of three runs at once took 1.23 times as long as that of one, in one trial.
+
 A job with only three hubs does get nodes for them there, and was 22% slower than without. We have not changed that, since a run with half of a thousand machines needs them.
 
 ## Where the first design was wrong
@@ -109,7 +111,7 @@ That was not enough: with two processes the script still restarted four workers,
 **A shard's checkpoint must now fit twice before it is fetched.** The coordinator can't decide that. Its figure is a generous guess, which counts a shared value in every shard that holds it, so a run with a large broadcast table would have waited for a dead node though it fitted.
 The host knows the bytes that it must fetch, and can weigh its heap, which it does only if the old generation is tight. For the same reason the scheduler caps a run's state at what the nodes' heaps have shown.
 
-**The classes that guess who filled a heap are still there.** They could go only if every node had a second process, and workers and machines of one core have none.
+**The classes that guess who filled a heap are still there.** The second process keeps programs from the voter, and not from each other. An attached worker has all the runs in one heap, and in the logs of a hoarder on such a cluster it was still `MemoryGuard` that stopped the run. Workers and machines of one core have no second process at all.
 
 ## Small runs
 **A client's calls share one process.** A submission still has one to itself, since a wiring may fill the heap or never end, and four run at a time. Every other command gets an id and a thread. A hundred waits then took one process of 402 MiB, in one trial.
@@ -139,7 +141,27 @@ The two of each pair were not timed alone, and the builds were not timed alterna
 **A wrong turn.** The first host to report its rest at once did so while a request was still queued for another of its shards. That cost a second commit, and the whole gain.
 The second version had every idle host of any young run report at once, which only added reports.
 
-**Not built.** Placing a run in the entry that admits it, and ending it without a commit, would each save about 7 ms. A blob that a disk has already is written again, which was a seventh of all the processors' time under load.
+**Not built.** Placing a run in the entry that admits it, and ending it without a commit, would each save about 7 ms. 
+### What stands in the way
+**No one thing does.** We traced a follower's calls to its disk over twelve runs of `hello`, and counted each thread's time, on four cores that other work shared.
+
+| for one run | |
+| --- | --- |
+| Syncs on each voter | about 48: 23 for blobs, 8 for the index, 8 for notes of progress, 6 for the log and 2 for the log of changes |
+| Steps that follow each other | 5 entries, 11 questions that a quorum confirms, and some ten other rounds of syncs |
+| Processor time, after 450 runs and from eight threads | 0.51 s: the two followers 0.15, the leader 0.13, the three workers 0.12 and the clients 0.12 |
+| The largest single items | the disks' threads 15%, the network's threads 18%, and the clients' compilers 7% |
+
+Most of the blobs were there already, so a disk now reads a small one back in place of writing it. That took the followers' disk threads from 51 ms a run to 32, in one trial of each. **Its effect on the two targets was not timed.**
+One probe on 32 cores was nearly useless, since the host withheld up to half of the time and most trials met our time limit. Those that ended gave 0.19 s with all folders in memory, 0.16 s with trained caches of classes, and no gain from compiling ten times sooner.
+So we believe that neither the disk nor cold code alone is the limit, but the number of steps. Each backs a promise about restored disks, and merging them is a redesign.
+
+**A long queue costs little.** With three endless runs on every core and 300 more queued, twenty of `hello` took 0.46 to 1.0 s, and listing the runs 0.1 s. The queue took 1.4% of a core on the leader. Many submitters were not tried on real nodes.
+Every outline still lists the identity of each run that the ledger has, so small runs will slow down among tens of thousands. We have not measured that.
+
+**Twenty of `medium` on four cores are undecided.** With a kill they took 1.24 times as long as in turn, while the machine's load rose from 20 to 200. Under a steady load, six at once took 0.87 times as long for each as six in turn, and twelve 0.93 times as long as three in turn.
+The nodes used less processor time for each run when they were queued: 40.6 s against 43.1, and 37.2 against 40.8. The bytes of those two trials were not checked. Sometimes two ran side by side, and such pairs took 10 to 23 s for each, against 9 to 12 s for one alone.
+We could not tell whether the pairs were the cause, or only came when other work took the cores.
 
 ## Rejected
 - **One placer for all runs' shards.** Its search would grow with the sum of all runs, on the leader, and each run's moves would disturb the others.
