@@ -148,7 +148,7 @@ The second version had every idle host of any young run report at once, which on
 | for one run | |
 | --- | --- |
 | Syncs on each voter | about 48: 23 for blobs, 8 for the index, 8 for notes of progress, 6 for the log and 2 for the log of changes |
-| Steps that follow each other | 5 entries, 11 questions that a quorum confirms, and some ten other rounds of syncs |
+| Steps that follow each other | 5 entries, a dozen questions that a quorum confirms, and some ten other rounds of syncs |
 | Processor time, after 450 runs and from eight threads | 0.51 s: the two followers 0.15, the leader 0.13, the three workers 0.12 and the clients 0.12 |
 | The largest single items | the disks' threads 15%, the network's threads 18%, and the clients' compilers 7% |
 
@@ -159,8 +159,8 @@ So we believe that neither the disk nor cold code alone is the limit, but the nu
 **A long queue costs little.** With three endless runs on every core and 300 more queued, twenty of `hello` took 0.46 to 1.0 s, and listing the runs 0.1 s. The queue took 1.4% of a core on the leader. Many submitters were not tried on real nodes.
 Every outline still lists the identity of each run that the ledger has, so small runs will slow down among tens of thousands. We have not measured that.
 
-**Twenty of `medium` on four cores are undecided.** With a kill they took 1.24 times as long as in turn, while the machine's load rose from 20 to 200. Under a steady load, six at once took 0.87 times as long for each as six in turn, and twelve 0.93 times as long as three in turn.
-The nodes used less processor time for each run when they were queued: 40.6 s against 43.1, and 37.2 against 40.8. The bytes of those two trials were not checked. Sometimes two ran side by side, and such pairs took 10 to 23 s for each, against 9 to 12 s for one alone.
+**Twenty of `medium` on four cores are undecided.** With a kill they took 1.24 times as long as in turn, while the machine's load rose from 20 to 200. Six at once took 18.2 s for each, against 21.0 in turn. Twelve took 14.6 s, against 15.7 in turn before them and 11.1 after.
+The nodes' processor time for each run followed suit: 40.6 s against 43.1, and 37.2 against 40.8 and 28.2. The load was over 130 in those two trials, and their bytes were not checked. Sometimes two ran side by side, and such pairs took 10 to 23 s for each, against 9 to 12 s for one alone.
 We could not tell whether the pairs were the cause, or only came when other work took the cores.
 
 ## Rejected
