@@ -237,22 +237,27 @@ class Keeping:
         """A run publishes what an earlier one did, of which most copies are spoiled under running nodes. Then the power fails."""
         rng, deadline, self.pace = random.Random(self.seed), self.lab.now() + 60 * minutes, 0.2
         while self.lab.now() < deadline and self.healed():
-            program = [*self.clients.program("Counting-once")[:3], f"--set=seed={rng.randrange(1 << 30)}", *self.clients.jobs["Counting-once"][1:]]
-            files = self.lab.ask("reference", *program, out=True, staged=True, job="again")["files"]
-            self.expect("P1", "a first run", "submit", *program, files=files)
-            paths = {path: os.stat(path).st_ino for path in self.blobs() if os.path.basename(path) in files.values()}
-            doomed = set(rng.sample(sorted(files.values()), len(files) // 2))
-            spoiled = {path for path in paths if os.path.basename(path) in doomed or rng.random() < 0.3}
-            self.say("rot", self.members, files=len(spoiled))
-            for path in sorted(spoiled):
-                spoil(rng, path)
-            run = self.expect("D138", "a run whose results had spoiled copies", "submit", *program, files=files)["json"].get("identity")
-            def count_copies(files: dict[str, str] = files, sound: dict[str, int] = {p: paths[p] for p in paths.keys() - spoiled}) -> None:
-                copies = self.lab.intact_copies(self.members)
-                few = sorted(name for name, sha in files.items() if copies[sha] <= len(self.members) // 2)
-                self.observe("D138", "the results that a power cut left on a minority", few, [])
-                self.observe(UNTOLD, "whether a sound copy was not written again", any(os.stat(p).st_ino == n for p, n in sound.items()), True)
+            self.store_twice(rng)
 
-            self.power_cut(rng, len(self.members), count_copies)
-            self.healed()
-            self.expect("D138", "its results after the power cut", "results", run, files=files)
+    def store_twice(self: Any, rng: random.Random) -> None:
+        job = "Counting-once"
+        program = [*self.clients.program(job)[:3], f"--set=seed={rng.randrange(1 << 30)}", *self.clients.jobs[job][1:]]
+        files = self.lab.ask("reference", *program, out=True, staged=True, job="again")["files"]
+        self.expect("P1", "a first run", "submit", *program, files=files)
+        inodes = {path: os.stat(path).st_ino for path in sorted(self.blobs()) if os.path.basename(path) in files.values()}
+        doomed = set(rng.sample(sorted(files.values()), len(files) // 2))
+        spoiled = [path for path in inodes if os.path.basename(path) in doomed or rng.random() < 0.3]
+        self.say("rot", self.members, files=len(spoiled))
+        for path in spoiled:
+            spoil(rng, path)
+        run = self.expect("D138", "a run whose results had spoiled copies", "submit", *program, files=files)["json"].get("identity")
+        def count_copies() -> None:
+            copies = self.lab.intact_copies(self.members)
+            few = sorted(name for name, sha in files.items() if copies[sha] <= len(self.members) // 2)
+            self.observe("D138", "the results that a power cut left on a minority", few, [])
+            is_kept = any(os.stat(path).st_ino == inodes[path] for path in inodes if path not in spoiled)
+            self.observe(UNTOLD, "whether a sound copy was not written again", is_kept, True)
+
+        self.power_cut(rng, len(self.members), count_copies)
+        self.healed()
+        self.expect("D138", "its results after the power cut", "results", run, files=files)

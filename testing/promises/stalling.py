@@ -52,7 +52,9 @@ class Stalling:
             thread.join()
         yield apart, cut
         woken = self.lab.in_background(lambda: first.ask("runs", limit=READ_SECONDS, dies=True))
-        submit = lambda node, **how: self.clients.submit(self.clients.any_job(), "--detach", client=f"on{node}", at=node, dies=True, **how)
+        def submit(node: int, **how: Any) -> None:
+            self.clients.submit(self.clients.any_job(), "--detach", client=f"on{node}", at=node, dies=True, **how)
+
         refused = self.lab.in_background(lambda: submit(leader, limit=REFUSED_SECONDS))
         submit(rest[0], limit=ACCEPTED_WITHIN_SECONDS, must="D137", why=f"only nodes {apart} were cut off")
         second.ask("runs", limit=READ_SECONDS, dies=True)
