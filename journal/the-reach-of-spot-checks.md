@@ -76,3 +76,13 @@ confirmed; the last was stopped at 70 s. `tree` below 3,000,000 took 10.9, 10.5 
 
 The cost of spot checks is lost in the runs' spread, which is too wide to prove 3%; that bound rests on their own accounts. Doing without C2 is nearly free where divisions or memory set the pace, but triples
 the main job's CPU time. So spot checks stay the default.
+
+## A machine that checks itself
+
+`SpotCheckTest` demanded that the faulty machine be caught by another, and failed with seed 3 once schedules had changed. The test was wrong, and had passed by luck.
+A trace of the orders showed that the only replaying process had started on the faulty machine. That machine's turn came after 35.9 core-seconds of work, and a second process is earned at 40.
+Leaving the turn out would only lose a check, since a process without the optimizing compiler can catch that compiler's faults on its own machine.
+
+The test now demands that a machine which catches itself be the only one that has replayed anything, and that some seed be caught by another machine. Its seeds and workload are the same.
+With 40 seeds, spot checks caught all 40, and one on the faulty machine itself. Three of the 279 checks were of a machine by itself, all before 38 core-seconds.
+A new case of `SpotChecksTest` demands that none follow the 40th core-second. Both tests fail if a machine prefers to check itself, and the new case also fails if no second process ever starts.

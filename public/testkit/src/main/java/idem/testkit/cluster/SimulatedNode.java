@@ -251,6 +251,7 @@ final class SimulatedNode implements Machine {
     }
 
     private Verdict replay(byte[] sample, int node) {
+        world.replaying.add(links.server.address.host());
         Verdict verdict = Replays.judge(sample, layout.loadedOn(node), () -> false, () -> 0);
         world.coverage.add("stretches replayed", verdict.same());
         return verdict.costing(REPLAY_NS, 0);

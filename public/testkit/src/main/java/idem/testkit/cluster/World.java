@@ -45,6 +45,8 @@ final class World {
     final History history = new History(breach(Promise.P2));
     final List<Server> servers = new ArrayList<>();
     final Set<Violation> violations = new LinkedHashSet<>();
+    /** The machines that have replayed a sample for a spot check. */
+    final Set<String> replaying = new LinkedHashSet<>();
     /** How many of the next new replicas lose the sender that their leader makes for them, as happens in Ratis. */
     int doomedSenders;
     /** How much of each node's heap each of its runs seems to take. */

@@ -12,9 +12,9 @@ import idem.testkit.simulation.Subject;
 import idem.testkit.simulation.Timeline;
 import idem.testkit.simulation.Verdict;
 import idem.testkit.simulation.Violation.Promise;
-import java.util.Map;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -27,6 +27,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SpotCheckTest {
     private static final int NODES = 8;
     private static final Subject JOB = Periods.on(NODES, 1000);
+
+    private record Caught(String faulty, String error, Set<String> replaying) {
+        boolean isByItself() {
+            return error.contains("a spot check on machine " + faulty);
+        }
+    }
 
     static LongStream seeds() {
         return LongStream.rangeClosed(1, Integer.getInteger("idem.trials", 3));
@@ -50,18 +56,22 @@ class SpotCheckTest {
     /** A simulated node does few operations in its time, so this one errs in far more of them than a real one would. */
     @Test
     void anyNodeThatKeepsErringFailsTheRunAndIsNamed() {
-        Map<Long, String> errors =
-                seeds().boxed().collect(Collectors.toMap(seed -> seed, SpotCheckTest::errorWithFaultyNode));
+        List<Caught> all = seeds().mapToObj(SpotCheckTest::runWithFaultyNode).toList();
 
-        assertThat(errors.values()).allMatch(RunState::disputesResults);
+        assertThat(all).allMatch(caught -> RunState.disputesResults(caught.error));
         // A move replays work too, and may find the fault first.
-        errors.values().removeIf(error -> error.contains("a replay sent other messages"));
-        System.out.println("spot checks found " + errors.size() + " of " + seeds().count());
-        assertThat(errors)
-                .isNotEmpty()
-                .allSatisfy((seed, error) -> assertThat(error)
-                        .contains("repeated work of machine host" + seed % NODES)
-                        .doesNotContain("a spot check on machine host" + seed % NODES));
+        List<Caught> bySpotChecks = all.stream()
+                .filter(caught -> !caught.error.contains("a replay sent other messages"))
+                .toList();
+        System.out.println("spot checks found " + bySpotChecks.size() + " of " + all.size() + ", and "
+                + all.stream().filter(Caught::isByItself).count() + " of those on the faulty machine itself");
+        assertThat(bySpotChecks)
+                .allSatisfy(caught -> assertThat(caught.error).contains("repeated work of machine " + caught.faulty))
+                .anyMatch(caught -> !caught.isByItself());
+        assertThat(bySpotChecks)
+                .as("a machine checks itself only while no other replays")
+                .filteredOn(Caught::isByItself)
+                .allSatisfy(caught -> assertThat(caught.replaying).containsExactly(caught.faulty));
     }
 
     @Test
@@ -84,7 +94,7 @@ class SpotCheckTest {
                 .noneMatch(violation -> violation.promise() == Promise.P1);
     }
 
-    private static String errorWithFaultyNode(long seed) {
+    private static Caught runWithFaultyNode(long seed) {
         return ClusterSimulation.onOwnThread(() -> {
             ClusterSimulation simulation = cluster(seed);
             var products = new AtomicLong();
@@ -95,7 +105,10 @@ class SpotCheckTest {
             while (simulation.client.stopped().isEmpty()) {
                 simulation.world.timeline.step();
             }
-            return simulation.client.stopped().orElseThrow().error();
+            return new Caught(
+                    "host" + seed % NODES,
+                    simulation.client.stopped().orElseThrow().error(),
+                    simulation.world.replaying);
         });
     }
 

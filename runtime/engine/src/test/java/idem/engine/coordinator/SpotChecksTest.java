@@ -36,12 +36,14 @@ class SpotChecksTest implements Network, SpotChecks.Machines {
     private record Scalar() {}
 
     private final Queue<Report.Replayed> answers = new ArrayDeque<>();
+    private final List<Integer> sources = new ArrayList<>();
     private final List<Integer> checkers = new ArrayList<>();
     private final Map<Class<?>, Long> costNs = new HashMap<>(Map.of(InKernels.class, 50 * MS, Scalar.class, 5 * MS));
     private final Map<Class<?>, Long> spentNs = new HashMap<>();
     private final SpotChecks checks;
     private SpotChecks.Duties duties = new SpotChecks.Duties(ALL, Set.of(), List.of());
     private long nowNs;
+    private long busyNsPerStep = ALL.size() * STEP_NS;
     private long fixedCostNs;
     private long sampledNs;
 
@@ -116,6 +118,23 @@ class SpotChecksTest implements Network, SpotChecks.Machines {
         assertThat(checkers).containsOnly(2);
     }
 
+    /** Starting takes 2% of the work, so a second process is earned after 40 core-seconds. */
+    @Test
+    void aMachineChecksItselfOnlyUntilTheRunCanAffordASecondProcess() {
+        busyNsPerStep = STEP_NS;
+        runFor(39);
+        assertThat(checkers).containsOnly(checkers.getFirst());
+        assertThat(sources).contains(checkers.getFirst());
+
+        runFor(1);
+        sources.clear();
+        checkers.clear();
+        runFor(100);
+        assertThat(sources)
+                .containsAll(ALL)
+                .zipSatisfy(checkers, (source, checker) -> assertThat(checker).isNotEqualTo(source));
+    }
+
     private long spentOn(Class<?> type) {
         return spentNs.getOrDefault(type, 0L);
     }
@@ -123,7 +142,7 @@ class SpotChecksTest implements Network, SpotChecks.Machines {
     private void runFor(int seconds) {
         for (long endNs = nowNs + seconds * 1_000L * MS; nowNs < endNs; ) {
             nowNs += STEP_NS;
-            checks.hear(statusAfter(ALL.size() * STEP_NS));
+            checks.hear(statusAfter(busyNsPerStep));
             checks.advance(() -> duties, nowNs);
             while (!answers.isEmpty()) {
                 checks.hear(checkers.getLast(), answers.remove(), duties.owners());
@@ -165,6 +184,7 @@ class SpotChecksTest implements Network, SpotChecks.Machines {
         sampledNs = order.limits().workNs();
         long cpuNs =
                 fixedCostNs + costs.stream().mapToLong(Verdict.ClassCost::ns).sum();
+        sources.add(node);
         checkers.add(order.checker());
         answers.add(new Report.Replayed(order.check(), node, 0, new Verdict(costs.size(), 0, "", cpuNs, 0, costs)));
     }
