@@ -39,10 +39,14 @@ class DeclaredSettingsTest {
 
     @Test
     void aMisspeltKeyARepeatedOneAndAWrongValueAreRefused() throws IOException {
-        assertRefused(run("Declared", "--set=severty=2"), "one of net, peril, seed, severity, years", "severty");
-        assertRefused(run("Declared", "--set=years=1.5"), "settings.csv:2", "1.5");
+        assertRefused(
+                run("Declared", "--set=severty=2"), "one of net, peril, seed, severity, years", "--set severty=2: ");
+        assertRefused(run("Declared", "--set=years=1.5"), "--set years=1.5: value");
+        save("key,value\nperil,\"hail\nand wind\"\n");
+        assertRefused(run("Declared", "--set=years=2", "--set=severty=2"), "--set severty=2: key");
         save("key,value\nyears,1\nyears,2\n");
         assertRefused(run("Declared"), "settings.csv:3", "years is set twice");
+        assertRefused(run("Declared", "--set=seed=2"), "settings.csv:3", "years is set twice");
     }
 
     @Test

@@ -160,7 +160,9 @@ public final class ProgramOptions {
         } catch (RuntimeException e) {
             // A damaged file explains whatever the wiring has made of it.
             sums.ifPresent(this::check);
-            throw e;
+            throw e instanceof InvalidInputException refusal && !areSettingsRecorded && !settings.isEmpty()
+                    ? overlay().explain(refusal)
+                    : e;
         }
         sums.ifPresent(this::check);
         warnOnce(checked.warnings(), checked.classes());

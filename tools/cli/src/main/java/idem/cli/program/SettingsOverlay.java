@@ -41,6 +41,9 @@ public final class SettingsOverlay implements RandomAccessInput {
     private final Map<String, byte[]> tables = new TreeMap<>();
     private final List<String> addedKeys = new ArrayList<>();
 
+    /** The option behind each added row, by the words with which a refusal of that row begins. */
+    private final Map<String, String> addedOptions = new HashMap<>();
+
     public SettingsOverlay(RandomAccessInput base, Map<String, String> settings) {
         this(base, settings, false);
     }
@@ -102,6 +105,18 @@ public final class SettingsOverlay implements RandomAccessInput {
     /** Lists the keys for which the base's {@code settings.csv} has no row. */
     List<String> addedKeys() {
         return addedKeys;
+    }
+
+    /** Names the option in place of the line, if the refused row is one that {@code --set} has added. No file of the user's has that line. */
+    InvalidInputException explain(InvalidInputException refusal) {
+        String message = String.valueOf(refusal.getMessage());
+        for (Map.Entry<String, String> added : addedOptions.entrySet()) {
+            if (message.startsWith(added.getKey())) {
+                return new InvalidInputException(
+                        added.getValue(), message.substring(added.getKey().length()));
+            }
+        }
+        return refusal;
     }
 
     /** Turns the hashes of the base's files into those of what a program sees. */
@@ -169,12 +184,19 @@ public final class SettingsOverlay implements RandomAccessInput {
                 throw misspelt.get(key);
             }
         }
+        int ownRows = rows.size();
         rows.addAll(unused.values());
         if (name.equals(FILE)) {
             addedKeys.addAll(unused.keySet());
         }
         StringBuilder text = new StringBuilder(line(columns, separator));
-        for (Map<String, String> row : rows) {
+        for (int i = 0; i < rows.size(); i++) {
+            Map<String, String> row = rows.get(i);
+            if (i >= ownRows) {
+                addedOptions.put(
+                        name + ":" + (text.toString().lines().count() + 1) + ": ",
+                        "--set " + row.get(KEY) + "=" + row.get(VALUE));
+            }
             text.append(line(
                     columns.stream().map(column -> row.getOrDefault(column, "")).toList(), separator));
         }
