@@ -7,7 +7,7 @@ An independent review, by a model that wrote none of the code, ran programs of i
 Before it read any source, it wrote a model of late freight from `idem new` and the manual: 150,000 rows of CSV, two joins, `groupBy`, `reduceByKey` of decimals, and Commons Math, Text and Lang, shaded into the jar.
 The manual lists only the first of those. The check accepted the model at the first try. On three nodes it was run again with `--reuse` after edits of a setting, of each table and of the code, and `verify --fast` found all five runs identical.
 
-Three things were left as they are:
+Three things were left at the time. The first is now in the manual, and the second now names the option, unless a node runs the wiring:
 
 - `libraries.md` does not say how to get a library into the jar, and the new project's `pom.xml` has no plugin for that.
 - A misspelt `--set` is refused at `settings.csv:2`, although the input has no such file.

@@ -8,4 +8,5 @@ The JDK's sort notices that only from 32 items on, and the simulator changes not
 **Fix.** `ChangingKeys` takes each key once. We read every sort, heap and sorted set in the runtime and the command. Four more had such keys: the holders of a fetch, the layers to repair, and the dates of files of logs and of the cache.
 The engine's all read state of their own thread. A node now also logs the stack of whatever fails a shard's run.
 
-**Test.** `DisksTest.aRingHasEveryDiskThoughTheirFitnessChangesWhileItIsSorted` throws that error without the fix.
+**Test.** `DisksTest.aRingHasEveryDiskThoughTheirFitnessChangesWhileItIsSorted` throws that error with `Disks` as it was before `cf4de0a4`.
+That commit had already made `Disks` take its keys once, so the test passes just before `ChangingKeys` too. It does not reach the other four sorts.

@@ -37,4 +37,4 @@ We first put longer timeouts into two of Ratis's private fields (`cf4de0a4`). `M
 
 **Cost.** A leader that is paused or cut off is replaced after up to 5 s, and not one, if half of its followers have just stalled. An idle leader that has lost its majority steps down after 3 s, as a busy one always did, and not after 2.
 
-**Tests.** `HealthTest.starvedVotersKeepTheirLeader` passes unchanged, and `StalledLeaderTest` has Ratis's side. `votersThatHaveStoodStillReplaceALeaderThatStaysSilent` guards the other.
+**Tests.** `HealthTest.starvedVotersKeepTheirLeader` passes unchanged, and `StalledLeaderTest` has Ratis's side: it fails if `PatientSender` renews nothing. `votersThatHaveStoodStillReplaceALeaderThatStaysSilent` guards the other.
