@@ -44,7 +44,6 @@ public final class DemoCommand extends Subcommand {
     /** Enough arithmetic for a few seconds, so that there is a middle to kill a node in. */
     private static final int SAMPLES = 4_000;
 
-    private static final int RESULTS_BEFORE_KILL = 6;
     private static final String VICTIM = "group";
     private static final Duration WATCH = Duration.ofMillis(50);
 
@@ -64,8 +63,10 @@ public final class DemoCommand extends Subcommand {
                 ClusterClient client = ClusterClient.connect(cluster.config())) {
             say(NODES + " node processes are up");
             long run = client.submit("catloss", program, new byte[0], Map.of());
-            followUntil(client, run, _ -> saved.size() >= RESULTS_BEFORE_KILL);
-            killOwner(cluster, client, run);
+            // Once the nodes' code is compiled, the rest takes a second or two, so the kill can't wait for more
+            // results.
+            RunStatus begun = followUntil(client, run, _ -> !saved.isEmpty());
+            killOwner(cluster, client, run, begun.recoveries());
             outcome = client.outcome(followUntil(client, run, _ -> false));
             client.results(run).forEach(result -> results.put(result.name(), client.fetch(result)));
         }
@@ -84,15 +85,14 @@ public final class DemoCommand extends Subcommand {
         return Verifier.check(ProgramSource.ofClass(CatLoss.class), new MemoryInput(files));
     }
 
-    private void killOwner(LocalCluster cluster, ClusterClient client, long run)
+    private void killOwner(LocalCluster cluster, ClusterClient client, long run, int recoveries)
             throws IOException, InterruptedException {
         NodeRecord victim = client.nodeOf(run, VICTIM)
                 .orElseThrow(
                         () -> CommandException.runFailed("the run ended before a node could be killed; try again"));
-        int recoveries = followUntil(client, run, _ -> true).recoveries();
-        int shards = client.numbered(run).owners().size();
         cluster.nodeAt(victim.address()).wipe();
         say("KILLED " + victim + ", which ran the object that publishes the results, and deleted its disk");
+        int shards = client.numbered(run).owners().size();
         RunStatus status = followUntil(client, run, now -> now.recoveries() > recoveries);
         client.nodeOf(run, VICTIM)
                 .ifPresent(heir -> say("RECOVERED " + status.rollbacks() + " of " + shards
