@@ -49,6 +49,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 ## The engine
 - [remembered-tasks](remembered-tasks.md): what a task's key must cover, where replies are kept, and what reuse saves.
 - [what-ifs](what-ifs.md): saying what an edit changed, the fuzzer of edits, large arguments and replies, and what remembering costs.
+- [what-a-reuse-costs](what-a-reuse-costs.md): where a reusing run's time goes, cheaper seals and reads, the full `night` on a full disk, and what keeps a deal and the collections from their targets.
 - [skipping-objects](skipping-objects.md): what a smaller plan may leave out, how tapes stand in for it, and what an edit then costs.
 - [recording-by-default](recording-by-default.md): what made tapes cheap enough for every run, digests for probes, and why a deal's edit misses 5%.
 - [reuse-and-two-processes-reviewed](reuse-and-two-processes-reviewed.md): an independent review that found no stale answer, a spot check that spoilt skipping, and what recording and a second process cost.
