@@ -55,6 +55,9 @@ These are single runs of 600 rounds, on two nodes that shared four cores of a ve
 
 The last took the receivers from 16% of the samples to 12%, and nothing off the whole, so it was removed.
 
+**A quiet machine hardly shows the gain.** At `87cd26e0`, on 32 virtual cores without AVX-512, a round took 0.123, 0.118 and 0.101 core-seconds, with the reference's receipts. The table above has 0.105 to 0.155 for the old code,
+on another such machine. The two did not take turns, and the busy cores' load varied between the single runs, so the gain is not proven.
+
 ## Tests
 `QuietSendersTest` runs random senders under random faults. We planted three bugs: a round that ignores quiet senders, a mark that holds before its position, and a position that forgets spooled words.
 At first only the first was caught. The test's burst was in `IntStream.forEach`, which the check rewrites into a loop that can be suspended, so nothing was spooled. With `reduce` all three are.

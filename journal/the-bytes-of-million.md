@@ -86,3 +86,5 @@ So **130 s needs both steady machines and faults that cost nothing.** The floor 
 | its core-seconds | 743, 600, 617 | 554, 540, 547 |
 | `transpose` with heaps of 4 GiB, seconds | 42.3, 50.6, 55.0 | 26.3, 27.4, 26.5 |
 | its core-seconds | 446, 484, 435 | 340, 339, 339 |
+
+At `87cd26e0`, `million-short` took 85.3 and 85.7 s there, and 2,194 and 2,218 core-seconds. A run before those, on the fresh machine, was stopped after 150 s with its generator, having waited 196 core-seconds for its host.
