@@ -77,8 +77,23 @@ We asked for 600 machines and could have 499. The build was `53732f308`. Without
 ## Reuse at full size
 **Question.** Do the shares of [the table of reuse](../docs/reuse.md), a treaty's 5 s and the 3% for recording hold for the whole `night`? That takes 32 idle cores for longer than a benchmark may run, so it had one such machine.
 
+The first try found that a tight disk dropped the whole base. The second had room, and [the shares held](what-a-reuse-costs.md).
+
 ## The fifth fleet
 **Questions.** What do a lighter leader, rarer moves and leaving out the machines with dear wake-ups gain, under faults and without? Should the machines that are left out borrow tasks?
 
+The build was `b72a63a67`, and each row is one run, with the right bytes. This fleet's client was two to three times as slow as the last one's.
+
+| run | last result | accepted | first result | longest wait |
+| --- | --- | --- | --- | --- |
+| standard faults and sick machines | 75.8 s | 6.7 s | 11.5 s | 6.2 s |
+| no faults | 52.7 | 6.0 | 9.7 | 1.5 |
+| no faults, and no loans to the machines that are left out | 53.8 | 5.0 | 7.9 | 1.4 |
+
+The first run was submitted 11 s late, so it missed its first fault and met the others sooner. [The coordinator's entry](a-starved-coordinator.md#on-499-machines-again) accounts for its time.
+
 ## The last fleets
 **Questions.** Does a whole `million` have the right bytes under faults, and do the smaller batches show? On 499 machines, does the gain under faults hold with faults that come on time, and with a fresh seed? Are four runs at once faster than in turn?
+
+`million` ran at `53f242fa2`. We allowed it 290 s, which was too little again: it had 386 of 402 results, a pace of about 300 s for all. We then started all 64 nodes again on their disks. **The run finished, and all 402 results had the right bytes.**
+Each machine sent 47 MB and wrote 10.8 for each result. We had expected 43 and 8.5, against the earlier 49 and 10.1, so the smaller batches and checkpoints hardly show. No older build ran beside it, and the fleets before gave 265 and 365 s.

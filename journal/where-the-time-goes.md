@@ -215,6 +215,58 @@ The critical path, of 68.2 s: core 22%, network 18%, failover 16%, approach 7%, 
 
 The typical period is within a fifth of the calm run's, so the loss is in the faults' own waits. A period's last machine is seldom the one that was struck: it is the one that got the lost shards, or it lacked an index from a node that was struck, which the table has under "none of these".
 
+## `million` under the standard faults, at `53f242fa`
+It ran on 64 machines of eight cores with AVX-512. The harness stopped it at 290 s, with 386 of its 402 results, so the table is of those.
+
+|  | seconds | how that is counted |
+| --- | --- | --- |
+| **it took** | **289.4** | From the launch of `idem submit` to the last result's file. |
+| **the limit** | **53.0** | 5 s to start, and then the longer of the group's link (48 s) and 512 cores: 4.6 s of samples at 0.42 ns, 19.8 of requests and 10.9 of packets. The run took 5.5 times that. |
+| if no core had idled | 90.1 | The same work, spread evenly over the time that was not stolen. |
+
+| phase | seconds since | machines | half | 90% | the last | the last, in the slowest 1% of periods |
+| --- | --- | --- | --- | --- | --- | --- |
+| start: shards begin | the launch | 64 | 11.44 | 11.64 | 11.75 |  |
+| start: region objects assess | the launch | 63 | 12.81 | 13.98 | 14.47 |  |
+| start: policy objects claim | the launch | 63 | 14.01 | 14.12 | 14.49 |  |
+| start: book objects add up | the launch | 63 | 14.02 | 14.48 | 14.79 |  |
+| a period: the index comes | its index is known | 58 | 0.006 | 0.018 | 0.071 | 2.59 |
+| a period: region objects assess | its index is known | 49 | -0.324 | -0.165 | 0.059 | 5.69 |
+| a period: policy objects claim | its index is known | 58 | 0.183 | 0.401 | 0.786 | 6.71 |
+| a period: book objects add up | its index is known | 48 | 0.252 | 0.487 | 0.916 | 6.85 |
+
+| one period, in seconds | typical | the slowest 1% |
+| --- | --- | --- |
+| from its index to the index that it sets | 1.036 | 6.95 |
+| from its index to its result's file | 1.331 | 7.48 |
+| of that, storing the result | 0.030 | 4.43 |
+| between two results | 0.468 | 5.77 |
+
+The run was accepted after 11.1 s, and its first result came after 15.2. The run failed, or the client was stopped before its end.
+
+| until 90% of the results | share of all cores' time | on what, or for what |
+| --- | --- | --- |
+| computing: compilers and collector | 0.9% |  |
+| computing: workers | 16.5% | BatchingPolicy 6%, messages 5%, CoastalRegion 2%, TreatyBook 2%, checkpoint 1% |
+| disk: idle, with a write pending | 0.4% |  |
+| disk: the store's threads | 0.8% |  |
+| sending: interrupts and tunnels, with the harness | 6.5% |  |
+| sending: the network's threads | 3.3% |  |
+| the node's other threads | 0.7% |  |
+| waiting: idle | 61.3% | requests to BatchingPolicy 41%, an index, for BatchingPolicy 14%, requests to CoastalRegion 3%, requests to TreatyBook 3% |
+| waiting: stolen by the hypervisor | 9.5% |  |
+
+The critical path, of 282.9 s: running 18%, network 17%, core 15%, replay 14%, queued 10%, messages 9%, failover 6%, untraced 3%, sending 3%, checkpoint 2%, fetch 2%, lost_trace 1%.
+
+| long tail | seconds, in all periods | machines that were ever last | share of the worst 5 | why the last was last |
+| --- | --- | --- | --- | --- |
+| the index comes | 72.9 | 56 | 48% | a shard had just come 42%, stolen time 26%, a fault 15%, none of these 11%, a slower machine 4%, more work 2% |
+| policies claim | 177.6 | 62 | 37% | stolen time 36%, a shard had just come 29%, none of these 24%, more work 5%, a fault 4%, a slower machine 1%, waiting for others 1% |
+| books add up | 181.0 | 52 | 42% | waiting for others 40%, a shard had just come 33%, stolen time 16%, a fault 6%, none of these 4%, more work 1% |
+
+**What it says.** The machines mostly waited, and chiefly for their regions' requests. The median machine has added up a period 0.25 s after its index, and the last after 0.92. Stolen time and shards that had just come explain two thirds of the policies' tail.
+Faults come every 10 s, so this run met 28 of them, and replays and failovers had a fifth of its path.
+
 ## What stands in the way
 The figures are from the run at `53732f30`, unless they name the other.
 
