@@ -12,28 +12,28 @@ These are lines of Java, with comments and blank lines. A file that has only mov
 
 | module | `src/main` before | added | removed | after | `src/test` before | after |
 | --- | --- | --- | --- | --- | --- | --- |
-| bench | 4547 | 454 | 33 | 4968 | 770 | 853 |
-| public/api | 3885 | 4758 | 124 | 8519 | 629 | 729 |
+| bench | 4547 | 456 | 35 | 4968 | 770 | 853 |
+| public/api | 3885 | 4830 | 137 | 8578 | 629 | 729 |
 | public/client | 735 | 207 | 108 | 834 | 0 | 0 |
 | public/examples | 3990 | 607 | 9 | 4588 | 0 | 0 |
 | public/oasis | 6129 | 939 | 225 | 6843 | 1292 | 1588 |
-| public/testkit | 7024 | 849 | 214 | 7659 | 22840 | 28019 |
+| public/testkit | 7024 | 852 | 214 | 7662 | 22840 | 28176 |
 | runtime/codecs | 1345 | 278 | 61 | 1562 | 530 | 647 |
-| runtime/control | 26243 | 7614 | 2126 | 31731 | 6992 | 9108 |
-| runtime/engine | 47503 | 12413 | 2300 | 57616 | 12638 | 14656 |
-| runtime/node | 12789 | 4218 | 1017 | 15990 | 13523 | 14831 |
+| runtime/control | 26243 | 7715 | 2162 | 31796 | 6992 | 9129 |
+| runtime/engine | 47503 | 12993 | 2383 | 58113 | 12638 | 14935 |
+| runtime/node | 12789 | 4270 | 1019 | 16040 | 13523 | 14858 |
 | runtime/reference | 3931 | 106 | 13 | 4024 | 3112 | 3159 |
 | runtime/s3 | 0 | 734 | 0 | 734 | 0 | 256 |
-| runtime/storage | 5093 | 452 | 169 | 5376 | 291 | 291 |
-| runtime/transport | 6857 | 544 | 62 | 7339 | 2147 | 2253 |
-| runtime/verifier | 30182 | 4870 | 517 | 34535 | 4676 | 4882 |
+| runtime/storage | 5093 | 474 | 174 | 5393 | 291 | 291 |
+| runtime/transport | 6857 | 577 | 64 | 7370 | 2147 | 2253 |
+| runtime/verifier | 30182 | 5025 | 522 | 34685 | 4676 | 4882 |
 | testing/bugs | 71 | 3 | 8 | 66 | 51 | 45 |
 | testing/corpus | 7022 | 1110 | 9 | 8123 | 0 | 0 |
-| testing/fuzzer | 2104 | 705 | 7 | 2802 | 73 | 120 |
+| testing/fuzzer | 2104 | 705 | 7 | 2802 | 73 | 133 |
 | testing/runner | 588 | 9 | 3 | 594 | 206 | 206 |
-| tools/cli | 14121 | 3061 | 1220 | 15962 | 12409 | 14988 |
+| tools/cli | 14121 | 3101 | 1228 | 15994 | 12409 | 14991 |
 | tools/workloads | 638 | 446 | 3 | 1081 | 20 | 20 |
-| all | 184797 | 44377 | 8228 | 220946 | 82199 | 96651 |
+| all | 184797 | 45437 | 8384 | 221850 | 82199 | 97151 |
 
 ## What was added
 
