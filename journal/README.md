@@ -250,6 +250,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [promises-at-686d5ade](promises-at-686d5ade.md): the same for the fence, clients' memory, collections and reuse, with three breaches.
 - [promises-at-bcdf5a2b](promises-at-bcdf5a2b.md): the same for the scheduler, outages, skipping and handovers, with a second reading of the changed tests.
 - [promises-at-beb47b63](promises-at-beb47b63.md): the same for packs, two processes, input in S3 and shares, with a recomputed run that left results missing.
+- [promises-at-462ab015](promises-at-462ab015.md): the same for voters that stall together, blobs that are stored again and upgrades, with no breach.
 - [newcomer-trial](newcomer-trial.md): what someone met who followed only the docs.
 - [stored-formats](stored-formats.md): numbered fields for stored records, and how older data folders are imported.
 - [rolling-upgrades](rolling-upgrades.md): a version for the protocol, runs pinned to a build, and how one starts again on another.
