@@ -97,3 +97,22 @@ The first run was submitted 11 s late, so it missed its first fault and met the 
 
 `million` ran at `53f242fa2`. We allowed it 290 s, which was too little again: it had 386 of 402 results, a pace of about 300 s for all. We then started all 64 nodes again on their disks. **The run finished, and all 402 results had the right bytes.**
 Each machine sent 47 MB and wrote 10.8 for each result. We had expected 43 and 8.5, against the earlier 49 and 10.1, so the smaller batches and checkpoints hardly show. No older build ran beside it, and the fleets before gave 265 and 365 s.
+
+`night` ran at `760f2fdde`, on 499 machines that lost under 5% of their time to their hypervisors, and some of which lacked AVX-512. Each row is one run, in this order.
+The runs with seed 1 had its known hash. Those with the fresh seed 40417 all had one hash, the release's run among them, and were not compared with the plain loop.
+
+| run | seed | last result | accepted | first result | longest wait | end known |
+| --- | --- | --- | --- | --- | --- | --- |
+| standard faults and sick machines | 1 | 71.3 s | 3.8 s | 7.7 s | 4.5 s | 4.3 s |
+| four at once, no faults | 1 | 147.2 to 158.3 | 10.6 to 16.5 | 16.0 to 30.2 | 2.8 to 14.2 | 3.0 to 5.8 |
+| standard faults and sick machines | 40417 | 70.2 | 3.2 | 6.8 | 14.5 | 5.0 |
+| no faults, `505b6631` | 40417 | 40.6 | 3.0 | 6.1 | 1.1 | 4.5 |
+| no faults | 40417 | 48.1 | 3.5 | 8.6 | 1.7 | 3.0 |
+
+- **The gain under faults held,** though this fleet was better than the third, so part of it is the machines'. Trouble still makes a run 1.5 times as long.
+- **Without faults we were 18% slower than the release here,** as on the second fleet, and unlike the third. We had 7.8 s in waits of over half a second, and it had 2.7. We suspect rounds of moves and the machines that are left out, which may not pay on a fleet with little stolen time.
+  The nodes' records of those two runs were too large to gather, so that is not shown. Four runs of the release in turn would take 162 s.
+- **The wait of 14.5 s began with a cut that took the leader.** The group was killed 10 s later, before results had begun again. We did not account for it further.
+- **Four runs at once took 3.3 times as long as one,** which had another seed. The release had saved 116 of their 1,608 results in 135 s.
+
+The fleets from the fourth on cost 655 core-hours.

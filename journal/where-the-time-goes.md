@@ -215,6 +215,60 @@ The critical path, of 68.2 s: core 22%, network 18%, failover 16%, approach 7%, 
 
 The typical period is within a fifth of the calm run's, so the loss is in the faults' own waits. A period's last machine is seldom the one that was struck: it is the one that got the lost shards, or it lacked an index from a node that was struck, which the table has under "none of these".
 
+## `night` under the standard faults and with sick machines, at `760f2fdd`
+This was another fleet, with half as much stolen time. Some of its machines lacked AVX-512, and we did not count how many. The limit assumes that all have it. Every fault came on time.
+
+`night --seed 1` on 499 machines, of which 499 left records: 402 results, with the right bytes.
+
+|  | seconds | how that is counted |
+| --- | --- | --- |
+| **it took** | **71.3** | From the launch of `idem submit` to the last result's file. |
+| **the limit** | **18.1** | 2 s to start, and then the longer of the group's link (12 s) and 499 cores: 9.7 s of samples at 0.41 ns, 0.4 of requests and 6.0 of packets. The run took 3.9 times that. |
+| if no core had idled | 40.8 | The same work, spread evenly over the time that was not stolen. |
+
+| phase | seconds since | machines | half | 90% | the last | the last, in the slowest 1% of periods |
+| --- | --- | --- | --- | --- | --- | --- |
+| start: shards begin | the launch | 442 | 4.44 | 4.49 | 4.58 |  |
+| start: region objects assess | the launch | 373 | 5.53 | 5.95 | 6.43 |  |
+| start: policy objects claim | the launch | 423 | 6.48 | 6.75 | 7.20 |  |
+| start: book objects add up | the launch | 303 | 6.62 | 6.84 | 7.24 |  |
+| a period: the index comes | its index is known | 420 | 0.003 | 0.010 | 0.066 | 3.78 |
+| a period: region objects assess | its index is known | 365 | -5.338 | -5.311 | -2.811 | 2.81 |
+| a period: policy objects claim | its index is known | 402 | 0.008 | 0.019 | 0.080 | 4.38 |
+| a period: book objects add up | its index is known | 301 | 0.017 | 0.035 | 0.105 | 4.11 |
+| end: shards stop | the last result | 414 | 3.59 | 3.60 | 3.63 |  |
+
+| one period, in seconds | typical | the slowest 1% |
+| --- | --- | --- |
+| from its index to the index that it sets | 0.180 | 2.48 |
+| from its index to its result's file | 0.587 | 5.50 |
+| of that, storing the result | 0.156 | 1.31 |
+| between two results | 0.056 | 2.26 |
+
+The run was accepted after 3.8 s, and its first result came after 7.7. Its end was known 4.3 s after the last.
+
+| until 90% of the results | share of all cores' time | on what, or for what |
+| --- | --- | --- |
+| computing: compilers and collector | 2.9% |  |
+| computing: workers | 35.3% | tasks 26%, loans 4%, messages 3%, LaggingPolicy 1% |
+| disk: idle, with a write pending | 0.1% |  |
+| disk: the store's threads | 0.4% |  |
+| sending: interrupts and tunnels, with the harness | 12.4% |  |
+| sending: the network's threads | 4.1% |  |
+| the node's other threads | 3.1% |  |
+| waiting: idle | 37.2% | an index, for LaggingPolicy 23%, requests to TreatyBook 5%, requests to LaggingPolicy 4%, requests to CoastalRegion 3%, requests to CoastalPeril 1%, requests to Worker$Deferring 1% |
+| waiting: stolen by the hypervisor | 4.6% |  |
+
+The critical path, of 67.2 s: network 20%, failover 15%, core 12%, running 8%, tasks 7%, sending 6%, approach 6%, messages 6%, replay 4%, checkpoint 4%, untraced 3%, queued 3%, start 1%, forwarding 1%, fetch 1%, linger 1%, restore 1%, lost_trace 1%.
+
+| long tail | seconds, in all periods | machines that were ever last | share of the worst 5 | why the last was last |
+| --- | --- | --- | --- | --- |
+| the index comes | 84.7 | 138 | 47% | a fault 37%, stolen time 31%, a shard had just come 21%, none of these 8%, a slower machine 2% |
+| policies claim | 89.5 | 146 | 43% | a shard had just come 65%, a slower machine 12%, none of these 11%, waiting for others 7%, stolen time 4%, a fault 1% |
+| books add up | 106.6 | 105 | 44% | a shard had just come 58%, waiting for others 33%, none of these 7%, a slower machine 1%, a fault 1% |
+
+**What it says.** Nine machines in ten are through a period 35 ms after its index, and the last after 105. Under faults the last is mostly one to which a shard has just come, so what is left is the verdict and the replay after each loss.
+
 ## `million` under the standard faults, at `53f242fa`
 It ran on 64 machines of eight cores with AVX-512. The harness stopped it at 290 s, with 386 of its 402 results, so the table is of those.
 
