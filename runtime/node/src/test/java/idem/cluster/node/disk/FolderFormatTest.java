@@ -44,7 +44,9 @@ class FolderFormatTest {
                 "11 11.mirror 12",
                 "11.mirror 12 12.mirror",
                 "12 12.mirror 13",
-                "12.mirror 13 13.mirror"
+                "12.mirror 13 13.mirror",
+                "13 13.mirror 14",
+                "13.mirror 14 14.mirror"
             })
     void aChangeOfMarksThatWasCutOffIsFinished(String marks) throws IOException {
         folderMarked(marks);
@@ -52,7 +54,7 @@ class FolderFormatTest {
 
         new DataFolder(root, CONFIG).close();
 
-        assertThat(marks()).containsExactly("format-13", "format-13.mirror");
+        assertThat(marks()).containsExactly("format-14", "format-14.mirror");
         assertThat(Importer.isUnfinished(root)).isFalse();
     }
 
@@ -104,10 +106,10 @@ class FolderFormatTest {
 
     @Test
     void aFolderThatALaterBuildBeganToTakeOverIsRefused() throws IOException {
-        folderMarked("13 13.mirror 14");
+        folderMarked("14 14.mirror 15");
 
-        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("in format 14");
-        assertThat(marks()).containsExactly("format-13", "format-13.mirror", "format-14");
+        assertThatThrownBy(() -> new DataFolder(root, CONFIG).close()).hasMessageContaining("in format 15");
+        assertThat(marks()).containsExactly("format-14", "format-14.mirror", "format-15");
     }
 
     @Test
