@@ -1,17 +1,16 @@
 package idem.cluster.index;
 
-import idem.cluster.ledger.IndexUpdate;
-import idem.cluster.ledger.Tombstones;
+import idem.cluster.index.IndexExchange.Lag;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
 import idem.cluster.protocol.View;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.DistinctLog;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,18 +29,9 @@ public final class IndexFollower implements AutoCloseable {
     private final Consumer<String> onDeleted;
     private volatile @Nullable News latest;
     private @Nullable News copied;
-    private Lag lag = Lag.SMALL;
+    private @Nullable Leader partner;
+    private IndexExchange exchange;
     private boolean closed;
-
-    /** How far the index may still be behind after an answer. */
-    private enum Lag {
-        /** The leader sent nothing, and nothing is left to read or to tell. */
-        NONE,
-        SMALL,
-        /** The leader sent so much that it may well have more, which is asked for without the least gap, and without a
-         * report: that lists by name each result that was confirmed ahead of the index's position. */
-        LARGE
-    }
 
     private record News(Leader leader, long version, long lastRun, int node, int nodes) {}
 
@@ -51,6 +41,7 @@ public final class IndexFollower implements AutoCloseable {
         this.loop = loop;
         this.index = index;
         this.calls = calls;
+        exchange = new IndexExchange(index);
     }
 
     /** Returns about how often a disk asks, in a cluster of so many nodes whose ledger keeps changing. */
@@ -88,48 +79,30 @@ public final class IndexFollower implements AutoCloseable {
 
     private void ask() {
         News news = Objects.requireNonNull(latest);
-        boolean reports = lag != Lag.LARGE;
-        var _ = loop.offload(() -> reports ? index.request(news.node()) : index.requestWithoutReport(news.node()))
-                .thenCompose(request -> calls.send(news.leader().address(), request, Timeouts.SLOW_ANSWER))
-                .thenCompose(reply -> loop.offload(() -> add(reply, news, reports)))
+        if (!news.leader().equals(partner)) {
+            partner = news.leader();
+            exchange = new IndexExchange(index);
+        }
+        IndexExchange current = exchange;
+        var _ = loop.offload(() -> current.request(news.node()))
+                .thenCompose(request -> calls.send(news.leader().address(), request, Timeouts.SLOW_ANSWER)
+                        .thenCompose(reply -> loop.offload(() -> add(current, request, reply, news))))
                 .whenCompleteAsync(
-                        (left, _) -> {
-                            lag = Objects.requireNonNullElse(left, Lag.SMALL);
+                        (lag, _) -> {
                             copied = lag == Lag.NONE ? news : null;
-                            loop.after(lag == Lag.LARGE ? Duration.ZERO : LEAST_GAP, this::look);
+                            loop.after(lag == Lag.LARGE || lag == Lag.UNKNOWN ? Duration.ZERO : LEAST_GAP, this::look);
                         },
                         loop);
     }
 
-    /** Adds whatever the leader has sent. */
-    private synchronized Lag add(Reply reply, News news, boolean reported) {
+    private synchronized Lag add(IndexExchange current, Request.UpdateIndex request, Reply reply, News news) {
         try {
-            if (!closed
-                    && reply
-                            instanceof
-                            Reply.IndexUpdates(List<IndexUpdate> updates, Tombstones deleted, boolean knowsAll)) {
-                if (!index.tombstones().include(deleted)) {
-                    index.keepTombstones(deleted);
-                }
-                index.add(updates);
+            if (!closed && reply instanceof Reply.IndexUpdates updates) {
+                Lag lag = current.take(request, updates);
                 index.keepLastRun(news.lastRun());
-                if (updates.isEmpty() && reported) {
-                    index.reconcile(knowsAll);
-                }
                 boolean rewrites = index.needsCompacting();
                 index.compact().forEach(onDeleted);
-                if (updates.isEmpty()
-                        && reported
-                        && !rewrites
-                        && !index.isUnreadable()
-                        && deleted.include(index.tombstones())) {
-                    return Lag.NONE;
-                }
-                int results = updates.stream()
-                        .mapToInt(
-                                update -> update.to().results() - update.from().results())
-                        .sum();
-                return results >= IndexUpdate.MOST_RESULTS ? Lag.LARGE : Lag.SMALL;
+                return rewrites && lag == Lag.NONE ? Lag.SMALL : lag;
             }
         } catch (IOException | OutOfMemoryError e) {
             log.report("this disk's index of results is behind: " + e.getMessage());

@@ -29,11 +29,13 @@ final class Knowledge {
     /** Stand for those names together with each {@link SavedResult#cutDigest} that they were confirmed with. */
     private Fingerprints cuts = Fingerprints.NONE;
 
-    private final Map<String, SavedResult> unconfirmedByName = new HashMap<>();
+    /** Is empty once the run's end is known, since no more of them can be saved. */
+    private Map<String, SavedResult> unconfirmedByName = new HashMap<>();
+
     private final Map<String, SavedResult> disputedByName = new HashMap<>();
 
     /** The confirmed results that have not yet come in the ledger's order, and so may have gaps between them. */
-    private final Set<String> outOfTurn = new HashSet<>();
+    private Set<String> outOfTurn = new HashSet<>();
 
     private RunListing.@Nullable Stop lastStop;
     private @Nullable RunOptions booking;
@@ -71,6 +73,11 @@ final class Knowledge {
             resultsAtStop =
                     resultsAtStop == Integer.MAX_VALUE ? stop.results() : Math.max(resultsAtStop, stop.results());
         }
+        if (hasEnd()) {
+            // An emptied table keeps its size.
+            unconfirmedByName = new HashMap<>();
+            outOfTurn = outOfTurn.isEmpty() ? new HashSet<>() : outOfTurn;
+        }
     }
 
     /** Of a name's hashes, one that has a copy here is kept. */
@@ -86,6 +93,11 @@ final class Knowledge {
     /** Says whether its end is known, with every result up to it. */
     synchronized boolean hasEnd() {
         return names.size() >= resultsAtStop;
+    }
+
+    /** Says whether all that is known is so many results, in the ledger's order, and the end that follows them. */
+    synchronized boolean isOnlyTheEndAfter(int results) {
+        return hasEnd() && names.size() == results && outOfTurn.isEmpty() && disputedByName.isEmpty();
     }
 
     /** Says whether a listing has only an end that is known already, as every new leader sends again. */
@@ -119,14 +131,13 @@ final class Knowledge {
     }
 
     synchronized IndexProgress extent(Predicate<SavedResult> hasCopy) {
-        boolean stopped = hasEnd();
         return new IndexProgress(
                 number,
                 lifecycle.serial(),
                 names.size(),
                 Set.copyOf(outOfTurn),
-                stopped,
-                stopped ? Set.of() : namesWithCopies(unconfirmedByName, hasCopy),
+                hasEnd(),
+                namesWithCopies(unconfirmedByName, hasCopy),
                 namesWithCopies(disputedByName, hasCopy),
                 booking);
     }

@@ -20,8 +20,8 @@ import java.util.stream.Stream;
  * @param wasDamaged whether it has a record of {@link UnnamedBlobs}, in the place of earlier damage
  */
 record Reading(List<IndexUpdate> updates, boolean damaged, boolean wasDamaged, boolean unreadable) {
-    static Reading of(RecordLog file) {
-        return of(file, InventoryPart.WHOLE);
+    interface Taker {
+        void take(IndexUpdate update, byte[] record) throws IOException;
     }
 
     static Reading of(RecordLog file, InventoryPart part) {
@@ -33,26 +33,30 @@ record Reading(List<IndexUpdate> updates, boolean damaged, boolean wasDamaged, b
     /** Hands the updates over instead of keeping them, since together they take the file's size. */
     static Reading oneByOne(RecordLog file, Consumer<IndexUpdate> taker) {
         try {
-            var isMalformed = new AtomicBoolean();
-            var wasDamaged = new AtomicBoolean();
-            RecordLog.Contents contents = file.readEach(record -> {
-                try {
-                    IndexUpdate update = ResultIndex.UPDATES.decode(record);
-                    wasDamaged.compareAndSet(false, update.doubt() == IndexUpdate.Doubt.UNNAMED);
-                    taker.accept(update);
-                } catch (MalformedException e) {
-                    isMalformed.set(true);
-                }
-            });
-            if (contents.unreadable()) {
-                ResultIndex.ERRORS.report(file + " can't all be read; check this node's disk");
-            }
-            return new Reading(
-                    List.of(), contents.damaged() || isMalformed.get(), wasDamaged.get(), contents.unreadable());
+            return between(file, 0, Long.MAX_VALUE, (update, _) -> taker.accept(update));
         } catch (IOException e) {
             ResultIndex.ERRORS.report(file + " can't be read; check this node's disk: " + e);
             return new Reading(List.of(), false, false, true);
         }
+    }
+
+    /** Does the same for the records between two lengths of the file, and hands over their bytes too. */
+    static Reading between(RecordLog file, long from, long to, Taker taker) throws IOException {
+        var isMalformed = new AtomicBoolean();
+        var wasDamaged = new AtomicBoolean();
+        RecordLog.Contents contents = file.read(from, to, record -> {
+            try {
+                IndexUpdate update = ResultIndex.UPDATES.decode(record);
+                wasDamaged.compareAndSet(false, update.doubt() == IndexUpdate.Doubt.UNNAMED);
+                taker.take(update, record);
+            } catch (MalformedException e) {
+                isMalformed.set(true);
+            }
+        });
+        if (contents.unreadable()) {
+            ResultIndex.ERRORS.report(file + " can't all be read; check this node's disk");
+        }
+        return new Reading(List.of(), contents.damaged() || isMalformed.get(), wasDamaged.get(), contents.unreadable());
     }
 
     Stream<RunListing> runs() {

@@ -1,8 +1,8 @@
 package idem.cluster.index;
 
-import idem.cluster.consensus.ratis.SealedFile;
 import idem.cluster.store.FreeSpace;
 import java.io.BufferedOutputStream;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -10,9 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +28,9 @@ final class RecordFile implements RecordLog {
 
     /** A new copy must not take all the room that is left for the control group's log. */
     private static final int MOST_SPARED_BYTES = 8 << 20;
+
+    /** A file system may make every other sync wait for all that a draft has written and not yet synced. */
+    private static final int MOST_UNSYNCED_BYTES = 4 << 20;
 
     private final Path path;
     private final SyncedLength synced;
@@ -55,33 +56,23 @@ final class RecordFile implements RecordLog {
     }
 
     @Override
-    public synchronized void replaceAll(List<byte[]> contents) throws IOException {
-        long bytes = contents.stream()
-                .mapToLong(content -> HEADER_BYTES + content.length)
-                .sum();
+    public Draft beginDraft(long bytes) throws IOException {
+        Path draft = path.resolveSibling(path.getFileName() + ".draft");
+        // One that a crash has left behind takes room too.
+        Files.deleteIfExists(draft);
         if (new FreeSpace(path.resolveSibling(".")).getAsLong() < bytes + Math.min(bytes, MOST_SPARED_BYTES)) {
             throw new IOException("there is no room to write " + path + " anew");
         }
-        Path draft = path.resolveSibling(path.getFileName() + ".draft");
-        try {
-            try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(draft))) {
-                for (byte[] content : contents) {
-                    out.write(framed(content));
-                }
-            }
-            SealedFile.sync(draft);
-            synced.replaceFileBy(draft);
-        } finally {
-            Files.deleteIfExists(draft);
-        }
-        sync();
+        return new DraftFile(draft);
     }
 
     private static byte[] framed(byte[] content) {
+        var checksum = new CRC32C();
+        checksum.update(content);
         return ByteBuffer.allocate(HEADER_BYTES + content.length)
                 .putInt(MARK)
                 .putInt(content.length)
-                .putInt(checksum(content, 0, content.length))
+                .putInt((int) checksum.getValue())
                 .put(content)
                 .array();
     }
@@ -93,22 +84,20 @@ final class RecordFile implements RecordLog {
     }
 
     @Override
+    public synchronized long length() throws IOException {
+        return Files.notExists(path) ? 0 : Files.size(path);
+    }
+
+    @Override
     public String toString() {
         return path.toString();
     }
 
-    @Override
-    public Contents readAll() throws IOException {
-        List<byte[]> records = new ArrayList<>();
-        Contents rest = readEach(records::add);
-        return new Contents(records, rest.damaged(), rest.unreadable());
-    }
-
     /** Reads the file as it was when the reading began, and holds up nobody who appends. */
     @Override
-    public Contents readEach(Consumer<byte[]> taker) throws IOException {
+    public Contents read(long from, long to, Taker taker) throws IOException {
         if (Files.notExists(path)) {
-            return new Contents(List.of(), false, false);
+            return new Contents(List.of(), from > 0, false);
         }
         long notedBefore = synced.get();
         try (FileChannel file = FileChannel.open(path, StandardOpenOption.READ)) {
@@ -116,21 +105,22 @@ final class RecordFile implements RecordLog {
             // opened.
             long least = Math.min(notedBefore, synced.get());
             long length = lengthOf(file);
-            var window = new FileWindow(file, length);
+            long end = Math.min(to, length);
+            var window = new FileWindow(file, end);
             long soundBytes = 0;
-            for (long at = 0; at + HEADER_BYTES <= length; ) {
-                byte[] record = recordAt(at, window, length);
+            for (long at = from; at + HEADER_BYTES <= end; ) {
+                byte[] record = recordAt(at, window, end);
                 if (record == null) {
                     at++;
                 } else {
-                    taker.accept(record);
+                    taker.take(record);
                     at += HEADER_BYTES + record.length;
                     soundBytes += HEADER_BYTES + record.length;
                 }
             }
             // Bytes too few for a header count as damage, and must be read to see whether they give an error.
-            var _ = window.over(Math.max(0, length - HEADER_BYTES), (int) Math.min(length, HEADER_BYTES));
-            return new Contents(List.of(), soundBytes < Math.max(length, least), window.hasMetAnError());
+            var _ = window.over(Math.max(0, end - HEADER_BYTES), (int) Math.min(end, HEADER_BYTES));
+            return new Contents(List.of(), soundBytes != end - from || length < least, window.hasMetAnError());
         }
     }
 
@@ -139,21 +129,73 @@ final class RecordFile implements RecordLog {
         return file.size();
     }
 
-    private static byte @Nullable [] recordAt(long at, FileWindow window, long fileLength) {
+    /** A length that is damaged may claim all the rest of the file, so no room is made for a record until it has proved sound. */
+    private static byte @Nullable [] recordAt(long at, FileWindow window, long end) {
         ByteBuffer header = window.over(at, HEADER_BYTES);
         int length = header.getInt(Integer.BYTES);
         int checksum = header.getInt(2 * Integer.BYTES);
-        if (header.getInt(0) != MARK || length <= 0 || length > fileLength - at - HEADER_BYTES) {
+        if (header.getInt(0) != MARK || length <= 0 || length > end - at - HEADER_BYTES) {
             return null;
         }
-        byte[] record = new byte[length];
-        window.over(at, HEADER_BYTES + length).get(HEADER_BYTES, record);
-        return checksum == checksum(record, 0, length) ? record : null;
+        var found = new CRC32C();
+        window.passOver(at + HEADER_BYTES, length, found::update);
+        if (checksum != (int) found.getValue()) {
+            return null;
+        }
+        ByteBuffer record = ByteBuffer.allocate(length);
+        window.passOver(at + HEADER_BYTES, length, record::put);
+        // One that outgrows the window has been read twice, and may have given other bytes.
+        found.reset();
+        found.update(record.array());
+        return checksum == (int) found.getValue() ? record.array() : null;
     }
 
-    private static int checksum(byte[] bytes, int start, int length) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes, start, length);
-        return (int) crc.getValue();
+    private final class DraftFile implements Draft {
+        private final Path draft;
+        private final FileOutputStream file;
+        private final OutputStream out;
+        private long unsyncedBytes;
+
+        /** The file system frees the old file's blocks when this is closed, which takes long, and is done under no lock. */
+        private @Nullable FileChannel replaced;
+
+        DraftFile(Path draft) throws IOException {
+            this.draft = draft;
+            file = new FileOutputStream(draft.toFile());
+            out = new BufferedOutputStream(file, 64 << 10);
+        }
+
+        @Override
+        public void append(byte[] content) throws IOException {
+            out.write(framed(content));
+            unsyncedBytes += HEADER_BYTES + content.length;
+            if (unsyncedBytes >= MOST_UNSYNCED_BYTES) {
+                sync();
+            }
+        }
+
+        @Override
+        public void sync() throws IOException {
+            out.flush();
+            file.getFD().sync();
+            unsyncedBytes = 0;
+        }
+
+        @Override
+        public void replaceLog() throws IOException {
+            sync();
+            replaced = Files.exists(path) ? FileChannel.open(path, StandardOpenOption.READ) : null;
+            synchronized (RecordFile.this) {
+                synced.replaceFileBy(draft);
+            }
+        }
+
+        @Override
+        public void close() throws IOException {
+            try (file;
+                    var _ = replaced) {
+                Files.deleteIfExists(draft);
+            }
+        }
     }
 }

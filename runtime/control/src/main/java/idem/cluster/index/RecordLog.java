@@ -1,9 +1,10 @@
 package idem.cluster.index;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** Records in the order written: a file on a real node, and a model of it in the simulator. It blocks on the disk. */
 public interface RecordLog {
@@ -16,17 +17,37 @@ public interface RecordLog {
 
     void sync() throws IOException;
 
-    Contents readAll() throws IOException;
+    /** Returns the byte at which the next record will begin. */
+    long length() throws IOException;
 
-    /** Hands the records over one by one, and lists none in what it returns. A large log is then never in memory as a whole. */
-    default Contents readEach(Consumer<byte[]> taker) throws IOException {
-        Contents all = readAll();
-        all.records().forEach(taker);
-        return new Contents(List.of(), all.damaged(), all.unreadable());
+    /**
+     * Hands over, one by one, the records between two {@link #length lengths} that the log has had. It lists none in what it
+     * returns, so a large log is never in memory as a whole.
+     */
+    Contents read(long from, long to, Taker taker) throws IOException;
+
+    default Contents readAll() throws IOException {
+        List<byte[]> records = new ArrayList<>();
+        Contents rest = read(0, Long.MAX_VALUE, records::add);
+        return new Contents(records, rest.damaged(), rest.unreadable());
     }
 
-    /** Puts these in the place of all that there are, durably. A crash leaves either the old ones or the new. */
-    void replaceAll(List<byte[]> contents) throws IOException;
+    /** Begins a log that is to take this one's place, or fails if there is no room for about so many bytes. */
+    Draft beginDraft(long bytes) throws IOException;
+
+    interface Taker {
+        void take(byte[] record) throws IOException;
+    }
+
+    /** Closing it drops what has not taken the log's place. */
+    interface Draft extends Closeable {
+        void append(byte[] content) throws IOException;
+
+        void sync() throws IOException;
+
+        /** Takes the log's place, which is durable after the log's next sync. A crash leaves either the old records or the new. */
+        void replaceLog() throws IOException;
+    }
 
     /**
      * The records that are sound.

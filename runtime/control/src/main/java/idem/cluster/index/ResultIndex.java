@@ -9,7 +9,6 @@ import idem.cluster.ledger.RunStarts;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.IndexSummary;
 import idem.cluster.protocol.InventoryPart;
-import idem.cluster.protocol.Request;
 import idem.cluster.store.DurableFiles;
 import idem.cluster.store.ResultLabel;
 import idem.cluster.store.ResultNames;
@@ -20,15 +19,14 @@ import idem.engine.run.SavedResult;
 import idem.engine.wire.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.AbstractList;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -49,13 +47,16 @@ public final class ResultIndex implements ResultNames {
     /** A record that is no update, so that an index that was lost does not seem whole once it has grown again. */
     private static final byte[] GAP = new byte[0];
 
+    /** Each change to the tombstones appends them all. The file is compacted once such records are one part in so many. */
+    private static final int BYTES_PER_TOMBSTONE_BYTE = 8;
+
     static final DistinctLog ERRORS = new DistinctLog();
 
     private final RecordLog file;
     private final UnnamedBlobs unnamed;
     private final Predicate<SavedResult> hasCopy;
-    private final Map<String, IndexUpdate.Position> positions = new ConcurrentHashMap<>();
-    private final Set<String> hashes = ConcurrentHashMap.newKeySet();
+    private final Positions positions = new Positions();
+    private final NamedBlobs named = new NamedBlobs();
 
     /** What has been labelled and synced under each name, until that is confirmed. A pack goes by its first result. */
     private final Map<ResultLabel, String> labelled = new ConcurrentHashMap<>();
@@ -70,10 +71,15 @@ public final class ResultIndex implements ResultNames {
     private volatile Tombstones tombstones = Tombstones.NONE;
     private RunStarts starts = RunStarts.NONE;
     private volatile Set<String> startingHashes = Set.of();
-    /** Whether the file may have records that the tombstones have outdated. */
-    private volatile boolean needsCompacting;
-    /** What has been appended since a compaction began to read the file, while one is under way. */
-    private @Nullable List<IndexUpdate> appendedMeanwhile;
+    private volatile boolean hasOldHolds;
+
+    /** Whether the file has come to have records that should go, since a compaction last began. */
+    private volatile boolean hasNewGarbage;
+
+    private long tombstoneBytes;
+
+    /** A compaction that has given up its blobs, but has yet to replace the file. */
+    private @Nullable Compaction surveyed;
 
     public ResultIndex(Path path) {
         this(new RecordFile(path));
@@ -113,7 +119,7 @@ public final class ResultIndex implements ResultNames {
             }
             if (!isBlank || !found.isEmpty()) {
                 index.unnamed.add(found);
-                index.needsCompacting = true;
+                index.hasNewGarbage = true;
             }
         }
         return index;
@@ -170,7 +176,7 @@ public final class ResultIndex implements ResultNames {
 
     @Override
     public boolean names(String sha256) {
-        return hashes.contains(sha256) || unnamed.contain(sha256);
+        return named.contain(sha256) || unnamed.contain(sha256);
     }
 
     @Override
@@ -240,7 +246,7 @@ public final class ResultIndex implements ResultNames {
     /** Notes durably that some runs have been deleted. Their blobs are still named until the next {@link #compact}. */
     public void keepTombstones(Tombstones more) throws IOException {
         if (!tombstones.include(more)) {
-            append(noting(more.withHoldsOn(standingRuns())));
+            append(noting(withOldHolds(more)));
         }
         // Another thread may have written them, and not yet synced them.
         file.sync();
@@ -250,7 +256,7 @@ public final class ResultIndex implements ResultNames {
     void reconcile(boolean ledgerKnowsAll) {
         try {
             if (!unreadable && unnamed.reconcile(ledgerKnowsAll)) {
-                needsCompacting = true;
+                hasNewGarbage = true;
             }
         } catch (IOException e) {
             ERRORS.report("the note beside " + file + " can't be changed: " + e);
@@ -263,48 +269,111 @@ public final class ResultIndex implements ResultNames {
 
     /**
      * Writes the file anew without the runs that have been deleted, and returns their identities. Only one thread may call it, and it
-     * holds the others up only while it writes. A file that gave an error is left for later, and one that is damaged stays marked so.
+     * holds the others up only while it copies the last few records and renames the file. A file that gave an error is left for later,
+     * and one that is damaged stays marked so.
      */
     Set<String> compact() throws IOException {
-        if (!needsCompacting) {
+        if (hasNewGarbage) {
+            surveyed = null;
+            try {
+                surveyed = survey();
+            } finally {
+                if (surveyed == null) {
+                    hasNewGarbage = true;
+                }
+            }
+        }
+        Compaction compaction = surveyed;
+        if (compaction == null) {
             return Set.of();
         }
-        List<IndexUpdate> meanwhile = new ArrayList<>();
-        collectAppendedIn(meanwhile);
-        try {
-            Reading reading = Reading.of(file);
-            return reading.unreadable() ? Set.of() : rewrite(reading, meanwhile);
-        } finally {
-            collectAppendedIn(null);
+        try (RecordLog.Draft draft = compaction.beginDraft()) {
+            draft.append(UPDATES.encode(noting(compaction.tombstones())));
+            Optional<IndexUpdate> gap = unnamed.asRecord();
+            if (gap.isPresent()) {
+                draft.append(UPDATES.encode(gap.get()));
+            }
+            if (!compaction.copyTo(draft) || !finish(compaction, draft)) {
+                hasNewGarbage = true;
+                return Set.of();
+            }
         }
+        try {
+            file.sync();
+        } catch (IOException e) {
+            // The next sync tries again, and the old file is as good until then.
+            ERRORS.report(file + " can't be synced: " + e);
+        }
+        return compaction.deletedRuns();
+    }
+
+    /** Gives up the blobs of the deleted runs. It returns null if that must be tried again. */
+    private @Nullable Compaction survey() throws IOException {
+        Compaction compaction = beginCompaction();
+        var hasNews = new AtomicBoolean();
+        // A part that could not be read before may have tombstones, or a higher number.
+        boolean isRead = compaction.survey(named, note -> {
+            lastRun.accumulateAndGet(note.listing().number(), Math::max);
+            if (note.tombstones() != null && !compaction.tombstones().include(note.tombstones())) {
+                hasNews.set(true);
+                learn(note);
+            }
+        });
+        // No blob may go before its tombstone is durable.
+        file.sync();
+        if (!isRead || hasNews.get() || !compaction.isAllowedBy(tombstones)) {
+            return null;
+        }
+        named.sweep(unnamed, compaction.hasFoundDamage());
+        return compaction;
+    }
+
+    private synchronized Compaction beginCompaction() throws IOException {
+        hasNewGarbage = false;
+        tombstoneBytes = 0;
+        named.beginMarking();
+        return new Compaction(file, tombstones);
+    }
+
+    private synchronized boolean finish(Compaction compaction, RecordLog.Draft draft) throws IOException {
+        if (!compaction.isAllowedBy(tombstones) || !compaction.catchUp(draft)) {
+            return false;
+        }
+        draft.replaceLog();
+        surveyed = null;
+        if (compaction.hasFoundDamage()) {
+            // The damage may have come since the positions were read, so the leader must send all again.
+            positions.reset();
+        }
+        return true;
     }
 
     boolean needsCompacting() {
-        return needsCompacting;
+        return hasNewGarbage || surveyed != null;
     }
 
     boolean isEmpty() {
         return positions.isEmpty() && tombstones.equals(Tombstones.NONE);
     }
 
-    /** Says how much of each run, by its identity, has come from the leader without a gap. */
-    Map<String, IndexUpdate.Position> positions() {
-        return new TreeMap<>(positions);
+    Positions positions() {
+        return positions;
     }
 
-    /** Asks the leader for what the index lacks, after another try at any part that gave an error. */
-    Request.UpdateIndex request(int node) {
+    /** Tries again to read any part that gave an error. */
+    void retryUnreadable() {
         if (unreadable) {
             unreadable = Reading.oneByOne(file, this::learn).unreadable();
         }
-        IndexSummary summary = summary();
-        return new Request.UpdateIndex(
-                node, positions(), summary.known(), summary.whole(), tombstones.withHoldsOn(standingRuns()), true);
     }
 
-    /** Asks for the same, but says nothing of what the index knows beyond its positions. */
-    Request.UpdateIndex requestWithoutReport(int node) {
-        return new Request.UpdateIndex(node, positions(), Map.of(), true, Tombstones.NONE, false);
+    /** Adds the holds of version 0.2.0, which only the runs' records show. */
+    Tombstones tombstonesWithOldHolds() {
+        return withOldHolds(tombstones);
+    }
+
+    private Tombstones withOldHolds(Tombstones some) {
+        return hasOldHolds ? some.withHoldsOn(standingRuns()) : some;
     }
 
     private List<KnownRun> standingRuns() {
@@ -315,8 +384,17 @@ public final class ResultIndex implements ResultNames {
     }
 
     public IndexSummary summary() {
+        return summaryOf(knowledge.keySet());
+    }
+
+    IndexSummary summaryOf(Set<String> identities) {
         Map<String, IndexProgress> known = new TreeMap<>();
-        knowledge.forEach((identity, run) -> known.put(identity, run.extent(hasCopy)));
+        for (String identity : identities) {
+            Knowledge run = knowledge.get(identity);
+            if (run != null) {
+                known.put(identity, run.extent(hasCopy));
+            }
+        }
         return new IndexSummary(known, !unreadable);
     }
 
@@ -336,71 +414,14 @@ public final class ResultIndex implements ResultNames {
     /** A put may arrive after its run has been cancelled and deleted. */
     private synchronized void append(IndexUpdate update) throws IOException {
         if (!tombstones.cover(update.listing())) {
-            file.append(UPDATES.encode(update));
+            byte[] record = UPDATES.encode(update);
+            file.append(record);
             absorb(update);
-            if (appendedMeanwhile != null) {
-                appendedMeanwhile.add(update);
-            }
-            needsCompacting = needsCompacting || update.tombstones() != null;
-        }
-    }
-
-    private synchronized void collectAppendedIn(@Nullable List<IndexUpdate> updates) {
-        appendedMeanwhile = updates;
-    }
-
-    /** A record may be both in the reading and among those that came meanwhile, which does no harm. */
-    private synchronized Set<String> rewrite(Reading reading, List<IndexUpdate> meanwhile) throws IOException {
-        learn(noting(reading.tombstones()));
-        List<IndexUpdate> records = new ArrayList<>(List.of(noting(tombstones)));
-        List<RunListing> kept = new ArrayList<>();
-        List<RunListing> gone = new ArrayList<>();
-        for (IndexUpdate update :
-                Stream.concat(reading.updates().stream(), meanwhile.stream()).toList()) {
-            if (tombstones.cover(update.listing())) {
-                gone.add(update.listing());
-            } else if (!update.listing().identity().equals(NO_RUN)
-                    || update.listing().number() > lastRun()) {
-                kept.add(update.listing());
-                records.add(update);
+            if (update.tombstones() != null) {
+                tombstoneBytes += record.length;
+                hasNewGarbage = hasNewGarbage || BYTES_PER_TOMBSTONE_BYTE * tombstoneBytes > file.length();
             }
         }
-        if (reading.damaged()) {
-            unnamed.add(hashes);
-        }
-        Set<String> named = hashesIn(kept);
-        unnamed.removeAll(named);
-        unnamed.removeAll(hashesIn(gone));
-        unnamed.asRecord().ifPresent(records::add);
-        // The blobs go first, since there may be no room for the new file until they have.
-        file.sync();
-        hashes.retainAll(named);
-        file.replaceAll(encoded(records));
-        if (reading.damaged()) {
-            // The damage may have come since the positions were read, so the leader must send all again.
-            positions.replaceAll((_, _) -> IndexUpdate.Position.START);
-        }
-        needsCompacting = false;
-        return gone.stream().map(RunListing::identity).collect(Collectors.toSet());
-    }
-
-    /** Encodes each update as it is asked for, or the heap would hold the index twice. */
-    private static List<byte[]> encoded(List<IndexUpdate> updates) {
-        return new AbstractList<>() {
-            @Override
-            public byte[] get(int place) {
-                return UPDATES.encode(updates.get(place));
-            }
-
-            @Override
-            public int size() {
-                return updates.size();
-            }
-        };
-    }
-
-    private static Set<String> hashesIn(List<RunListing> runs) {
-        return runs.stream().flatMap(RunListing::blobs).map(BlobRef::sha256).collect(Collectors.toSet());
     }
 
     private void forgetDeletedRuns() {
@@ -408,7 +429,7 @@ public final class ResultIndex implements ResultNames {
             if (tombstones.cover(identity, run.lifecycle().serial())) {
                 knowledge.remove(identity);
                 positions.remove(identity);
-                needsCompacting = true;
+                hasNewGarbage = true;
             }
         });
         labelled.keySet().removeIf(label -> tombstones.cover(label.runIdentity(), label.serial()));
@@ -419,19 +440,11 @@ public final class ResultIndex implements ResultNames {
         return new IndexUpdate(highest, IndexUpdate.Position.START, IndexUpdate.Position.START, null, deleted);
     }
 
-    /** An update that follows a damaged one does not count towards the position, so the leader sends both again. */
     private void absorb(IndexUpdate update) {
-        learn(update);
-        if (update.listing().identity().equals(NO_RUN)) {
-            return;
+        if (!update.listing().identity().equals(NO_RUN)) {
+            positions.advance(update);
         }
-        positions.compute(update.listing().identity(), (_, held) -> {
-            boolean afresh = update.from().equals(IndexUpdate.Position.START)
-                    && !update.to().equals(update.from());
-            return afresh || update.from().equals(held)
-                    ? update.to()
-                    : Objects.requireNonNullElse(held, IndexUpdate.Position.START);
-        });
+        learn(update);
     }
 
     private synchronized void learn(IndexUpdate update) {
@@ -443,9 +456,10 @@ public final class ResultIndex implements ResultNames {
         RunListing listing = update.listing();
         lastRun.accumulateAndGet(listing.number(), Math::max);
         if (update.doubt() == IndexUpdate.Doubt.UNNAMED) {
-            unnamed.add(hashesIn(List.of(listing)));
+            unnamed.add(listing.blobs().map(BlobRef::sha256).toList());
         } else if (!listing.identity().equals(NO_RUN)) {
-            listing.blobs().forEach(blob -> hashes.add(blob.sha256()));
+            named.add(listing);
+            hasOldHolds = hasOldHolds || listing.lifecycle().hasUnnamedHold();
             if (!labelled.isEmpty()) {
                 RunSerial serial = listing.lifecycle().serial();
                 listing.confirmed()
@@ -458,6 +472,10 @@ public final class ResultIndex implements ResultNames {
             } else {
                 run.add(listing, !update.to().equals(IndexUpdate.Position.START));
             }
+            if (listing.stop() != null && run.hasEnd()) {
+                labelled.keySet().removeIf(label -> label.runIdentity().equals(listing.identity()));
+            }
+            positions.review(listing.identity(), run);
         }
     }
 

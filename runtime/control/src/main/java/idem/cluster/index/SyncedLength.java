@@ -47,7 +47,8 @@ final class SyncedLength {
             replacementsBefore = replacements;
         }
         SealedFile.sync(file);
-        if (!isNamed) {
+        // The old file may have the caller's record unsynced, if the new one was synced in its place.
+        if (!isNamed || hasBeenReplacedSince(replacementsBefore)) {
             SealedFile.sync(file.resolveSibling("."));
         }
         synchronized (this) {
@@ -63,9 +64,14 @@ final class SyncedLength {
         }
     }
 
+    private synchronized boolean hasBeenReplacedSince(long replacementsBefore) {
+        return replacements != replacementsBefore;
+    }
+
     /** Moves another file, which may be shorter, into the file's place. */
     synchronized void replaceFileBy(Path draft) throws IOException {
         replacements++;
+        synced = 0;
         if (Files.exists(note)) {
             write(0);
             SealedFile.sync(note);

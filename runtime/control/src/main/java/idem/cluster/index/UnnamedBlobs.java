@@ -48,9 +48,9 @@ public final class UnnamedBlobs {
         hashes.addAll(more);
     }
 
-    /** From now on, these share the fate of the runs that name them. */
-    void removeAll(Collection<String> named) {
-        named.forEach(hashes::remove);
+    /** From now on, this shares the fate of the runs that name it. */
+    void remove(String sha256) {
+        hashes.remove(sha256);
     }
 
     /** Hears whether the ledger knows all that the index does, and says whether that has ended a doubt. */

@@ -46,14 +46,11 @@ public final class Bases {
      * A run that has disagreed with itself may have taken a wrong reply from any of its sources, or have given one to others. So those
      * are marked, with all the runs that could take from them. A mark outlives the run that caused it.
      */
-    static List<RunRecord> spreadingDisputes(List<RunRecord> runs) {
+    static RunTable spreadingDisputes(RunTable runs) {
         Map<String, Long> disputerBySuspect = new HashMap<>();
-        runs.stream()
-                .filter(Bases::hasDisagreed)
+        runs.ofKind(RunTable.Kind.DISAGREED)
                 .forEach(run -> selfAndSources(run).forEach(suspect -> disputerBySuspect.put(suspect, run.id())));
-        return disputerBySuspect.isEmpty()
-                ? runs
-                : runs.stream().map(run -> marked(run, disputerBySuspect)).toList();
+        return disputerBySuspect.isEmpty() ? runs : runs.changed(run -> marked(run, disputerBySuspect));
     }
 
     private static RunRecord marked(RunRecord run, Map<String, Long> disputerBySuspect) {

@@ -51,13 +51,7 @@ public final class BlobTracker {
         void follow(Ledger ledger) {
             Ledger before = seen;
             seen = ledger;
-            for (RunRecord run : ledger.runs()) {
-                RunRecord old = before.run(run.id()).orElse(null);
-                if (old != run) {
-                    replace(old, run);
-                }
-            }
-            before.runs().stream().filter(run -> ledger.run(run.id()).isEmpty()).forEach(run -> replace(run, null));
+            ledger.table().forEachChangeSince(before.table(), this::replace);
             if (before.moved() != ledger.moved()) {
                 relocateWhereTheyDiffer(before.moved(), ledger.moved());
                 relocateWhereTheyDiffer(ledger.moved(), before.moved());

@@ -1,144 +1,102 @@
 package idem.cluster.ledger;
 
 import idem.cluster.ledger.IndexUpdate.Position;
-import idem.engine.run.ResultList;
-import idem.engine.run.SavedResult;
-import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Works out what the disks' indexes lack. It goes through only those of a run's results that have changed. It is thread-safe. */
+/**
+ * Works out what the disks' indexes lack. It keeps nothing about any disk, and looks only at the runs that have changed or that an
+ * {@link IndexOutline} lists. It is thread-safe. See journal/indexes-exchange-news.md.
+ */
 public final class IndexFeed {
-    private static final int FACTOR = 31;
-    private static final BigInteger INTS = BigInteger.TWO.pow(Integer.SIZE);
+    /**
+     * What a ledger has for an index.
+     *
+     * @param updates the first of what the index lacks
+     * @param differing those of the listed runs that the index has otherwise than the ledger, and so must list again
+     * @param digestsOfRest for each group, what the index should have beside the listed runs. It is empty if the index has just that.
+     */
+    public record Answer(List<IndexUpdate> updates, Set<String> differing, List<Long> digestsOfRest) {}
 
-    /** A digest is kept for each so many results, and the others are worked out from it. */
-    private static final int STRIDE = 128;
+    private final Map<String, RunPositions> byRun = new HashMap<>();
+    private final long[] digests = new long[IndexedRun.GROUPS];
 
-    /** What a result with a blob of its own is taken to cost. Some ten in a pack take no more. */
-    private static final int ROOM_BYTES = 450;
+    /** It is null while they are being changed, so that an error leaves nothing half done. */
+    private @Nullable RunTable seen;
 
-    private Map<String, Digests> byRun = Map.of();
+    /** The first call goes through every result. A ledger may be older than the last one. */
+    public synchronized Answer answer(IndexOutline index, Ledger ledger) {
+        follow(ledger.table());
+        SortedMap<Long, RunRecord> compared = new TreeMap<>();
+        Set<String> differing = new HashSet<>();
+        index.listed().forEach((identity, indexed) -> {
+            RunPositions own = byRun.get(identity);
+            if (own != null) {
+                compared.put(own.run().id(), own.run());
+            }
+            if (own == null || own.digest() != indexed.digest(identity)) {
+                differing.add(identity);
+            }
+        });
+        ledger.table().after(index.lastRun()).forEach(run -> compared.put(run.id(), run));
+        if (!index.wholeGroups().isEmpty()) {
+            ledger.runs().stream()
+                    .filter(run -> index.wholeGroups().contains(IndexedRun.groupOf(run.identity())))
+                    .forEach(run -> compared.put(run.id(), run));
+        }
 
-    /** Returns the first of what an index lacks, given its position in each run that it knows, by identity. */
-    public synchronized List<IndexUpdate> between(Map<String, Position> held, Ledger ledger) {
-        Map<String, Digests> current = new HashMap<>();
+        long[] rest = digests.clone();
         List<IndexUpdate> updates = new ArrayList<>();
         int room = IndexUpdate.MOST_RESULTS;
-        for (RunRecord run : ledger.runs()) {
-            Digests old = byRun.get(run.identity());
-            Digests digests = old != null && old.areOf(run) ? old : new Digests(run, old);
-            current.put(run.identity(), digests);
-            Position known = held.getOrDefault(run.identity(), Position.START);
-            if (room > 0 && !digests.endAt(known)) {
-                IndexUpdate update = digests.after(known, room);
+        for (RunRecord run : compared.values()) {
+            RunPositions own = Objects.requireNonNull(byRun.get(run.identity()));
+            rest[IndexedRun.groupOf(run.identity())] -= own.digest();
+            IndexedRun indexed = index.listed().getOrDefault(run.identity(), IndexedRun.NONE);
+            Position known = indexed.position();
+            if (room > 0
+                    && (!own.endAt(known)
+                            || indexed.holdChange() < run.lifecycle().holdChangedAtMs())) {
+                IndexUpdate update = own.after(known, room);
                 updates.add(update);
-                room -= Math.ceilDiv(update.to().results() - update.from().results(), digests.resultsPerRoom) + 1;
+                room -= own.roomFor(update);
             }
         }
-        byRun = current;
-        return updates;
+        boolean agrees = Arrays.stream(rest).sum() == index.digestOfRest();
+        return new Answer(
+                updates,
+                differing,
+                agrees ? List.of() : Arrays.stream(rest).boxed().toList());
     }
 
-    /** The digest of some results if it began from zero, and the part of it that their cuts make. */
-    private record Sums(int all, int cuts) {
-        Sums plus(List<SavedResult> more) {
-            int nextAll = all;
-            int nextCuts = cuts;
-            for (SavedResult result : more) {
-                nextAll = FACTOR * (FACTOR * nextAll + result.name().hashCode())
-                        + result.sha256().hashCode()
-                        + result.cutDigest();
-                nextCuts = FACTOR * FACTOR * nextCuts + result.cutDigest();
-            }
-            return new Sums(nextAll, nextCuts);
+    private void follow(RunTable runs) {
+        RunTable before = seen;
+        seen = null;
+        if (before == null) {
+            byRun.clear();
+            Arrays.fill(digests, 0);
+            before = RunTable.EMPTY;
         }
-    }
-
-    /** Gives the position after any number of a run's results. */
-    private static final class Digests {
-        private final Position end;
-
-        /** The end as indexes of format 7 have it, whose digests leave out the cuts. */
-        private final Position endWithoutCuts;
-
-        private final RunRecord run;
-        private final RunListing whole;
-
-        private final ResultList results;
-
-        /** The sums of the first results, at each multiple of the stride. */
-        private final List<Sums> strides = new ArrayList<>();
-
-        final int resultsPerRoom;
-
-        /** Takes over what it can from the digests of an {@code earlier} record of the run. */
-        Digests(RunRecord run, @Nullable Digests earlier) {
-            this.run = run;
-            whole = run.listing();
-            results = ResultList.of(whole.results());
-            int kept = earlier == null ? 0 : results.sharedWith(earlier.results) / STRIDE;
-            strides.addAll(earlier == null ? List.of(new Sums(0, 0)) : earlier.strides.subList(0, kept + 1));
-            for (int count = kept * STRIDE; count + STRIDE <= results.size(); count += STRIDE) {
-                strides.add(strides.getLast().plus(results.subList(count, count + STRIDE)));
-            }
-            end = positionAt(results.size());
-            endWithoutCuts = new Position(
-                    results.size(), end.digest() - sumsAt(results.size()).cuts(), end.stopped());
-            long bytes = results.entryBytes() + ROOM_BYTES * results.blobs().count();
-            resultsPerRoom = (int) Math.max(1, (long) ROOM_BYTES * results.size() / Math.max(1, bytes));
+        // All go before any comes, since a recovery may have given a run another number.
+        Map<String, RunPositions> earlier = new HashMap<>();
+        for (RunRecord run : before.changedSince(runs)) {
+            RunPositions old = Objects.requireNonNull(byRun.remove(run.identity()));
+            digests[IndexedRun.groupOf(run.identity())] -= old.digest();
+            earlier.put(run.identity(), old);
         }
-
-        boolean endAt(Position known) {
-            return known.equals(end) || (known.equals(endWithoutCuts) && !run.recomputing());
+        for (RunRecord run : runs.changedSince(before)) {
+            var positions = new RunPositions(run, earlier.get(run.identity()));
+            byRun.put(run.identity(), positions);
+            digests[IndexedRun.groupOf(run.identity())] += positions.digest();
         }
-
-        @SuppressWarnings("ReferenceEquality") // Versions of the ledger share the records that have not changed.
-        boolean areOf(RunRecord other) {
-            return run == other;
-        }
-
-        IndexUpdate after(Position known, int room) {
-            boolean continues = known.results() <= end.results()
-                    && known.digest() == positionAt(known.results()).digest();
-            Position from = continues ? known : Position.START;
-            int count = Math.min(room * resultsPerRoom, end.results() - from.results());
-            RunListing part = whole.slice(from.results(), count);
-            return new IndexUpdate(continues ? withoutOrigin(part) : part, from, positionAt(from.results() + count));
-        }
-
-        /** Indexes have stored digests that begin from a seed, which each result multiplies twice by the factor. A hold or another build changes the seed, and so is sent. */
-        private Position positionAt(int count) {
-            int seed = Objects.hash(
-                            whole.number(),
-                            whole.origin() == null,
-                            Math.min(count, whole.confirmed().size()))
-                    + Long.hashCode(whole.lifecycle().holdChangedAtMs())
-                    + run.origin().earlierBuilds().size();
-            int growth = BigInteger.valueOf(FACTOR)
-                    .modPow(BigInteger.valueOf(2L * count), INTS)
-                    .intValue();
-            return new Position(
-                    count, seed * growth + sumsAt(count).all(), whole.stop() != null && count == results.size());
-        }
-
-        private Sums sumsAt(int count) {
-            return strides.get(count / STRIDE).plus(results.subList(count - count % STRIDE, count));
-        }
-
-        private static RunListing withoutOrigin(RunListing run) {
-            return new RunListing(
-                    run.number(),
-                    run.identity(),
-                    null,
-                    run.stop(),
-                    run.confirmed(),
-                    run.unconfirmed(),
-                    run.lifecycle());
-        }
+        seen = runs;
     }
 }

@@ -6,8 +6,6 @@ import idem.engine.ports.BlobRef;
 import idem.engine.run.Fallback;
 import idem.engine.trace.RunTrace;
 import idem.verifier.stored.Tag;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -60,6 +58,7 @@ public record Ledger(
     private static final int INPUTS_KEPT = 2;
 
     public Ledger {
+        runs = RunTable.of(runs);
         deletions = Objects.requireNonNullElse(deletions, Deletions.NONE);
         commands = Objects.requireNonNullElse(commands, RecentCommands.NONE);
     }
@@ -148,26 +147,31 @@ public record Ledger(
         };
     }
 
+    /** Returns the {@link #runs}, with the ways to find some of them. */
+    public RunTable table() {
+        return RunTable.of(runs);
+    }
+
     public Optional<RunRecord> run(long id) {
-        int place = placeOf(id);
-        return place < 0 ? Optional.empty() : Optional.of(runs.get(place));
+        return table().numbered(id);
     }
 
     public Optional<RunRecord> runWithIdentity(String identity) {
-        return runs.stream().filter(run -> run.identity().equals(identity)).findAny();
+        return table().withIdentity(identity);
     }
 
     /** Returns the run that an earlier submission with this identity, with the same key or as the same run's twin has made. */
     public Optional<RunRecord> runFor(String identity, Origin origin) {
         return runWithIdentity(identity)
-                .or(() -> runs.stream()
-                        .filter(run -> origin.booking().repeats(run.origin().booking()))
-                        .findFirst());
+                .or(() -> Stream.concat(
+                                table().withKey(origin.booking().key()).stream(),
+                                table().twinsOf(origin.checks().twinOf()).stream())
+                        .min(Comparator.comparingLong(RunRecord::id)));
     }
 
     /** Lists the runs that have not stopped, with those that are queued. */
     public List<RunRecord> running() {
-        return runs.stream().filter(RunRecord::isRunning).toList();
+        return table().running();
     }
 
     /** Adds the holders that repair has recorded. They don't replace its own, which may be from a later run. */
@@ -188,7 +192,8 @@ public record Ledger(
 
     /** Does as {@link #durableBlobs}, but leaves out the input that is kept only in case a later run has the same. */
     public List<BlobRef> neededBlobs() {
-        return withoutInputOf(run -> !run.isRunning()).durableBlobs();
+        return withoutInputOf(table().ofKind(RunTable.Kind.STOPPED_WITH_INPUT).stream())
+                .durableBlobs();
     }
 
     /** Lists the blobs of the running runs' committed checkpoints and fallbacks, each once. */
@@ -277,8 +282,7 @@ public record Ledger(
         Tombstones all = deletions.tombstones().plus(tombstones);
         Predicate<RunRecord> goes = run -> all.cover(run.identity(), run.serial());
         List<RunRecord> gone = runs.stream().filter(goes).toList();
-        List<RunRecord> kept =
-                runs.stream().filter(goes.negate()).map(all.holds()::shownOn).toList();
+        RunTable kept = table().without(gone).changed(all.holds()::shownOn);
         return new Ledger(
                 version,
                 generation,
@@ -293,6 +297,9 @@ public record Ledger(
 
     /** Repair counts the holders that any run names, so a blob that is shared may by now have only those of a run that goes. */
     private Map<String, List<Integer>> movesAfterDeleting(List<RunRecord> gone, List<RunRecord> kept) {
+        if (gone.isEmpty()) {
+            return moved;
+        }
         Map<String, BlobRef> freed = new HashMap<>();
         gone.stream()
                 .flatMap(RunRecord::blobs)
@@ -324,13 +331,7 @@ public record Ledger(
     }
 
     private Ledger holding(RunRecord run) {
-        List<RunRecord> next = new ArrayList<>(runs);
-        int place = placeOf(run.id());
-        if (place < 0) {
-            next.add(-place - 1, run);
-        } else {
-            next.set(place, run);
-        }
+        RunTable next = table().with(run);
         return new Ledger(
                         version,
                         generation,
@@ -357,7 +358,7 @@ public record Ledger(
                 generation,
                 lastRun,
                 roster,
-                QueueTransitions.reissue(runs, changes),
+                QueueTransitions.reissue(table(), changes),
                 moved,
                 pieces,
                 deletions,
@@ -366,20 +367,6 @@ public record Ledger(
             next = next.alignedWith(change.run());
         }
         return next;
-    }
-
-    /** Answers as {@link Collections#binarySearch} does. */
-    private int placeOf(long id) {
-        int low = 0;
-        for (int high = runs.size(); low < high; ) {
-            int middle = (low + high) >>> 1;
-            if (runs.get(middle).id() < id) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low < runs.size() && runs.get(low).id() == id ? low : -low - 1;
     }
 
     private Ledger submit(Entry.Submit submit) {
@@ -460,34 +447,24 @@ public record Ledger(
 
     /** The input of the latest runs to have stopped stays, so that a run with much the same need not send it again. */
     private Ledger withoutOldInput(long justStopped) {
-        Set<Long> old = runs.reversed().stream()
-                .filter(run -> !run.isRunning() && !run.state().input().isEmpty())
-                .map(RunRecord::id)
-                .sorted(Comparator.comparing(id -> id != justStopped))
-                .skip(INPUTS_KEPT)
-                .collect(Collectors.toSet());
-        return withoutInputOf(run -> old.contains(run.id()));
+        return withoutInputOf(table().ofKind(RunTable.Kind.STOPPED_WITH_INPUT).reversed().stream()
+                .sorted(Comparator.comparing(run -> run.id() != justStopped))
+                .skip(INPUTS_KEPT));
     }
 
-    private Ledger withoutInputOf(Predicate<RunRecord> chosen) {
-        List<RunRecord> next = runs.stream()
-                .map(run -> chosen.test(run) ? run.with(run.state().withInput(List.of())) : run)
-                .toList();
-        return new Ledger(version, generation, lastRun, roster, next, moved, pieces, deletions, commands);
+    private Ledger withoutInputOf(Stream<RunRecord> chosen) {
+        return replacing(chosen.map(run -> run.with(run.state().withInput(List.of()))));
     }
 
     private Ledger withoutOldTraces(long justStopped) {
-        List<RunRecord> next = new ArrayList<>(runs);
-        int kept = 1;
-        for (int place = runs.size() - 1; place >= 0; place--) {
-            RunRecord run = runs.get(place);
-            if (!run.isRunning()
-                    && run.id() != justStopped
-                    && !run.state().trace().results().isEmpty()
-                    && ++kept > TRACES_KEPT) {
-                next.set(place, run.with(run.state().withTrace(RunTrace.EMPTY)));
-            }
-        }
+        return replacing(table().ofKind(RunTable.Kind.STOPPED_WITH_TRACE).reversed().stream()
+                .filter(run -> run.id() != justStopped)
+                .skip(TRACES_KEPT - 1)
+                .map(run -> run.with(run.state().withTrace(RunTrace.EMPTY))));
+    }
+
+    private Ledger replacing(Stream<RunRecord> changed) {
+        RunTable next = table().withAll(changed.toList());
         return new Ledger(version, generation, lastRun, roster, next, moved, pieces, deletions, commands);
     }
 
@@ -496,7 +473,9 @@ public record Ledger(
      * Finding that out takes a pass over all results, which is spared unless repair has moved some of them.
      */
     private Ledger withoutUnwantedMoves(Ledger before) {
-        if (moved.isEmpty() || before.countMovedBesideResults() == countMovedBesideResults()) {
+        if (moved.isEmpty()
+                || countMovedBesideResults(before.table().changedSince(table()))
+                        == countMovedBesideResults(table().changedSince(before.table()))) {
             return this;
         }
         Map<String, List<Integer>> wanted = new HashMap<>(moved);
@@ -504,8 +483,8 @@ public record Ledger(
         return new Ledger(version, generation, lastRun, roster, runs, wanted, pieces, deletions, commands);
     }
 
-    private long countMovedBesideResults() {
-        return runs.stream()
+    private long countMovedBesideResults(List<RunRecord> some) {
+        return some.stream()
                 .flatMap(RunRecord::blobsBesideResults)
                 .filter(blob -> moved.containsKey(blob.sha256()))
                 .count();
@@ -531,9 +510,7 @@ public record Ledger(
         Predicate<BlobRef> isTrimmed = blob -> trim.hashes().contains(blob.sha256());
         UnaryOperator<BlobRef> change = blob ->
                 isTrimmed.test(blob) ? new BlobRef(blob.sha256(), blob.size(), without.apply(blob.holders())) : blob;
-        List<RunRecord> nextRuns = runs.stream()
-                .map(run -> run.blobs().anyMatch(isTrimmed) ? run.withSavedBlobs(change) : run)
-                .toList();
+        RunTable nextRuns = table().changed(run -> run.blobs().anyMatch(isTrimmed) ? run.withSavedBlobs(change) : run);
         PMap<String, List<Integer>> nextMoved = sharedMoves();
         for (String sha256 : trim.hashes()) {
             List<Integer> holders = moved.get(sha256);

@@ -41,11 +41,6 @@ public record RunOptions(
         return new RunOptions(name, key, priority, checks, reuse, other);
     }
 
-    /** Says whether a submission with these options repeats one with the {@code earlier}, and so must start no run. */
-    boolean repeats(RunOptions earlier) {
-        return earlier.hasKey(key) || (checks.isTwin() && checks.twinOf().equals(earlier.checks.twinOf()));
-    }
-
     /** No run has the empty key. */
     public boolean hasKey(String other) {
         return !key.isEmpty() && key.equals(other);

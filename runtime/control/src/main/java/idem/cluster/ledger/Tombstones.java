@@ -73,7 +73,7 @@ public record Tombstones(
     }
 
     public boolean include(Tombstones others) {
-        return plus(others).equals(this);
+        return others.equals(NONE) || others.equals(this) || plus(others).equals(this);
     }
 
     public Tombstones plus(Tombstones more) {

@@ -2,8 +2,10 @@ package idem.cluster.ledger;
 
 import idem.engine.ports.BlobRef;
 import idem.engine.run.RunCommand;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Keeps a run and its twin together: they leave the queue, go back to it and stop as one. */
 public final class Twins {
@@ -11,11 +13,14 @@ public final class Twins {
 
     /** Finds a run's twin, or the run whose twin it is. */
     public static Optional<RunRecord> partnerOf(RunRecord run, List<RunRecord> runs) {
-        return run.isTwin() || run.origin().checks().confirm()
-                ? runs.reversed().stream()
-                        .filter(other -> confirms(other, run) || confirms(run, other))
-                        .findFirst()
-                : Optional.empty();
+        if (!run.isTwin() && !run.origin().checks().confirm()) {
+            return Optional.empty();
+        }
+        RunTable table = RunTable.of(runs);
+        return Stream.concat(
+                        table.twinsOf(run.identity()).stream(),
+                        table.withIdentity(run.origin().checks().twinOf()).stream())
+                .max(Comparator.comparingLong(RunRecord::id));
     }
 
     /** Says why a submission can't be the twin that it claims to be, if so. */
@@ -36,10 +41,6 @@ public final class Twins {
     /** Returns the record, if any, that must change since {@code run} has. */
     static Optional<RunRecord> consequenceOf(RunRecord run, List<RunRecord> runs) {
         return partnerOf(run, runs).flatMap(other -> run.isTwin() ? align(other, run) : align(run, other));
-    }
-
-    private static boolean confirms(RunRecord twin, RunRecord run) {
-        return twin.origin().checks().twinOf().equals(run.identity());
     }
 
     private static Optional<RunRecord> align(RunRecord run, RunRecord twin) {

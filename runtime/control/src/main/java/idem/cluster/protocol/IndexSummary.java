@@ -18,10 +18,11 @@ public record IndexSummary(Map<String, IndexProgress> known, boolean whole) {
     public IndexSummary beyond(Ledger ledger) {
         Map<String, IndexProgress> ahead = new HashMap<>(known);
         ahead.entrySet()
-                .removeIf(run -> ledger.deletions()
-                        .tombstones()
-                        .cover(run.getKey(), run.getValue().serial()));
-        ledger.runs().forEach(run -> ahead.computeIfPresent(run.identity(), (_, own) -> own.exceeds(run) ? own : null));
+                .removeIf(run -> ledger.runWithIdentity(run.getKey())
+                        .map(recorded -> !run.getValue().exceeds(recorded))
+                        .orElseGet(() -> ledger.deletions()
+                                .tombstones()
+                                .cover(run.getKey(), run.getValue().serial())));
         return new IndexSummary(ahead, whole);
     }
 

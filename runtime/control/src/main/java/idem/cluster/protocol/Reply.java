@@ -2,7 +2,8 @@ package idem.cluster.protocol;
 
 import idem.cluster.access.Change;
 import idem.cluster.access.ChangeIds;
-import idem.cluster.ledger.IndexUpdate;
+import idem.cluster.ledger.IndexFeed;
+import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.ProgramDigest;
@@ -140,8 +141,21 @@ public sealed interface Reply {
 
     record Listed(RunListing run) implements Reply {}
 
-    /** Also says whether the ledger {@code knowsAll} that the index does. */
-    record IndexUpdates(List<IndexUpdate> updates, Tombstones tombstones, boolean knowsAll) implements Reply {}
+    /**
+     * Gives an index what it lacks.
+     *
+     * @param at the ledger from which it was worked out
+     * @param tombstones null if they are the same as at the last answer
+     * @param isReportTaken whether the request had a report that is known to leave out no run on which the index differs
+     * @param knowsAll whether the ledger knows all that is in that report
+     */
+    record IndexUpdates(
+            LeaderHistory.Point at,
+            IndexFeed.Answer answer,
+            @Nullable Tombstones tombstones,
+            boolean isReportTaken,
+            boolean knowsAll)
+            implements Reply {}
 
     /** The disk's number is -1 until the node has joined. */
     record Whereabouts(ClusterGeneration generation, int disk) implements Reply {}

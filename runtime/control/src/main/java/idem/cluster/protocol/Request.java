@@ -6,8 +6,8 @@ import idem.cluster.ledger.CommandId;
 import idem.cluster.ledger.Deletions;
 import idem.cluster.ledger.Holds;
 import idem.cluster.ledger.IdentitySeed;
-import idem.cluster.ledger.IndexProgress;
-import idem.cluster.ledger.IndexUpdate;
+import idem.cluster.ledger.IndexOutline;
+import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.Origin;
@@ -401,18 +401,16 @@ public sealed interface Request {
      * Asks for what a disk's index lacks.
      *
      * @param node the number of the process that asks
-     * @param held how much the index has of each run as the leader lists it, by identity
-     * @param known the most that it knows of each, from whichever history
-     * @param whole whether it could all be read
-     * @param reports false if it only catches up, and {@code known} and {@code whole} say nothing
+     * @param answeredAt the ledger from which its last request to this leader was answered, or the start
+     * @param report the most that it knows of each run that the outline lists. It is null if the disk only catches up.
+     * @param tombstones none, if they are all among those that this leader has sent
      */
     record UpdateIndex(
             int node,
-            Map<String, IndexUpdate.Position> held,
-            Map<String, IndexProgress> known,
-            boolean whole,
-            Tombstones tombstones,
-            boolean reports)
+            LeaderHistory.Point answeredAt,
+            IndexOutline outline,
+            @Nullable IndexSummary report,
+            Tombstones tombstones)
             implements ForLeader {}
 
     /** Gives no later run a number up to this one. */

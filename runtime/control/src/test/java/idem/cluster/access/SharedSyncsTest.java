@@ -78,12 +78,17 @@ class SharedSyncsTest {
         }
 
         @Override
-        public Contents readAll() {
+        public long length() {
+            return 0;
+        }
+
+        @Override
+        public Contents read(long from, long to, Taker taker) {
             return new Contents(List.of(), false, false);
         }
 
         @Override
-        public void replaceAll(List<byte[]> contents) {
+        public Draft beginDraft(long bytes) {
             throw new UnsupportedOperationException();
         }
     }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.IndexFeed;
+import idem.cluster.ledger.IndexOutline;
 import idem.cluster.ledger.IndexUpdate;
+import idem.cluster.ledger.IndexedRun;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
@@ -25,6 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -64,8 +67,8 @@ class ResultIndexTest {
         catchUp(new ResultIndex(file), ledgerWith(2500));
 
         assertThat(ResultIndex.read(file).map(part -> part.confirmed().size())).containsExactly(1000, 1000, 500);
-        assertThat(new IndexFeed().between(new ResultIndex(file).positions(), ledgerWith(2500)))
-                .isEmpty();
+        IndexOutline outline = new ResultIndex(file).positions().outline(Set.of(), Set.of());
+        assertThat(new IndexFeed().answer(outline, ledgerWith(2500)).updates()).isEmpty();
     }
 
     @Test
@@ -93,9 +96,10 @@ class ResultIndexTest {
     @Test
     void anIndexOfFormat7IsNotSentItsRunsAgain() {
         int digest = 31 * (31 * Objects.hash(1L, true, 1) + "large".hashCode()) + "abc".hashCode();
-        var held = Map.of("run", new IndexUpdate.Position(1, digest, false));
+        var held = new IndexOutline(
+                Map.of("run", new IndexedRun(new IndexUpdate.Position(1, digest, false), 0)), Set.of(), 1, 0);
 
-        assertThat(new IndexFeed().between(held, ledgerWith(cutInto("a", "bc"))))
+        assertThat(new IndexFeed().answer(held, ledgerWith(cutInto("a", "bc"))).updates())
                 .isEmpty();
     }
 
@@ -207,11 +211,7 @@ class ResultIndexTest {
     }
 
     private static void catchUp(ResultIndex index, Ledger ledger) throws IOException {
-        List<IndexUpdate> updates;
-        do {
-            updates = new IndexFeed().between(index.positions(), ledger);
-            index.add(updates);
-        } while (!updates.isEmpty());
+        var _ = new ModelLeader(index, ledger).catchUp();
     }
 
     private static Ledger ledgerWith(int results) {

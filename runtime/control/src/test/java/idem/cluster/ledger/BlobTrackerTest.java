@@ -58,16 +58,19 @@ class BlobTrackerTest {
         Ledger next = old.apply(new Entry.Submit("new", Origin.UNKNOWN, RunState.submitted(anyBlob(), List.of(), 1)));
         var tracker = new BlobTracker();
         var feed = new IndexFeed();
-        Map<String, IndexUpdate.Position> held = new HashMap<>();
+        Map<String, IndexedRun> listed = new HashMap<>();
+        var held = new IndexOutline(listed, Set.of(), 0, 0);
         for (int page = 0; page < results.size() / IndexUpdate.MOST_RESULTS; page++) {
-            held.put("old", feed.between(held, old).getFirst().to());
+            listed.put(
+                    "old",
+                    new IndexedRun(feed.answer(held, old).updates().getFirst().to(), 0));
         }
         assertThat(tracker.of(old).groups()).hasSize(1);
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
         long before = threads.getCurrentThreadAllocatedBytes();
         BlobTable table = tracker.of(next);
-        List<IndexUpdate> updates = feed.between(held, next);
+        List<IndexUpdate> updates = feed.answer(held, next).updates();
         long bytes = threads.getCurrentThreadAllocatedBytes() - before;
 
         assertThat(bytes).isLessThan(results.size());

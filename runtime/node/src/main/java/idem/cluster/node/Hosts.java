@@ -100,9 +100,15 @@ public final class Hosts implements AutoCloseable {
             leader = view.leader();
             connectionReset(view.leader().address());
         }
-        view.identities()
-                .forEach((run, identity) -> store.identify(
-                        run, identity, Objects.requireNonNull(view.serials().get(run))));
+        view.identities().forEach((run, identity) -> {
+            // A node that was started with --twin runs nothing but twins.
+            if (who.twin()) {
+                store.identifyAsTwin(run);
+            } else {
+                store.identify(
+                        run, identity, Objects.requireNonNull(view.serials().get(run)));
+            }
+        });
         startRunsOf(view);
         List<Early> waiting = List.copyOf(early);
         early.clear();

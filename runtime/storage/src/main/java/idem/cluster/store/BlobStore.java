@@ -77,7 +77,13 @@ public final class BlobStore implements AutoCloseable {
 
     /** Tells the store a run's identity, with which it labels the results that it is given for that run. */
     public void identify(long run, String identity, RunSerial serial) {
-        runs.computeIfAbsent(run, RunBlobs::new).labelOf = name -> new ResultLabel(run, identity, serial, name);
+        runs.computeIfAbsent(run, RunBlobs::new).labelOf =
+                name -> Optional.of(new ResultLabel(run, identity, serial, name));
+    }
+
+    /** Tells the store that a run is a twin. What that publishes is no result, so no index is to list it, and no disk to keep it. */
+    public void identifyAsTwin(long run) {
+        runs.computeIfAbsent(run, RunBlobs::new).labelOf = _ -> Optional.empty();
     }
 
     /** Fetches a blob that is not yet any run's, as {@link Blobs#get} does. */
@@ -150,7 +156,7 @@ public final class BlobStore implements AutoCloseable {
         private final Set<BlobRef> shortOfCopies = ConcurrentHashMap.newKeySet();
 
         private final AtomicLong trailingBytes = new AtomicLong();
-        private volatile @Nullable Function<String, ResultLabel> labelOf;
+        private volatile @Nullable Function<String, Optional<ResultLabel>> labelOf;
 
         RunBlobs(long run) {
             this.run = run;
@@ -177,8 +183,8 @@ public final class BlobStore implements AutoCloseable {
 
         @Override
         public CompletableFuture<BlobRef> putResult(String name, byte[] content) {
-            return putAtOnce(
-                    () -> Content.ofResult(Objects.requireNonNull(labelOf).apply(name), content));
+            return putAtOnce(() ->
+                    Content.ofResult(Objects.requireNonNull(labelOf).apply(name).orElse(null), content));
         }
 
         @Override
@@ -186,7 +192,8 @@ public final class BlobStore implements AutoCloseable {
             return putAtOnce(() -> Content.ofResult(
                     Objects.requireNonNull(labelOf)
                             .apply(results.getFirst().name())
-                            .ofPack(results),
+                            .map(label -> label.ofPack(results))
+                            .orElse(null),
                     content));
         }
 

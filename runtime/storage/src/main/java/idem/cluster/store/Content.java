@@ -20,7 +20,7 @@ record Content(
         return new Content(retentionClass, Sha256.of(bytes), bytes, null);
     }
 
-    static Content ofResult(ResultLabel label, byte[] bytes) {
+    static Content ofResult(@Nullable ResultLabel label, byte[] bytes) {
         return new Content(new RetentionClass.Durable(), Sha256.of(bytes), bytes, label);
     }
 

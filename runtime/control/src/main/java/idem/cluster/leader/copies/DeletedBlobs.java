@@ -28,7 +28,7 @@ public final class DeletedBlobs {
     /** Must see each change, since a run may save results, or even come and go, between two rounds of collection. Only the control thread may call it. */
     public void follow(Ledger ledger) {
         if (ledger.version() > seen.version()) {
-            seen.runs().stream().filter(run -> ledger.run(run.id()).isEmpty()).forEach(gone::add);
+            gone.addAll(ledger.table().goneSince(seen.table()));
             seen = ledger;
         }
     }

@@ -5,6 +5,7 @@ import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunRecord;
+import idem.cluster.ledger.RunTable;
 import idem.cluster.ledger.StoredBlobs;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
@@ -41,8 +42,8 @@ public final class OldOutcomeReader {
         }
         dueMs = nowMs + LOOK_EVERY_MS;
         // Every build that gave runs serials noted their troubles too.
-        List<RunRecord> unread = ledger.runs().stream()
-                .filter(run -> !run.serial().isKnown() && !readings.containsKey(run.identity()))
+        List<RunRecord> unread = ledger.table().ofKind(RunTable.Kind.WITHOUT_SERIAL).stream()
+                .filter(run -> !readings.containsKey(run.identity()))
                 .filter(run -> !run.isRunning()
                         && run.state().outcome() != null
                         && run.state().error().isEmpty())

@@ -1,10 +1,10 @@
 package idem.cluster.leader.voters;
 
+import idem.cluster.index.IndexSource;
 import idem.cluster.leader.Term;
 import idem.cluster.leader.nodes.DrainAudit;
 import idem.cluster.ledger.DiskReconciliation;
 import idem.cluster.ledger.Entry;
-import idem.cluster.ledger.IndexFeed;
 import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.Ledger;
@@ -41,7 +41,7 @@ public final class RecoveryHandler {
 
     private final Term term;
     private final ClusterGeneration generation;
-    private final IndexFeed feed = new IndexFeed();
+    private final IndexSource indexes;
 
     /** What each process last said of its index, as far as that went beyond the ledger. */
     private final Map<Integer, IndexSummary> reportsByNode = new ConcurrentHashMap<>();
@@ -55,6 +55,7 @@ public final class RecoveryHandler {
     public RecoveryHandler(Term term, ClusterGeneration generation) {
         this.term = term;
         this.generation = generation;
+        indexes = new IndexSource(term.nonce());
     }
 
     public ClusterGeneration generation() {
@@ -149,19 +150,11 @@ public final class RecoveryHandler {
     /** Needs no quorum: whatever a leader has applied was committed, even if it has since been deposed. */
     public CompletableFuture<Reply> updateIndex(Request.UpdateIndex request) {
         Ledger ledger = term.ledger();
-        Tombstones deleted = ledger.deletions().tombstones();
-        if (!deleted.include(request.tombstones())) {
+        if (!ledger.deletions().tombstones().include(request.tombstones())) {
             return add(request.tombstones()).thenCompose(_ -> updateIndex(request));
         }
-        return term.loop().offload(() -> {
-            if (!request.reports()) {
-                return new Reply.IndexUpdates(feed.between(request.held(), ledger), deleted, false);
-            }
-            IndexSummary ahead = new IndexSummary(request.known(), request.whole()).beyond(ledger);
-            reportsByNode.put(request.node(), ahead);
-            return new Reply.IndexUpdates(
-                    feed.between(request.held(), ledger), deleted, ahead.equals(IndexSummary.EMPTY));
-        });
+        return term.loop()
+                .offload(() -> indexes.answer(request, ledger, ahead -> reportsByNode.put(request.node(), ahead)));
     }
 
     /**
