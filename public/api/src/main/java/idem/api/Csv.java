@@ -312,7 +312,7 @@ public final class Csv extends Table {
     /** {@return the declared mark, or else the only one that fits the column} */
     private byte decimalMark(int field) {
         if (columnMarks[field] == NOT_SAMPLED) {
-            columnMarks[field] = declaredMark != NumberStyle.UNKNOWN || ColumnNames.areOfSettings(header.columns())
+            columnMarks[field] = declaredMark != NumberStyle.UNKNOWN || CsvHeader.areOfSettings(header.columns())
                     ? declaredMark
                     : NumberStyle.markOf(header.rowsBelow(file), field);
         }

@@ -123,7 +123,7 @@ final class CsvEncoder implements TableWriter.Encoder {
 
     /** In such a table, one row shows nothing of another's mark. */
     private boolean namesAreKeyAndValue() {
-        return ColumnNames.areOfSettings(fields.stream().map(Field::name).toList());
+        return CsvHeader.areOfSettings(fields.stream().map(Field::name).toList());
     }
 
     /** Quotes whatever a reader could take for a null, for padding, or for a separator of any kind. */

@@ -1,5 +1,6 @@
 package idem.api;
 
+import idem.api.spi.Spellings;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -16,6 +17,11 @@ record CsvHeader(List<String> columns, byte separator, boolean spaced, long line
         boolean spaced =
                 columns.size() > 1 && IntStream.range(1, columns.size()).allMatch(row::followsSpace);
         return new CsvHeader(columns, separator, spaced, row.line(), row.linesPassed(), row.position());
+    }
+
+    /** {@return whether these are the columns of a table of keys and values, where each row holds another kind of thing} */
+    static boolean areOfSettings(List<String> columns) {
+        return Spellings.matching(columns, "key").length > 0 && Spellings.matching(columns, "value").length > 0;
     }
 
     /** {@return a scanner of the rows in a range of the file} */

@@ -2,6 +2,7 @@ package idem.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import idem.api.spi.Spellings;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -183,12 +184,12 @@ final class CsvHeaderSearch {
                 file.name(),
                 row.line(),
                 "the header must be " + String.join(",", required) + " in any order, but has no column "
-                        + lacking(row).getFirst());
+                        + lacking(row).getFirst() + Table.doubtAbout(row.columns(), lacking(row).getFirst()));
     }
 
     private List<String> lacking(CsvHeader row) {
         return required.stream()
-                .filter(name -> ColumnNames.matching(row.columns(), name).length == 0)
+                .filter(name -> Spellings.matching(row.columns(), name).length == 0)
                 .toList();
     }
 

@@ -2,6 +2,7 @@ package idem.api;
 
 import idem.api.spi.Field;
 import idem.api.spi.Values;
+import idem.api.spi.Spellings;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ record PartitionFolder(
         String[] names = file.split("/", -1);
         for (int at = 0; at < names.length - 1; at++) {
             String[] parts = names[at].split("=", 2);
-            if (parts.length == 2 && ColumnNames.matching(columns, unescaped(parts[0])).length == 0) {
+            if (parts.length == 2 && Spellings.matching(columns, unescaped(parts[0])).length == 0) {
                 String text = parts[1].equals(NULL) ? null : unescaped(parts[1]);
                 boolean isNumber = text != null && NUMBER.matcher(text).matches();
                 folders.add(new PartitionFolder(unescaped(parts[0]), text, isNumber ? new BigDecimal(text) : null));

@@ -1,5 +1,6 @@
 package idem.api;
 
+import idem.api.spi.Spellings;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -17,7 +18,7 @@ import java.util.stream.Collectors;
  * }
  * }
  *
- * <p>A column is found whatever its place, its capitals, and the spaces, dashes and underscores in its name. A field
+ * <p>A column is found whatever its place, its capitals, and the spaces, dashes and underscores between its words. A field
  * that is not what is asked for throws {@link InvalidInputException}, with the file and the place.
  */
 public abstract sealed class Table permits Csv, Parquet {
@@ -103,7 +104,11 @@ public abstract sealed class Table permits Csv, Parquet {
         return members == 0 ? columns : List.copyOf(columns.subList(0, columns.size() - members));
     }
 
-    /** {@return whether the file itself has such a column} One that only a folder's name gives does not count. */
+    /**
+     * {@return whether the file itself has such a column} One that only a folder's name gives does not count.
+     *
+     * @throws InvalidInputException if it only has one that may or may not be meant, as "layer-1" for {@code layer1}
+     */
     public final boolean has(String column) {
         return Arrays.stream(matching(column)).anyMatch(field -> !isOfFolder(field));
     }
@@ -319,8 +324,21 @@ public abstract sealed class Table permits Csv, Parquet {
 
     /** A column at the top hides a struct's member, as in a table that was flattened and kept its structs. */
     private int[] matching(String column) {
-        int[] atTheTop = ColumnNames.matching(columns(), column);
-        return atTheTop.length > 0 ? atTheTop : ColumnNames.matching(columns, column);
+        int[] atTheTop = Spellings.matching(columns(), column);
+        int[] fields = atTheTop.length > 0 ? atTheTop : Spellings.matching(columns, column);
+        String doubt = fields.length > 0 ? "" : doubtAbout(columns, column);
+        if (!doubt.isEmpty()) {
+            throw invalidHeader("has no column " + column + doubt);
+        }
+        return fields;
+    }
+
+    /** {@return what to add to the message that a column is missing, if another may have been meant} */
+    static String doubtAbout(List<String> columns, String missing) {
+        int[] doubtful = Spellings.doubtful(columns, missing);
+        return doubtful.length == 0
+                ? ""
+                : ", and the number in " + quoted(columns.get(doubtful[0])) + " may be another; spell the two alike";
     }
 
     private int onlyMatch(String column) {
