@@ -275,7 +275,7 @@ public final class Coordinator {
             case Report.ChunksStored stored -> results.hear(node, stored);
             case Report.Published published -> {
                 published.traces().forEach(known.rebalancer()::hear);
-                results.hear(node, published, known.execution());
+                results.hear(node, published);
             }
             case Report.Standbys report -> mover.hear(known, node, report);
             case Report.Prefetched prefetched -> {

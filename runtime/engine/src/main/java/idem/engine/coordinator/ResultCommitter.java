@@ -1,5 +1,10 @@
 package idem.engine.coordinator;
 
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import idem.engine.run.ResultList;
+import org.jspecify.annotations.Nullable;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Network;
 import idem.engine.ports.TooFewCopiesException;
@@ -22,7 +27,8 @@ import java.util.function.Consumer;
 /**
  * Decides which published results are saved, and tells their shards once they are. A result is proposed only if it takes no
  * saved one's place ({@link SavedNames}), comes from its shard's current incarnation, and the replays have caught up
- * ({@link ReplayGate}). The coordinator calls it under its own lock.
+ * ({@link ReplayGate}). Shards repeat their reports, but nothing is proposed that is saved, or that is on its way
+ * ({@link SavesUnderWay}). The coordinator calls it under its own lock.
  */
 final class ResultCommitter {
     private static final long LONG_WITHHELD_NS = 20_000_000_000L;
@@ -30,11 +36,27 @@ final class ResultCommitter {
     /** A message may list all of a run's chunks, and every node keeps about a kilobyte for each. */
     static final int MOST_CHUNKS = 250_000;
 
+    /** What has come of a proposal. */
+    private enum Fate {
+        APPLIED,
+        /** It was given up on, and may yet be applied. */
+        UNKNOWN,
+        TOO_FEW_COPIES
+    }
+
+    private record Chunk(int shard, int incarnation, BlobRef blob) {}
+
     private final Network network;
     private final Proposer proposer;
     private final SaveReceipts receipts;
     private final ReplayGate gate;
     private final SavedNames savedNames = new SavedNames();
+    private final SavesUnderWay saves = new SavesUnderWay();
+    private final Set<Chunk> chunksUnderWay = new HashSet<>();
+
+    private @Nullable ExecutionState execution;
+
+    private boolean isTakingTurns;
 
     /** When {@link #blockedReason} last found no result withheld. */
     private long savingNs;
@@ -43,7 +65,7 @@ final class ResultCommitter {
     private long savedChunks;
 
     private int countedResults;
-    private int openChunks;
+    private Map<String, BlobRef> openChunks = Map.of();
 
     ResultCommitter(Network network, Proposer proposer, long nowNs) {
         this.network = network;
@@ -55,18 +77,19 @@ final class ResultCommitter {
 
     /** Takes the results in the latest state. */
     void see(RunState state) {
+        execution = state.execution();
         List<SavedResult> results = state.results();
         for (; countedResults < results.size(); countedResults++) {
             savedChunks += results.get(countedResults).laterChunks().size();
         }
-        openChunks = state.openChunks().size();
+        openChunks = state.openChunks();
         savedNames.passOver(state.outOfOrder());
         receipts.see(results);
     }
 
     /** Takes the execution with which an epoch opens. A recovery stops the saving of new results. */
-    void seeEpoch(ExecutionState execution) {
-        gate.see(execution);
+    void seeEpoch(ExecutionState opened) {
+        gate.see(opened);
     }
 
     void hear(int node, ReplayAgreement agreement, Set<Integer> owners) {
@@ -74,34 +97,44 @@ final class ResultCommitter {
     }
 
     /** Proposes to save what a shard has published, or has it wait. */
-    void hear(int node, Report.Published published, ExecutionState execution) {
+    void hear(int node, Report.Published published) {
+        ExecutionState now = Objects.requireNonNull(execution);
         // Until this coordinator has seen an incarnation begin, it may not know all that the earlier ones saved.
         // A report that gets no answer is sent again, with its patterns.
-        if (!savedNames.learn(published.ordinals()) || published.incarnation() > execution.epoch()) {
+        if (!savedNames.learn(published.ordinals()) || published.incarnation() > now.epoch()) {
             return;
         }
         Optional<String> usurper = savedNames.usurper(published.ordinals(), saved());
         if (usurper.isPresent()) {
             proposer.decide(new RunCommand.Fail("a replay published " + usurper.get()
                     + " in place of one of the results that were saved" + RunState.EITHER_IS_WRONG));
-        } else if (execution.isCurrent(published.shard(), published.incarnation())) {
+        } else if (now.isCurrent(published.shard(), published.incarnation())) {
             saveIfAdmitted(node, published);
         }
     }
 
     /** Chunks are no result yet, so they need not wait for replays. Those of a copy that is fenced off go when the run stops. */
     void hear(int node, Report.ChunksStored stored) {
-        if (savedChunks + openChunks > MOST_CHUNKS) {
+        if (savedChunks + openChunks.size() > MOST_CHUNKS) {
             proposer.decide(new RunCommand.Fail(String.format(
                     Locale.ROOT,
                     "its results have over %,d chunks, which is the limit for one run; write less, append to fewer results at once, or give the nodes larger heaps, which make larger chunks",
                     MOST_CHUNKS)));
             return;
         }
-        var kept = new Direction.ChunksKept(stored.shard(), stored.incarnation(), stored.chunks());
-        record(new RunCommand.Keep(stored.chunks()), node, stored.shard(), stored.incarnation(), isApplied -> {
-            if (isApplied) {
-                network.toHost(node, kept.toPacket());
+        List<Chunk> news = stored.chunks().stream()
+                .map(blob -> new Chunk(stored.shard(), stored.incarnation(), blob))
+                .filter(chunk -> !chunksUnderWay.contains(chunk))
+                .toList();
+        if (news.isEmpty()) {
+            return;
+        }
+        chunksUnderWay.addAll(news);
+        List<BlobRef> blobs = news.stream().map(Chunk::blob).toList();
+        record(new RunCommand.Keep(blobs), node, stored.shard(), stored.incarnation(), fate -> {
+            news.forEach(chunksUnderWay::remove);
+            if (fate == Fate.APPLIED) {
+                network.toHost(node, new Direction.ChunksKept(stored.shard(), stored.incarnation(), blobs).toPacket());
             }
         });
     }
@@ -149,31 +182,62 @@ final class ResultCommitter {
     }
 
     private void saveIfAdmitted(int node, Report.Published published) {
-        if (gate.admits(node, published, saved())) {
-            save(node, published, _ -> receipts.applied(node, published));
-            return;
-        }
-        Report.Published repeats = gate.repeats(published, saved());
-        if (!repeats.results().isEmpty()) {
-            save(node, repeats, _ -> {});
+        boolean isAdmitted = gate.admits(node, published, saved());
+        Report.Published news = withoutSaved(isAdmitted ? published : gate.repeats(published, saved()));
+        if (news.results().isEmpty()) {
+            if (isAdmitted) {
+                receipts.applied(node, published);
+            }
+        } else if (saves.begin(node, published)) {
+            var command = new RunCommand.Save(news.shard(), news.incarnation(), news.results(), news.traces());
+            record(command, node, news.shard(), news.incarnation(), fate -> {
+                saves.end(published, fate != Fate.APPLIED);
+                if (isAdmitted && fate != Fate.TOO_FEW_COPIES) {
+                    receipts.applied(node, published);
+                }
+                takeTurns();
+            });
         }
     }
 
-    private void save(int node, Report.Published published, Consumer<Boolean> whenOver) {
-        var command = new RunCommand.Save(
-                published.shard(), published.incarnation(), published.results(), published.traces());
-        record(command, node, published.shard(), published.incarnation(), whenOver);
+    /** Keeps a result that would disagree with the saved one, mend it, or end the keeping of chunks that a replay has stored again. */
+    private Report.Published withoutSaved(Report.Published published) {
+        ResultList known = ResultList.of(saved());
+        Set<String> settled = new HashSet<>();
+        for (SavedResult result : published.results()) {
+            SavedResult earlier = known.named(result.name());
+            if (earlier != null
+                    && earlier.standsFor(result)
+                    && earlier.chunks().stream().map(BlobRef::sha256).noneMatch(openChunks::containsKey)) {
+                settled.add(result.name());
+            }
+        }
+        return settled.isEmpty() ? published : published.only(name -> !settled.contains(name));
     }
 
-    /** Proposes a command that names chunks, and has the shard store again any that too few machines hold. Otherwise it says whether that is known to be applied. */
-    private void record(RunCommand command, int node, int shard, int incarnation, Consumer<Boolean> whenOver) {
+    /** A proposal may be over as soon as it is made, and must then not begin this again. */
+    private void takeTurns() {
+        if (!isTakingTurns) {
+            isTakingTurns = true;
+            try {
+                for (var turn = saves.next(); turn.isPresent(); turn = saves.next()) {
+                    hear(turn.get().node(), turn.get().published());
+                }
+            } finally {
+                isTakingTurns = false;
+            }
+        }
+    }
+
+    /** Proposes a command that names chunks, and has the shard store again any that too few machines hold. */
+    private void record(RunCommand command, int node, int shard, int incarnation, Consumer<Fate> whenOver) {
         var _ = proposer.propose(command).whenComplete((_, failure) -> {
             List<BlobRef> lacking = TooFewCopiesException.blobsOf(failure);
-            if (lacking.isEmpty()) {
-                proposer.underLock(() -> whenOver.accept(failure == null));
-            } else {
+            if (!lacking.isEmpty()) {
                 network.toHost(node, new Direction.StoreAgain(shard, incarnation, lacking).toPacket());
             }
+            Fate fate = failure == null ? Fate.APPLIED : lacking.isEmpty() ? Fate.UNKNOWN : Fate.TOO_FEW_COPIES;
+            proposer.underLock(() -> whenOver.accept(fate));
         });
     }
 }

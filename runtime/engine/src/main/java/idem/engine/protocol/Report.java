@@ -1,5 +1,7 @@
 package idem.engine.protocol;
 
+import java.util.OptionalInt;
+import idem.engine.wire.MalformedException;
 import idem.engine.checkpoint.NewLayers;
 import idem.engine.placement.ShardLoad;
 import idem.engine.ports.BlobRef;
@@ -27,6 +29,17 @@ public sealed interface Report {
                 || CODEC.isOfKind(packet, ChunksStored.class)
                 || CODEC.isOfKind(packet, Handover.class)
                 || CODEC.isOfKind(packet, Agreed.class);
+    }
+
+    /** Finds, without decoding the rest, the shard whose results a packet offers, if it does. Only a shard's latest offer matters. */
+    static OptionalInt publisherOf(byte[] packet) {
+        try {
+            return CODEC.isOfKind(packet, Published.class)
+                    ? OptionalInt.of(CODEC.firstIntIn(packet))
+                    : OptionalInt.empty();
+        } catch (MalformedException _) {
+            return OptionalInt.empty();
+        }
     }
 
     /** Says, without decoding it, whether a packet is one of those that each host repeats, so that only its latest matters. */

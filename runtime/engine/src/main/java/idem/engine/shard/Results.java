@@ -64,6 +64,11 @@ final class Results implements Services.ResultSink {
     /** The leader asks the holders for each chunk that a report names. */
     private static final long RETRY_NS_PER_CHUNK = 1_000_000;
 
+    /** A large report takes the leader longer, and costs it more to hear again. So this doubles with each of the first repeats. */
+    private static final long RETRY_NS_PER_RESULT = 250_000;
+
+    private static final int MOST_DOUBLINGS = 2;
+
     private static final System.Logger LOG = System.getLogger(Results.class.getName());
 
     /** A tape's name is its object's, so it can take no other result's place. */
@@ -89,6 +94,7 @@ final class Results implements Services.ResultSink {
     private long withheldBytes;
     private long copiedBytes;
     private boolean reported;
+    private int repeats;
     private long reportedNs;
     private long packedNs;
     private long retryNs = RETRY_NS;
@@ -236,6 +242,7 @@ final class Results implements Services.ResultSink {
                 // The last report got no answer, so it may have been lost, or have met a new coordinator.
                 toldPatterns.clear();
             }
+            repeats = reported ? Math.min(MOST_DOUBLINGS, repeats + 1) : 0;
             reported = true;
             report(stored, nowNs);
         } else if (offered.isEmpty() && overdue) {
@@ -350,6 +357,7 @@ final class Results implements Services.ResultSink {
                 .toList();
         reportedNs = nowNs;
         retryNs = RETRY_NS
+                + ((RETRY_NS_PER_RESULT * stored.size()) << repeats)
                 + RETRY_NS_PER_CHUNK
                         * stored.stream()
                                 .mapToLong(result -> result.laterChunks().size())

@@ -91,6 +91,13 @@ public final class RecordCodec<T> {
         }
     }
 
+    /** {@return the first component of an untagged kind that begins with an int} It decodes no more than that. */
+    public int firstIntIn(byte[] bytes) {
+        var in = new ByteSource(bytes);
+        var _ = shape.kindIn(in);
+        return (int) in.signed();
+    }
+
     private static Stream<Class<?>> leavesOf(Class<?> type) {
         return type.isSealed() && !type.isEnum()
                 ? Stream.of(type.getPermittedSubclasses()).flatMap(RecordCodec::leavesOf)

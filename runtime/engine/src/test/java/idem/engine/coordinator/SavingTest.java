@@ -1,5 +1,8 @@
 package idem.engine.coordinator;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.ports.BlobRef;
@@ -36,9 +39,12 @@ class SavingTest {
             });
 
     private final List<Direction> told = new ArrayList<>();
-    private final Coordinator coordinator = new Coordinator(new Listening(), UNUSED, this::apply, () -> 0);
+    private Coordinator coordinator = new Coordinator(new Listening(), UNUSED, this::apply, () -> 0);
     private final List<RunCommand> late = new ArrayList<>();
+    private final Queue<Runnable> commits = new ArrayDeque<>();
+    private final List<RunCommand> proposed = new ArrayList<>();
     private boolean givesUp;
+    private boolean isSlow;
     private RunState state = RunState.submitted(BLOB, List.of(), 1);
 
     @BeforeEach
@@ -63,6 +69,63 @@ class SavingTest {
         update();
 
         assertThat(told).containsExactly(new Direction.Saved(0, ExecutionState.FIRST_INCARNATION, "sum"));
+    }
+
+    @Test
+    void aRepeatIsNotProposedWhileTheFirstIsOnItsWayNorOnceThatIsSaved() {
+        isSlow = true;
+        proposed.clear();
+        for (int repeat = 0; repeat < 10; repeat++) {
+            publish(0, ExecutionState.FIRST_INCARNATION);
+            coordinator.receive(0, new Report.ChunksStored(0, 1, List.of(new BlobRef("cd", 1, List.of(0)))).toPacket());
+        }
+        assertThat(told).isEmpty();
+
+        commitAll();
+        publish(0, ExecutionState.FIRST_INCARNATION);
+
+        assertThat(proposed).filteredOn(RunCommand.Save.class::isInstance).hasSize(1);
+        assertThat(proposed).filteredOn(RunCommand.Keep.class::isInstance).hasSize(1);
+        assertThat(told).isNotEmpty().containsOnly(new Direction.Saved(0, ExecutionState.FIRST_INCARNATION, "sum"));
+    }
+
+    @Test
+    void aRepeatWithOtherBytesStillFailsTheRun() {
+        publish(0, ExecutionState.FIRST_INCARNATION);
+
+        publish(0, ExecutionState.FIRST_INCARNATION, List.of(new SavedResult("sum", new BlobRef("cd", 1, List.of(0)))));
+
+        assertThat(state.error()).contains("other bytes than were saved");
+    }
+
+    @Test
+    void onlySoManyResultsAwaitACommitAndTheOthersFollowWithoutARepeat() {
+        int shards = 40;
+        int each = 1024;
+        state = RunState.submitted(BLOB, List.of(), shards);
+        coordinator = new Coordinator(new Listening(), UNUSED, this::apply, () -> 0);
+        List<RunCommand.Move> moves = IntStream.range(0, shards)
+                .mapToObj(shard -> new RunCommand.Move(shard, 0, RunCommand.Cause.PLACEMENT))
+                .toList();
+        state = state.apply(new RunCommand.Reassign(state.execution().epoch(), moves));
+        update();
+        isSlow = true;
+        proposed.clear();
+
+        for (int shard = 0; shard < shards; shard++) {
+            String folder = shard + "/";
+            publish(
+                    shard,
+                    ExecutionState.FIRST_INCARNATION,
+                    IntStream.range(0, each)
+                            .mapToObj(n -> new SavedResult(folder + n, BLOB))
+                            .toList());
+        }
+        assertThat(proposed).filteredOn(RunCommand.Save.class::isInstance).hasSize(SavesUnderWay.MOST_RESULTS / each);
+        commitAll();
+
+        assertThat(state.results()).hasSize(shards * each);
+        assertThat(told).hasSize(shards);
     }
 
     /** It would drop them, and its successor may yet start from a checkpoint that it takes after that. */
@@ -132,10 +195,20 @@ class SavingTest {
         update();
     }
 
+    private void commitAll() {
+        while (!commits.isEmpty()) {
+            commits.remove().run();
+        }
+    }
+
     private void publish(int shard, int incarnation) {
+        publish(shard, incarnation, RESULTS);
+    }
+
+    private void publish(int shard, int incarnation, List<SavedResult> results) {
         coordinator.receive(
                 0,
-                new Report.Published(shard, incarnation, RESULTS, List.of(), Map.of(), WithheldResults.NONE)
+                new Report.Published(shard, incarnation, results, List.of(), Map.of(), WithheldResults.NONE)
                         .toPacket());
         update();
     }
@@ -145,6 +218,16 @@ class SavingTest {
     }
 
     private CompletableFuture<?> apply(RunCommand command) {
+        proposed.add(command);
+        if (isSlow) {
+            var committed = new CompletableFuture<Void>();
+            commits.add(() -> {
+                state = state.apply(command);
+                update();
+                committed.complete(null);
+            });
+            return committed;
+        }
         if (givesUp) {
             late.add(command);
             return CompletableFuture.failedFuture(new TimeoutException());

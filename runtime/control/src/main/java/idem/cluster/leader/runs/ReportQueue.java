@@ -1,5 +1,9 @@
 package idem.cluster.leader.runs;
 
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.OptionalInt;
+import java.util.SequencedMap;
 import idem.engine.protocol.Report;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -16,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * have their turn after each few reports. Any thread may add to it.
  *
  * <p>A status counts only in the epoch that it names. A leader that fell ever further behind would hear none in time, and so
- * could neither commit nor save. Once it is behind, a host's status therefore takes the place of its last.
+ * could neither commit nor save. Once it is behind, a host's status therefore takes the place of its last. A shard's offer of
+ * results always does, and so does any other report about results that is only a repeat.
  */
 final class ReportQueue {
     /** These take about a millisecond. */
@@ -25,9 +30,23 @@ final class ReportQueue {
     /** Statuses overtake each other, so the one that came last is not always the latest. None is dropped from a shorter queue. */
     static final int BEHIND_FROM = 4 * MOST_IN_A_TURN;
 
+    /** Beyond this, reports about results are dropped. Their senders repeat them. */
+    static final int MOST_RESULT_BYTES = 16 << 20;
+
     record Packet(long runTag, int fromNode, byte[] bytes) {}
 
     private record Host(long runTag, int node) {}
+
+    /** What a report about results says: the shard that offers some, or else all its bytes. */
+    private record Subject(Host host, OptionalInt shard, @Nullable ByteBuffer content) {
+        static Subject of(Packet packet) {
+            OptionalInt shard = Report.publisherOf(packet.bytes);
+            return new Subject(
+                    new Host(packet.runTag, packet.fromNode),
+                    shard,
+                    shard.isPresent() ? null : ByteBuffer.wrap(packet.bytes));
+        }
+    }
 
     private static final class Place {
         Packet packet;
@@ -39,10 +58,11 @@ final class ReportQueue {
 
     private final Executor loop;
     private final Consumer<Packet> coordinators;
-    private final Queue<Packet> results = new ArrayDeque<>();
+    private final SequencedMap<Subject, Packet> results = new LinkedHashMap<>();
     private final Queue<Place> others = new ArrayDeque<>();
     private final Map<Host, Place> statuses = new HashMap<>();
     private final AtomicBoolean awaitsTurn = new AtomicBoolean();
+    private long resultBytes;
 
     ReportQueue(Executor loop, Consumer<Packet> coordinators) {
         this.loop = loop;
@@ -60,7 +80,10 @@ final class ReportQueue {
 
     private synchronized void put(Packet packet) {
         if (Report.isOfResults(packet.bytes)) {
-            results.add(packet);
+            if (resultBytes < MOST_RESULT_BYTES) {
+                Packet earlier = results.put(Subject.of(packet), packet);
+                resultBytes += packet.bytes.length - (earlier == null ? 0 : earlier.bytes.length);
+            }
         } else if (!Report.isStatus(packet.bytes)) {
             others.add(new Place(packet));
         } else {
@@ -77,8 +100,13 @@ final class ReportQueue {
     }
 
     private synchronized @Nullable Packet take() {
-        if (!results.isEmpty() || others.isEmpty()) {
-            return results.poll();
+        if (!results.isEmpty()) {
+            Packet first = results.pollFirstEntry().getValue();
+            resultBytes -= first.bytes.length;
+            return first;
+        }
+        if (others.isEmpty()) {
+            return null;
         }
         Place place = others.remove();
         statuses.remove(new Host(place.packet.runTag, place.packet.fromNode), place);

@@ -68,6 +68,30 @@ class ReportQueueTest {
         assertThat(Collections.max(lags)).isLessThanOrEqualTo(1);
     }
 
+    @Test
+    void onlyAShardsLatestOfferWaitsAndItKeepsItsPlace() {
+        Queue<Runnable> loop = new ArrayDeque<>();
+        List<Report> heard = new ArrayList<>();
+        var queue = new ReportQueue(loop::add, packet -> heard.add(Report.CODEC.decode(packet.bytes())));
+        var chunks = new Report.ChunksStored(0, 1, List.of());
+
+        for (int repeat = 1; repeat <= 50; repeat++) {
+            queue.add(new ReportQueue.Packet(1, 0, offer(200, repeat).toPacket()));
+            queue.add(new ReportQueue.Packet(1, 0, chunks.toPacket()));
+            queue.add(new ReportQueue.Packet(1, 0, offer(3, repeat).toPacket()));
+        }
+        queue.add(new ReportQueue.Packet(1, 0, offer(200, 51).toPacket()));
+        while (!loop.isEmpty()) {
+            loop.remove().run();
+        }
+
+        assertThat(heard).containsExactly(offer(200, 51), chunks, offer(3, 50));
+    }
+
+    private static Report.Published offer(int shard, int incarnation) {
+        return new Report.Published(shard, incarnation, List.of(), List.of(), Map.of(), WithheldResults.NONE);
+    }
+
     private static byte[] statusIn(int epoch) {
         return new Report.Status(
                         epoch,
