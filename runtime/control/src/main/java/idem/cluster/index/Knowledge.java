@@ -1,5 +1,8 @@
 package idem.cluster.index;
 
+import java.util.Optional;
+import idem.cluster.transport.RunSerial;
+import idem.engine.run.Phase;
 import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.KnownRun;
 import idem.cluster.ledger.Lifecycle;
@@ -98,6 +101,15 @@ final class Knowledge {
     /** Says whether all that is known is so many results, in the ledger's order, and the end that follows them. */
     synchronized boolean isOnlyTheEndAfter(int results) {
         return hasEnd() && names.size() == results && outOfTurn.isEmpty() && disputedByName.isEmpty();
+    }
+
+    /** Returns its one serial, if it has finished and no more is known than its results and that end. */
+    synchronized Optional<RunSerial> serialIfFinished() {
+        boolean isFinished = lastStop != null
+                && lastStop.phase() == Phase.FINISHED
+                && isOnlyTheEndAfter(lastStop.results());
+        return Optional.of(lifecycle.serial())
+                .filter(serial -> isFinished && serial.isKnown() && !lifecycle.mayHaveOtherSerial());
     }
 
     /** Says whether a listing has only an end that is known already, as every new leader sends again. */

@@ -1,5 +1,11 @@
 package idem.cluster.index;
 
+import java.util.HashSet;
+import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.SortedMap;
+import idem.cluster.ledger.NumberRanges;
+import idem.cluster.protocol.FinishedRuns;
 import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.KnownRun;
@@ -385,6 +391,21 @@ public final class ResultIndex implements ResultNames {
 
     public IndexSummary summary() {
         return summaryOf(knowledge.keySet());
+    }
+
+    /** Says as much as shows whether a ledger may know less, and names the runs that have finished only by their serials. */
+    public IndexSummary briefSummary() {
+        Set<String> others = new HashSet<>();
+        Map<Long, List<Long>> numbersByNonce = new HashMap<>();
+        knowledge.forEach((identity, run) -> run.serialIfFinished()
+                .ifPresentOrElse(
+                        serial -> numbersByNonce
+                                .computeIfAbsent(serial.nonce(), _ -> new ArrayList<>())
+                                .add(serial.number()),
+                        () -> others.add(identity)));
+        SortedMap<Long, NumberRanges> serials = new TreeMap<>();
+        numbersByNonce.forEach((nonce, numbers) -> serials.put(nonce, NumberRanges.of(numbers)));
+        return new IndexSummary(summaryOf(others).known(), !unreadable, new FinishedRuns(serials));
     }
 
     IndexSummary summaryOf(Set<String> identities) {

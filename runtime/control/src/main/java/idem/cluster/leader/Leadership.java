@@ -222,6 +222,7 @@ public final class Leadership implements BlobCatalogue {
         registrar.tick(ledger, shares);
         coordinators.tick(ledger, replicas.addresses(), shares, clock.millis());
         confirmations.tick(ledger);
+        replicationCheck.tick(ledger.roster());
         var _ = notes.read();
         if (hasAskedAround() && !recovery.isUnderWay()) {
             queue.tick(ledger);

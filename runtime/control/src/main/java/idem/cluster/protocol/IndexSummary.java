@@ -10,11 +10,16 @@ import java.util.Map;
  *
  * @param known the most that it knows of each run, from whichever history, by identity
  * @param whole whether it could all be read
+ * @param finished further runs, of which a node that joins need say no more
  */
-public record IndexSummary(Map<String, IndexProgress> known, boolean whole) {
+public record IndexSummary(Map<String, IndexProgress> known, boolean whole, FinishedRuns finished) {
     public static final IndexSummary EMPTY = new IndexSummary(Map.of(), true);
 
-    /** Keeps only the runs of which a ledger knows less. */
+    public IndexSummary(Map<String, IndexProgress> known, boolean whole) {
+        this(known, whole, FinishedRuns.NONE);
+    }
+
+    /** Keeps only those of the {@link #known} runs of which a ledger knows less. */
     public IndexSummary beyond(Ledger ledger) {
         Map<String, IndexProgress> ahead = new HashMap<>(known);
         ahead.entrySet()
@@ -27,6 +32,6 @@ public record IndexSummary(Map<String, IndexProgress> known, boolean whole) {
     }
 
     public boolean mayExceed(Ledger ledger) {
-        return !beyond(ledger).equals(EMPTY);
+        return !beyond(ledger).equals(EMPTY) || finished.mayExceed(ledger);
     }
 }

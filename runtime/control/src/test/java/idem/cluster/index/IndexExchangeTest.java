@@ -1,5 +1,9 @@
 package idem.cluster.index;
 
+import idem.cluster.ledger.Origin;
+import idem.engine.run.RunState;
+import idem.engine.run.RunCommand;
+import idem.engine.wire.RecordCodec;
 import static idem.cluster.index.ModelLeader.stoppedRun;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,6 +56,29 @@ class IndexExchangeTest {
 
         assertThat(next.catchUp()).isLessThan(200);
         assertThat(next.report).isEqualTo(IndexSummary.EMPTY);
+    }
+
+    @Test
+    void aNodeThatJoinsNamesItsFinishedRunsInAFewBytesWhichStillShowALedgerThatIsBehind() throws IOException {
+        var index = new ResultIndex(folder.resolve("index"));
+        var blob = new BlobRef("hash", 1, List.of(0));
+        Ledger ledger = Ledger.EMPTY;
+        List<Ledger> behind = new ArrayList<>();
+        for (int run = 1; run <= 500; run++) {
+            behind.add(ledger);
+            ledger = ledger.apply(new Entry.Submit("run" + run, Origin.UNKNOWN, RunState.submitted(blob, List.of(), 1), 1));
+            behind.add(ledger);
+            behind.add(ledger.apply(new Entry.Advance(run, new RunCommand.Cancel())));
+            ledger = ledger.apply(new Entry.Advance(run, new RunCommand.Finish(blob)));
+        }
+        var _ = new ModelLeader(index, ledger).catchUp();
+
+        IndexSummary brief = index.briefSummary();
+
+        assertThat(RecordCodec.of(IndexSummary.class).encode(brief)).hasSizeLessThan(50);
+        assertThat(behind).allMatch(brief::mayExceed);
+        assertThat(List.of(ledger, ledger.apply(new Entry.Delete("run7")), ledger.apply(stoppedRun("later", 1))))
+                .noneMatch(brief::mayExceed);
     }
 
     @Test

@@ -50,6 +50,12 @@ public record Fingerprints(List<Kind> kinds, List<Fingerprint> objects) {
         return new Fingerprints(parts.kinds, OBJECTS.decode(Deflation.inflate(parts.objects)).objects);
     }
 
+    /** Counts the bytes that {@link #decode} would read, up to about a limit. */
+    static long inflatedSize(byte[] encoded, long limit) {
+        byte[] objects = CODEC.decode(encoded).objects;
+        return encoded.length - objects.length + Deflation.inflatedSize(objects, limit);
+    }
+
     static byte[] encode(List<Fingerprint> objects) {
         return Deflation.deflateInParts(OBJECTS.encode(new Wired(objects)));
     }

@@ -1,5 +1,6 @@
 package idem.engine.skipping;
 
+import idem.engine.wire.Deflation;
 import idem.engine.plan.Plan;
 import idem.engine.reuse.Hashing;
 import idem.engine.run.SkipReport;
@@ -36,6 +37,9 @@ public final class SkipPlanner {
     private static final double MOST_RUNNING = 0.8;
 
     private static final int NS_PER_WORD_READ = 8;
+
+    /** What a decision holds at once for each byte that it reads. An object comes to about a kilobyte, and an edge to about fifty bytes. */
+    public static final int HEAP_BYTES_PER_BYTE = 10;
 
     /** What a run that finished has left. The first two are encoded. */
     public record Base(long number, byte[] fingerprints, byte[] profiles, Outcome outcome) {}
@@ -75,6 +79,22 @@ public final class SkipPlanner {
                                 Plan.decode(wholePlan),
                                 Hashing.prefixOf(new Hashing().add(fingerprints).finish()),
                                 recheckGap));
+    }
+
+    /**
+     * Says, without decoding them, whether a decision on these would fit in so much heap.
+     *
+     * @param outcomeBytes the size of the base's outcome, as it is stored
+     */
+    public static boolean fits(
+            byte[] wholePlan, List<byte[]> fingerprints, byte[] profiles, long outcomeBytes, long heapBytes) {
+        long left = heapBytes / HEAP_BYTES_PER_BYTE - outcomeBytes;
+        left -= Deflation.inflatedSize(wholePlan, left + 1);
+        left -= Deflation.inflatedSize(profiles, left + 1);
+        for (byte[] some : fingerprints) {
+            left -= Fingerprints.inflatedSize(some, left + 1);
+        }
+        return left >= 0;
     }
 
     /** An outcome has only sums of the first three, from which no object's part can be taken. */

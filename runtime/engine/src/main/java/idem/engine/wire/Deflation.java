@@ -69,6 +69,20 @@ public final class Deflation {
         }
     }
 
+    /** Counts the bytes that {@link #inflate(byte[])} would give, up to a limit, and keeps none of them. */
+    public static long inflatedSize(byte[] deflated, long limit) {
+        try (var in = new InflaterInputStream(new ByteArrayInputStream(deflated))) {
+            byte[] piece = new byte[16 << 10];
+            long size = 0;
+            for (int count; size < limit && (count = in.read(piece)) >= 0; ) {
+                size += count;
+            }
+            return size;
+        } catch (IOException e) {
+            throw new MalformedException("a message can't be inflated", e);
+        }
+    }
+
     public static byte[] inflate(byte[] deflated, byte[] sample) {
         try (var inflater = new Inflater();
                 var in = new InflaterInputStream(InputStream.nullInputStream(), inflater)) {

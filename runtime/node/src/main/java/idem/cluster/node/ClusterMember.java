@@ -342,7 +342,7 @@ public final class ClusterMember implements AutoCloseable {
     private final class Events implements Membership.Listener, LinkListener, RunPorts {
         @Override
         public IndexSummary index() {
-            return machine.index().summary();
+            return machine.index().briefSummary();
         }
 
         @Override

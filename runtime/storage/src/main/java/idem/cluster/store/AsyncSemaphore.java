@@ -5,17 +5,17 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /** A semaphore that is fair and does not block. It belongs to one loop. */
-final class AsyncSemaphore {
+public final class AsyncSemaphore {
     private final Queue<Turn> waiting = new ArrayDeque<>();
     private int free;
 
-    AsyncSemaphore(int free) {
+    public AsyncSemaphore(int free) {
         this.free = free;
     }
 
     /** A place in the queue, and then the permits. */
-    final class Turn {
-        final CompletableFuture<Void> granted = new CompletableFuture<>();
+    public final class Turn {
+        public final CompletableFuture<Void> granted = new CompletableFuture<>();
         private final int permits;
         private boolean ended;
 
@@ -24,7 +24,7 @@ final class AsyncSemaphore {
         }
 
         /** Gives back the permits, or leaves the queue. It may be called again. */
-        void end() {
+        public void end() {
             if (!ended) {
                 ended = true;
                 add(granted.cancel(false) ? 0 : permits);
@@ -32,7 +32,7 @@ final class AsyncSemaphore {
         }
     }
 
-    Turn take(int permits) {
+    public Turn take(int permits) {
         Turn turn = new Turn(permits);
         waiting.add(turn);
         add(0);

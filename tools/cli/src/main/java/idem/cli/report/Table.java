@@ -39,22 +39,24 @@ public final class Table {
         List<List<String>> shown = new ArrayList<>(rows.subList(0, Math.min(most, rows.size())));
         shown.addFirst(headings.stream().map(text -> text.replace(">", "")).toList());
         List<String> lines = new ArrayList<>(List.of(""));
-        shown.forEach(row -> lines.add(align(row, shown)));
+        int[] widths = new int[headings.size()];
+        for (List<String> row : shown) {
+            for (int column = 0; column < row.size(); column++) {
+                widths[column] = Math.max(widths[column], row.get(column).length());
+            }
+        }
+        shown.forEach(row -> lines.add(align(row, widths)));
         if (rows.size() > most) {
             lines.add("  and " + Units.count(rows.size() - most) + " more, which --json lists");
         }
         return lines;
     }
 
-    private String align(List<String> row, List<List<String>> all) {
+    private String align(List<String> row, int[] widths) {
         StringBuilder line = new StringBuilder();
         for (int column = 0; column < row.size(); column++) {
-            int width = 0;
-            for (List<String> other : all) {
-                width = Math.max(width, other.get(column).length());
-            }
             String cell = row.get(column);
-            String padding = " ".repeat(width - cell.length());
+            String padding = " ".repeat(widths[column] - cell.length());
             line.append("  ").append(headings.get(column).startsWith(">") ? padding + cell : cell + padding);
         }
         return line.toString().stripTrailing();

@@ -51,12 +51,22 @@ public final class ReplicationCheck {
     private final Holders holders;
     private final CurrentPolicy policy;
     private final Set<Naming> namings = new LinkedHashSet<>();
+    private final Set<Inquiry> inquiries = new LinkedHashSet<>();
     private final Map<String, Long> givenUpNs = new HashMap<>();
+    private Roster seen = Roster.EMPTY;
 
     public ReplicationCheck(Term term, Holders holders, CurrentPolicy policy) {
         this.term = term;
         this.holders = holders;
         this.policy = policy;
+    }
+
+    /** Stops waiting for the holders that are no longer live. A shard can't store its results elsewhere until it has been told. */
+    public void tick(Roster roster) {
+        if (!inquiries.isEmpty() && !roster.equals(seen)) {
+            List.copyOf(inquiries).forEach(Inquiry::judge);
+        }
+        seen = roster;
     }
 
     /** Has an entry committed, or fails with {@link TooFewCopiesException}. */
@@ -172,7 +182,7 @@ public final class ReplicationCheck {
 
         private final Map<String, List<NodeRecord>> witnesses = new HashMap<>();
         private final CompletableFuture<Void> verdict = new CompletableFuture<>();
-        private int awaited;
+        private final List<NodeRecord> awaited = new ArrayList<>();
 
         Inquiry(List<BlobRef> blobs, Set<BlobRef> named, Function<Roster, BiPredicate<BlobRef, List<Integer>>> rule) {
             this.rule = rule;
@@ -208,7 +218,7 @@ public final class ReplicationCheck {
             Holders.byDisk(some).forEach((disk, held) -> {
                 NodeRecord node = roster.disk(disk).orElse(null);
                 if (node != null && node.isLive()) {
-                    awaited++;
+                    awaited.add(node);
                     var _ = holders.ask(node.asDisk(), held, readWithin)
                             .thenAcceptAsync(hashes -> hear(node, hashes), term.loop());
                 }
@@ -216,7 +226,7 @@ public final class ReplicationCheck {
         }
 
         private void hear(NodeRecord node, List<String> hashes) {
-            awaited--;
+            awaited.remove(node);
             if (!verdict.isDone()) {
                 hashes.forEach(sha256 -> witnesses
                         .computeIfAbsent(sha256, _ -> new ArrayList<>())
@@ -231,10 +241,13 @@ public final class ReplicationCheck {
             List<BlobRef> lacking = blobs.stream()
                     .filter(blob -> !areEnough.test(blob, disksWith(blob, roster)))
                     .toList();
+            inquiries.remove(this);
             if (lacking.isEmpty()) {
                 verdict.complete(null);
-            } else if (awaited == 0) {
+            } else if (awaited.stream().noneMatch(node -> roster.disk(node.disk()).filter(NodeRecord::isLive).isPresent())) {
                 verdict.completeExceptionally(new TooFewCopiesException(lacking));
+            } else {
+                inquiries.add(this);
             }
         }
 

@@ -1,5 +1,6 @@
 package idem.cluster.leader.runs;
 
+import idem.cluster.ledger.RunTable;
 import idem.cluster.leader.Term;
 import idem.cluster.leader.voters.RecoveryHandler;
 import idem.cluster.leader.voters.VoterIndexes;
@@ -34,7 +35,7 @@ public final class DeletionHandler {
     private final RunPorts ports;
     private CompletableFuture<?> suspension = CompletableFuture.completedFuture(true);
     private long countedUntilMs;
-    private long searchedVersion;
+    private RunTable searched = RunTable.EMPTY;
     private Tombstones repeated = Tombstones.NONE;
     private CompletableFuture<?> repetition = CompletableFuture.completedFuture(true);
     private CompletableFuture<?> adoption = CompletableFuture.completedFuture(true);
@@ -177,10 +178,13 @@ public final class DeletionHandler {
 
     /** A hold that only a run's record has, as after an upgrade, would not keep a disk from obeying a tombstone. */
     private void adoptHolds(Ledger ledger) {
-        if (adoption.isDone() && searchedVersion != ledger.version()) {
-            searchedVersion = ledger.version();
+        if (adoption.isDone()) {
+            // A hold that stands, or has been released, never comes to be lacking.
+            List<RunRecord> changed = ledger.table().changedSince(adoption.isCompletedExceptionally() ? RunTable.EMPTY : searched);
+            searched = ledger.table();
             Holds holds = ledger.deletions().tombstones().holds();
-            if (ledger.runs().stream().anyMatch(holds::lackAnyOf)) {
+            adoption = CompletableFuture.completedFuture(true);
+            if (changed.stream().anyMatch(holds::lackAnyOf)) {
                 adoption = term.commit(new Entry.AdoptHolds())
                         .thenCompose(after -> indexes.sync(after.deletions().tombstones()));
             }

@@ -1,5 +1,8 @@
 package idem.cluster.leader.runs;
 
+import idem.cluster.store.AsyncSemaphore;
+import idem.engine.skipping.Decision;
+import java.util.function.Supplier;
 import idem.cluster.leader.Term;
 import idem.cluster.leader.copies.ReplicationCheck;
 import idem.cluster.ledger.Bases;
@@ -26,11 +29,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gives a submission that has a base a smaller plan, if the {@link SkipPlanner} finds one. Whatever goes wrong leaves it its whole plan, with
- * the reason. Only the control thread may call it.
+ * the reason. So does a graph that is too large for the leader's heap, which the submitter sizes. Only the control thread may call it.
  */
 public final class PlanShrinker {
     /** The base's records may be on nodes that are down. */
     private static final Duration PATIENCE = Duration.ofSeconds(15);
+
+    /** One decision is made at a time, in this part of the heap. */
+    private static final int HEAP_FRACTION = 4;
+
+    private static final String TOO_LARGE =
+            "comparing so many objects would take over a quarter of the leader's heap; give the voters larger heaps";
 
     private static final Logger LOG = LoggerFactory.getLogger(PlanShrinker.class);
 
@@ -38,6 +47,13 @@ public final class PlanShrinker {
     private final ReplicationCheck replicationCheck;
     private final BlobTracker tracker;
     private final RunPorts ports;
+    private final long plannerBytes = Runtime.getRuntime().maxMemory() / HEAP_FRACTION;
+
+    /** All submissions together fetch no more than one decision could read. */
+    private final int mostFetchedKib = (int) Math.min(Integer.MAX_VALUE, (plannerBytes / SkipPlanner.HEAP_BYTES_PER_BYTE) >> 10);
+
+    private final AsyncSemaphore fetchedKib = new AsyncSemaphore(mostFetchedKib);
+    private final AsyncSemaphore planner = new AsyncSemaphore(1);
 
     public PlanShrinker(Term term, ReplicationCheck replicationCheck, BlobTracker tracker, RunPorts ports) {
         this.term = term;
@@ -88,26 +104,45 @@ public final class PlanShrinker {
 
     private CompletableFuture<RunState> shrink(RunState whole, RunRecord base, int recheckGap, Blobs blobs) {
         Skipping recorded = base.state().skipping();
-        List<CompletableFuture<byte[]>> fetches = Stream.of(
+        List<BlobRef> read = Stream.of(
                         whole.plan(),
                         whole.skipping().fingerprints(),
                         recorded.fingerprints(),
                         recorded.profiles(),
                         base.state().outcome())
-                .map(blob -> inTime(blobs.get(tracker.locate(term.ledger(), Objects.requireNonNull(blob)))))
+                .map(blob -> tracker.locate(term.ledger(), Objects.requireNonNull(blob)))
                 .toList();
+        long kib = Math.ceilDiv(read.stream().mapToLong(BlobRef::size).sum(), 1 << 10);
+        if (kib > mostFetchedKib) {
+            return whole(whole, TOO_LARGE);
+        }
+        return inTurn(fetchedKib, (int) kib, () -> fetch(read, blobs)
+                .thenComposeAsync(
+                        bytes -> inTurn(planner, 1, () -> term.loop().offload(() -> decide(bytes, base, recheckGap))),
+                        term.loop())
+                .thenCompose(decision -> decision.map(found -> found.appliedTo(whole, content -> inTime(blobs.putDurable(content))))
+                        .orElseGet(() -> whole(whole, TOO_LARGE))));
+    }
+
+    private CompletableFuture<List<byte[]>> fetch(List<BlobRef> wanted, Blobs blobs) {
+        List<CompletableFuture<byte[]>> fetches =
+                wanted.stream().map(blob -> inTime(blobs.get(blob))).toList();
         return CompletableFuture.allOf(fetches.toArray(CompletableFuture[]::new))
-                .thenCompose(_ -> term.loop()
-                        .offload(() -> SkipPlanner.decide(
-                                fetches.get(0).join(),
-                                fetches.get(1).join(),
-                                new SkipPlanner.Base(
-                                        base.id(),
-                                        fetches.get(2).join(),
-                                        fetches.get(3).join(),
-                                        StoredBlobs.outcome(fetches.get(4).join())),
-                                recheckGap)))
-                .thenCompose(decision -> decision.appliedTo(whole, content -> inTime(blobs.putDurable(content))));
+                .thenApply(_ -> fetches.stream().map(CompletableFuture::join).toList());
+    }
+
+    /** Takes the blobs in the order in which they were listed, and returns nothing if they are too large. */
+    private Optional<Decision> decide(List<byte[]> read, RunRecord base, int recheckGap) {
+        if (!SkipPlanner.fits(read.get(0), read.subList(1, 3), read.get(3), read.get(4).length, plannerBytes)) {
+            return Optional.empty();
+        }
+        var record = new SkipPlanner.Base(base.id(), read.get(2), read.get(3), StoredBlobs.outcome(read.get(4)));
+        return Optional.of(SkipPlanner.decide(read.get(0), read.get(1), record, recheckGap));
+    }
+
+    private <T> CompletableFuture<T> inTurn(AsyncSemaphore room, int permits, Supplier<CompletableFuture<T>> work) {
+        AsyncSemaphore.Turn turn = room.take(permits);
+        return turn.granted.thenCompose(_ -> work.get()).whenCompleteAsync((_, _) -> turn.end(), term.loop());
     }
 
     /** The store's own future would go on trying unless it is cancelled. */

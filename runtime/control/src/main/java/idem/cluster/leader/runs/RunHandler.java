@@ -1,5 +1,6 @@
 package idem.cluster.leader.runs;
 
+import idem.cluster.ledger.LedgerLimit;
 import idem.cluster.leader.AwakeClock;
 import idem.cluster.leader.Term;
 import idem.cluster.leader.builds.FirstWirings;
@@ -59,6 +60,7 @@ public final class RunHandler {
     private final ReplicationCheck replicationCheck;
     private final SaveConfirmer confirmations;
     private final PlanCheck planCheck;
+    private final LedgerLimit limit = new LedgerLimit(Runtime.getRuntime().maxMemory());
     private final BlobTracker tracker;
     private final FirstWirings firstWirings;
     private final PlanShrinker shrinker;
@@ -111,7 +113,8 @@ public final class RunHandler {
         if (term.ledger().runFor(submit.identity(), submit.origin()).isPresent()) {
             return confirm(submit, CompletableFuture.completedFuture(term.ledger()));
         }
-        Optional<String> objection = Twins.objectionTo(submit.origin(), term.ledger());
+        Optional<String> objection = Twins.objectionTo(submit.origin(), term.ledger())
+.or(() -> limit.objectionTo(submit.origin(), term.ledger()));
         if (objection.isPresent()) {
             return CompletableFuture.completedFuture(new Reply.Refused(objection.get()));
         }
