@@ -1,4 +1,4 @@
-"""Has pyarrow and DuckDB write the tests' files, or read what the tests wrote. It needs both packages.
+"""Has pyarrow and DuckDB write the tests' files, or read what the tests wrote. It needs both packages, and pandas.
 
     python peers.py write    writes files/*.parquet, which PeersFilesTest reads
     python peers.py check    reads ../../target/written, which WrittenBytesTest leaves
@@ -14,6 +14,7 @@ from decimal import Decimal, getcontext
 from pathlib import Path
 
 import duckdb
+import pandas
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
@@ -69,9 +70,18 @@ def write_nested(files: Path) -> None:
     pq.write_table(flattened, files / "pyarrow-flattened.parquet")
 
 
+def write_counts(files: Path) -> None:
+    """Parquet has no type for a period or a duration, so pandas stores each as a count of units."""
+    frame = pandas.DataFrame(
+        {"année": pandas.PeriodIndex(["2027"], freq="Y"), "delay": pandas.to_timedelta(["1 day"]), "loss": [7]}
+    )
+    frame.to_parquet(files / "pandas-counts.parquet")
+
+
 def write() -> None:
     files = HERE / "files"
     write_nested(files)
+    write_counts(files)
     table = sample(500)
     delta = dict.fromkeys(["int32", "int64", "date", "timestamp"], "DELTA_BINARY_PACKED")
     delta |= dict.fromkeys(["float32", "float64"], "BYTE_STREAM_SPLIT")

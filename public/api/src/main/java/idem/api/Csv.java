@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Fields are separated by commas, semicolons, tabs or bars, and may be in double quotes. Rows that have nothing but
  * spaces and separators are passed over, and so is a title above a header whose columns were named to {@link #open}.
- * Whatever could be misread, such as a short row or a number that has two readings, throws {@link
+ * Whatever could be misread, such as a short row, a row of data above the header or a number that has two readings, throws {@link
  * InvalidInputException} with the file and the line. {@link InputFile#withDecimalMark} chooses a reading.
  */
 public final class Csv extends Table {
@@ -31,6 +31,7 @@ public final class Csv extends Table {
     private static final BigDecimal EXACT_IN_A_DOUBLE = BigDecimal.valueOf(1L << 53);
 
     private final CsvHeader header;
+    private final RepeatedHeader repeatedHeader;
     private final CsvScanner rows;
 
     /** Null if it is the whole file. */
@@ -60,6 +61,7 @@ public final class Csv extends Table {
             long firstRow) {
         super(file, header.columns());
         this.header = header;
+        this.repeatedHeader = new RepeatedHeader(header.columns());
         this.rows = rows;
         this.split = split;
         this.width = header.columns().size();
@@ -140,6 +142,9 @@ public final class Csv extends Table {
         row++;
         if (rows.fields() != width) {
             throw wrongWidth();
+        } else if (repeatedHeader.isCurrentOf(rows) && (!rows.isQuoted(width - 1) || header.endsInAQuote(file))) {
+            throw invalid("this is the header again, as where files were joined; give them as a folder of parts or,"
+                    + " if this is data, put it in quotes and the header in none");
         }
         return true;
     }
@@ -222,6 +227,11 @@ public final class Csv extends Table {
             throw mustBe(column, "a finite decimal number");
         }
         return value;
+    }
+
+    @Override
+    boolean isBinaryAt(int field) {
+        return false;
     }
 
     @Override

@@ -24,6 +24,8 @@ final class CsvEncoder implements TableWriter.Encoder {
     private static final short EMPTY_LAST_BLOCK = 3;
 
     private final List<Field> fields;
+    private final String header;
+    private final RepeatedHeader repeatedHeader;
     private final boolean zipped;
     private final CRC32 checksum = new CRC32();
     private long length;
@@ -37,6 +39,8 @@ final class CsvEncoder implements TableWriter.Encoder {
 
     CsvEncoder(List<Field> fields, boolean zipped) {
         this.fields = fields;
+        header = fields.stream().map(field -> escaped(field.name())).collect(Collectors.joining(",", "", "\n"));
+        repeatedHeader = new RepeatedHeader(fields.stream().map(Field::name).toList());
         this.zipped = zipped;
         mustShowPoints = fields.size() == 1;
         showsPoint = new boolean[fields.size()];
@@ -49,14 +53,13 @@ final class CsvEncoder implements TableWriter.Encoder {
 
     @Override
     public byte[] start() {
-        byte[] header =
-                packed(fields.stream().map(field -> escaped(field.name())).collect(Collectors.joining(",", "", "\n")));
+        byte[] names = packed(header);
         return !zipped
-                ? header
-                : littleEndian(GZIP_HEADER_BYTES + header.length)
+                ? names
+                : littleEndian(GZIP_HEADER_BYTES + names.length)
                         .putInt(Gzip.MAGIC)
                         .put(GZIP_HEADER_BYTES - 1, UNKNOWN_SYSTEM)
-                        .put(GZIP_HEADER_BYTES, header)
+                        .put(GZIP_HEADER_BYTES, names)
                         .array();
     }
 
@@ -73,6 +76,11 @@ final class CsvEncoder implements TableWriter.Encoder {
             if (text.length() - start == fields.size()) {
                 // Readers pass over a row of bare separators.
                 text.insert(start, "\"\"");
+            } else if (text.length() - start == header.length()
+                    && text.indexOf("\"", start) < 0
+                    && repeatedHeader.is(List.of(text.substring(start).strip().split(",", -1)))) {
+                // They refuse a row that has the header's names, unless its last field is in quotes.
+                text.insert(text.length() - 1, '"').insert(text.lastIndexOf(",") + 1, '"');
             }
         }
         return packed(text.toString());

@@ -1,5 +1,7 @@
 package idem.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import idem.api.spi.Spellings;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -31,6 +33,12 @@ record CsvHeader(List<String> columns, byte separator, boolean spaced, long line
 
     CsvScanner rowsBelow(InputFile file) {
         return scanner(file, end, file.size(), lastLine);
+    }
+
+    /** {@return whether its last name is in quotes} */
+    boolean endsInAQuote(InputFile file) {
+        int length = (int) Math.min(end, "\"\r\n".length());
+        return new String(file.read(end - length, length), ISO_8859_1).strip().endsWith("\"");
     }
 
     /** {@return how many of its columns have a name} */

@@ -29,6 +29,9 @@ final class CsvHeaderSearch {
     private final InputFile file;
     private final List<String> required;
 
+    /** The rows that each separator has given, in turn. */
+    private final List<CsvHeader> scanned = new ArrayList<>();
+
     /** The rows that have all the required columns. */
     private final List<CsvHeader> candidates = new ArrayList<>();
 
@@ -67,8 +70,11 @@ final class CsvHeaderSearch {
             throw noHeader();
         }
         candidates.sort(Comparator.comparingLong(CsvHeader::line));
-        CsvHeader header = required.isEmpty() ? firstDivided() : belowTitle();
-        return required.size() > 1 ? header : withFittingSeparator(header);
+        CsvHeader named = required.isEmpty() ? firstDivided() : belowTitle();
+        CsvHeader header = required.size() > 1 ? named : withFittingSeparator(named);
+        scanned.removeIf(row -> row.line() >= header.line());
+        CsvTitle.check(file, header, required, scanned);
+        return header;
     }
 
     private void scan(CsvScanner rows, byte separator) {
@@ -76,6 +82,7 @@ final class CsvHeaderSearch {
         try {
             for (int above = 0; above <= mostAbove && rows.linesPassed() < lastLine && rows.next(); above++) {
                 CsvHeader row = CsvHeader.of(rows, separator);
+                scanned.add(row);
                 if (rows.fields() > 1 && !rows.hasStrayQuote()) {
                     divisions.add(new Division(row.line(), separator, rows.fields(), row.rowsBelow(file)));
                 }
@@ -184,7 +191,8 @@ final class CsvHeaderSearch {
                 file.name(),
                 row.line(),
                 "the header must be " + String.join(",", required) + " in any order, but has no column "
-                        + lacking(row).getFirst() + Table.doubtAbout(row.columns(), lacking(row).getFirst()));
+                        + lacking(row).getFirst()
+                        + Table.doubtAbout(row.columns(), lacking(row).getFirst()));
     }
 
     private List<String> lacking(CsvHeader row) {

@@ -295,7 +295,7 @@ final class CsvScanner {
         return b == separator || b == '\n' || b == '\r';
     }
 
-    private boolean isQuoted(int field) {
+    boolean isQuoted(int field) {
         return start(field) > 0 && window()[start(field) - 1] == '"';
     }
 

@@ -41,9 +41,7 @@ final class NumberStyle {
                     String text = rows.text(field);
                     boolean withPoint = plain(text, POINT).isPresent();
                     boolean withComma = plain(text, COMMA).isPresent();
-                    if (withPoint
-                            || withComma
-                            || (field == column && !MISSING.matcher(text).matches())) {
+                    if (withPoint || withComma || (field == column && !isMissing(text))) {
                         notPoint |= !withPoint;
                         notComma |= !withComma;
                     }
@@ -53,6 +51,11 @@ final class NumberStyle {
             // The broken row is refused when the cursor gets there.
         }
         return notPoint == notComma ? UNKNOWN : notComma ? POINT : COMMA;
+    }
+
+    /** {@return whether {@code text} is empty, or a word such as NA} */
+    static boolean isMissing(String text) {
+        return MISSING.matcher(text).matches();
     }
 
     /** {@return whether {@code text} is a number only if its comma is the decimal mark} */

@@ -287,6 +287,11 @@ final class Parquet extends Table {
     }
 
     @Override
+    boolean isBinaryAt(int field) {
+        return numericAt(field) instanceof Double;
+    }
+
+    @Override
     BigDecimal decimalAt(int field, String name) {
         return switch (numericAt(field)) {
             case BigDecimal decimal -> decimal;

@@ -1,14 +1,16 @@
 package idem.api;
 
 import idem.api.spi.Field;
-import idem.api.spi.Values;
 import idem.api.spi.Spellings;
+import idem.api.spi.Values;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,18 @@ record PartitionFolder(
             }
         }
         return folders;
+    }
+
+    /** {@return the folder that a file lies in, and those above it for as long as each is a partition} Each ends in a slash, or is the top. */
+    static Stream<String> foldersAbove(String file) {
+        return Stream.iterate(
+                parentOf(file),
+                Objects::nonNull,
+                folder -> folder.indexOf('=', parentOf(folder).length()) < 0 ? null : parentOf(folder));
+    }
+
+    private static String parentOf(String path) {
+        return path.substring(0, path.lastIndexOf('/', path.length() - 2) + 1);
     }
 
     Field field() {

@@ -90,10 +90,10 @@ public abstract sealed class Table permits Csv, Parquet {
 
     /**
      * {@return the files of a table that may have several, in the order of their names, in which numbers count as numbers} It leaves
-     * out checksums, and markers such as Spark's {@code _SUCCESS}.
+     * out checksums, and markers such as Spark's {@code _SUCCESS}. As with one file, capitals and an added {@code .gz} don't count.
      *
      * @param name of a file, of a folder, or with a {@code *} for any characters but a slash
-     * @throws InvalidInputException if there is none
+     * @throws InvalidInputException if there is none, or a part is unfinished, hidden or there twice
      */
     public static List<String> files(Input input, String name) {
         return TableFiles.matching(input, name);
@@ -161,6 +161,19 @@ public abstract sealed class Table permits Csv, Parquet {
     /** {@return a field that is a finite number, as the nearest {@code double}} */
     public final double number(String column) {
         return numberAt(field(column), column);
+    }
+
+    /** {@return a field that is a finite number, as the nearest {@code float}} A cast of {@link #number} would round it twice. */
+    public final float floatNumber(String column) {
+        int field = field(column);
+        double number = numberAt(field, column);
+        // A second rounding errs only if the first has ended just between two floats.
+        boolean isTie = (float) Math.nextUp(number) != (float) Math.nextDown(number);
+        float value = isTie && !isBinaryAt(field) ? decimalAt(field, column).floatValue() : (float) number;
+        if (Float.isInfinite(value)) {
+            throw mustBe(column, "a number that a float can hold");
+        }
+        return value;
     }
 
     /** {@return a {@linkplain #number number} that has no sign and, once rounded, is at most {@code max}} */
@@ -273,6 +286,9 @@ public abstract sealed class Table permits Csv, Parquet {
     abstract long longAt(int field, String column);
 
     abstract double numberAt(int field, String column);
+
+    /** {@return whether a field is stored as a double, and so is not rounded to become one} */
+    abstract boolean isBinaryAt(int field);
 
     abstract BigDecimal decimalAt(int field, String column);
 

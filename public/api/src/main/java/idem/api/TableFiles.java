@@ -2,42 +2,133 @@ package idem.api;
 
 import idem.api.spi.FileNames;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
-/** Finds the files of a table, in the order of its rows. */
+/** Finds the files of a table, in the order of its rows. It refuses what would leave rows out, or count them twice. */
 final class TableFiles {
-    /** What Spark, Hadoop, Dask and macOS leave among the parts. Any other file may hold rows, and so is read or refused. */
-    private static final Pattern MARKER =
-            Pattern.compile("(.*/)?(_SUCCESS|_(common_)?metadata|\\.[^/]+\\.crc|\\.DS_Store|\\._[^/]+)");
+    /** What tools leave among the parts. Any other file may hold rows, and so is read or refused. */
+    private static final Pattern MARKER = Pattern.compile(
+            "(?s)(?:^|/)(?:(?:_SUCCESS|_(?:common_)?metadata|\\.[^/]+\\.crc|\\.DS_Store|\\._[^/]+|\\.gitkeep"
+                    + "|SHA256SUMS\\.(?:asc|sig|gpg))$|\\.ipynb_checkpoints/)");
+
+    /** The folders in which Hadoop, Spark, Hive and Impala keep parts until their job commits. */
+    private static final Pattern STAGING =
+            Pattern.compile("(?:^|/)(_temporary|\\.(?:spark|hive)-staging[^/]*|_impala_insert_staging|__magic[^/]*)/");
+
+    /** What is added to a part's name while it is written, or when it is packed in a form that can't be read. */
+    private static final Pattern UNREADY = Pattern.compile("(?i)\\.(?:(tmp|temp|partial|crdownload|download|filepart"
+            + "|_COPYING_|inprogress|(?<=\\.(?:csv|tsv|txt|gz|parquet)\\.)part)|zip|7z|bz2|xz|zst|lz4|snappy)$");
+
+    /** The folders and files that other readers of tables pass over, and editors' backups. */
+    private static final Pattern ASIDE =
+            Pattern.compile("(?is)(?:\\.|~\\$|_tmp\\.).*|_[^=]*/|.*(?:~|#|\\.(?:bak|orig|old))/?");
+
+    /** What file managers, browsers and converters change in the name of a copy. */
+    private static final Pattern COPY =
+            Pattern.compile("(?<=^|/)copy of |(?: - copy| copy(?: \\d+)?| ?\\((?:\\d+|copy)\\))++(?=[./]|$)"
+                    + "|(?:\\.(?:csv|tsv|txt|parquet|parq|pq|snappy|gz))++$");
 
     private static final Pattern NUMBER = Pattern.compile("0*([0-9]+)");
 
-    private TableFiles() {}
+    private final FilePattern pattern;
+    private final List<String> parts;
+
+    private TableFiles(List<String> files, String name) {
+        pattern = new FilePattern(name);
+        parts = files.stream().filter(this::couldBePart).toList();
+        refuseUnfinished(files);
+        parts.forEach(this::refuseIfAside);
+        refuseCopies();
+    }
 
     static List<String> matching(Input input, String name) {
         if (input.has(name)) {
             return List.of(name);
         }
-        String folder = name.endsWith("/") ? name.substring(0, name.length() - 1) : name;
-        Pattern pattern = Pattern.compile(Pattern.quote(folder).replace("*", "\\E[^/]*\\Q") + "(/.*)?");
-        List<String> files = input.files().stream()
-                .filter(file -> pattern.matcher(file).matches()
-                        && !MARKER.matcher(file).matches()
-                        && !FileNames.isChecksumList(file))
-                .sorted(Comparator.comparing(TableFiles::sortKey))
-                .toList();
-        if (files.isEmpty()) {
+        var table = new TableFiles(input.files(), name);
+        if (table.parts.isEmpty()) {
             throw new InvalidInputException(name, "no such file in the input");
         }
+        return table.inOrder();
+    }
+
+    private List<String> inOrder() {
+        Map<String, String> keys = new HashMap<>();
+        parts.forEach(part -> keys.put(part, sortKey(Objects.requireNonNull(pattern.spelled(part)))));
+        return parts.stream().sorted(Comparator.comparing(keys::get)).toList();
+    }
+
+    private boolean couldBePart(String file) {
+        return pattern.matches(file) && !MARKER.matcher(file).find() && !FileNames.isChecksumList(file);
+    }
+
+    /** Looks beyond the parts, since a pattern such as {@code part-*.csv} does not match what was to become one. */
+    private void refuseUnfinished(List<String> files) {
+        Set<String> tops = parts.stream().flatMap(PartitionFolder::foldersAbove).collect(Collectors.toSet());
+        Set<String> found = parts.stream().map(TableFiles::identity).collect(Collectors.toSet());
         for (String file : files) {
-            if (file.contains("/_temporary/")) {
-                throw new InvalidInputException(
-                        file, "is left from a write that did not finish; write the table again, or remove _temporary");
+            Matcher staging = STAGING.matcher(file);
+            if (staging.find()) {
+                String folder = file.substring(0, staging.start(1));
+                if (pattern.matches(file) || pattern.looksIn(folder) || tops.contains(folder)) {
+                    throw unfinished(file, staging.group(1));
+                }
+            }
+            Matcher unready = UNREADY.matcher(file);
+            if (unready.find()) {
+                String part = file.substring(0, unready.start());
+                if (couldBePart(file) || (couldBePart(part) && !found.contains(identity(part)))) {
+                    throw unready.group(1) != null
+                            ? unfinished(file, "it")
+                            : new InvalidInputException(
+                                    file, "is packed in a form that can't be read; unpack it, or pack it with gzip");
+                }
             }
         }
-        return files;
+    }
+
+    private static InvalidInputException unfinished(String file, String leftOver) {
+        return new InvalidInputException(
+                file, "is left from a write that did not finish; write the table again, or remove " + leftOver);
+    }
+
+    private void refuseIfAside(String part) {
+        String[] names = part.split("(?<=/)", -1);
+        for (int depth = 0; depth < names.length; depth++) {
+            if (ASIDE.matcher(names[depth]).matches()
+                    && !ASIDE.matcher(pattern.nameAt(depth) + (names[depth].endsWith("/") ? "/" : ""))
+                            .matches()) {
+                throw new InvalidInputException(
+                        part,
+                        "is hidden or a backup, so its rows may be there twice; move " + names[depth]
+                                + " out of the table, or rename it");
+            }
+        }
+    }
+
+    private void refuseCopies() {
+        Map<String, String> seen = new HashMap<>();
+        for (String part : parts) {
+            String other = seen.putIfAbsent(identity(part), part);
+            if (other != null) {
+                throw new InvalidInputException(
+                        part,
+                        "and " + other + " are named as copies of one part; keep only one, or rename one if their"
+                                + " rows differ");
+            }
+        }
+    }
+
+    private static String identity(String part) {
+        return COPY.matcher(FilePattern.folded(part)).replaceAll("");
     }
 
     /** Puts its length before each number, so that {@code part-2} comes before {@code part-10}. */

@@ -18,6 +18,10 @@ final class TextValues {
 
     private TextValues() {}
 
+    static boolean isDate(String text) {
+        return MOMENT.matcher(text).matches();
+    }
+
     static LocalDate date(Table rows, String column) {
         try {
             return day(parts(DAY, rows.trimmed(column)));

@@ -63,7 +63,7 @@ final class Footers {
         if (metadata.isSetEncryption_algorithm()) {
             throw encrypted(file);
         }
-        var schema = new SchemaTree(metadata.getSchema());
+        var schema = new SchemaTree(metadata.getSchema(), PandasCounts.in(notesIn(metadata)));
         List<Field> fields =
                 schema.leaves().stream().map(SchemaTree.Leaf::field).toList();
         require(!CREATED_BY.equals(metadata.getCreated_by()) || isAsWritten(metadata, fields, footer));
@@ -109,7 +109,10 @@ final class Footers {
         } catch (RuntimeException e) {
             throw new FileRange.Unread(e);
         }
-        FileMetaData metadata = parse(footer);
+        return notesIn(parse(footer));
+    }
+
+    private static Map<String, String> notesIn(FileMetaData metadata) {
         Map<String, String> notes = new HashMap<>();
         if (metadata.isSetKey_value_metadata()) {
             metadata.getKey_value_metadata().forEach(note -> notes.put(note.getKey(), String.valueOf(note.getValue())));

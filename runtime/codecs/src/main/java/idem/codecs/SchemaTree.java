@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.parquet.format.FieldRepetitionType;
@@ -36,13 +37,16 @@ final class SchemaTree {
     private final List<Leaf> members = new ArrayList<>();
     private int chunks;
 
-    SchemaTree(List<SchemaElement> elements) throws IOException {
+    /** @param otherTypes of the columns at the top that are not what the schema says, by their names */
+    SchemaTree(List<SchemaElement> elements, Map<String, String> otherTypes) throws IOException {
         schema = elements.iterator();
         for (int left = schema.next().getNum_children(); left > 0; left--) {
             SchemaElement column = schema.next();
             List<Leaf> found = new ArrayList<>();
             add(column, new Path("", 0, 0, 0, "", 0).into(column, column.getName()), false, false, found);
-            leaves.add(found.getFirst());
+            Leaf leaf = found.getFirst();
+            String other = otherTypes.get(column.getName());
+            leaves.add(other == null ? leaf : new Leaf(Schemas.unreadable(column, other), leaf.nesting, leaf.chunk));
             members.addAll(found.subList(1, found.size()));
         }
         Set<String> taken = leaves.stream().map(leaf -> leaf.field.name()).collect(Collectors.toSet());

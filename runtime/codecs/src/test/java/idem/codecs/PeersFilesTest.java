@@ -10,6 +10,7 @@ import idem.api.Split;
 import idem.api.Table;
 import idem.api.TableWriter;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -152,6 +153,29 @@ class PeersFilesTest {
         assertThatThrownBy(() -> Table.open(file("duckdb-types"), column).longIntegers(column))
                 .isInstanceOf(InvalidInputException.class)
                 .hasMessageStartingWith("t.parquet: " + message);
+    }
+
+    @Test
+    void aPeriodOrADurationOfPandasIsNoNumber() throws IOException {
+        Table rows = Table.open(file("pandas-counts"));
+        assertThat(rows.longIntegers("loss")).containsExactly(7);
+        assertThatThrownBy(() -> rows.longIntegers("année")).hasMessageContaining("pandas's period[Y-DEC]");
+        assertThatThrownBy(() -> rows.numbers("delay")).hasMessageContaining("pandas's timedelta64[us]");
+    }
+
+    @Test
+    void aFloatIsRoundedOnceFromEachKindOfNumber() {
+        var justAbove = new BigDecimal("1.0000000596046448");
+        long whole = (1L << 60) + (1L << 36) + 1;
+        TableWriter writer =
+                TableWriter.of("t.parquet", Column.decimal("a", 17, 16), Column.int64("b"), Column.float64("c"));
+        writer.add(justAbove).add(whole).add(justAbove.doubleValue()).endRow();
+
+        Table row = Table.open(InputFile.of("t.parquet", writer.finish()));
+        assertThat(row.next()).isTrue();
+        assertThat(row.floatNumber("a")).isEqualTo(Math.nextUp(1f));
+        assertThat(row.floatNumber("b")).isEqualTo((float) whole);
+        assertThat(row.floatNumber("c")).isEqualTo(1f);
     }
 
     @ParameterizedTest

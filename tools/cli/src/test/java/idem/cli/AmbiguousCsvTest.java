@@ -36,6 +36,18 @@ class AmbiguousCsvTest {
     }
 
     @Test
+    @OpenBug(name = "csv-thousands-between-commas", symptom = "the amount")
+    void soIsOneBetweenCommas() {
+        assertReadOrRefused("zone,value\nnorth,250.000\nsouth,120.000\n", "250.000", 250_000);
+    }
+
+    @Test
+    @OpenBug(name = "csv-thousands-between-commas", symptom = "the amount")
+    void andAThousandThere() {
+        assertReadOrRefused("zone,value\n4.10,1.000\n", "1.000", 1_000);
+    }
+
+    @Test
     void soIsOneBetweenCommasIfOnlyALateRowShowsADecimalComma() {
         assertReadOrRefused(LATE_COMMA, "250.000", 250_000);
         assertReadOrRefused(

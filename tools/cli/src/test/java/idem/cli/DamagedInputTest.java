@@ -28,6 +28,24 @@ class DamagedInputTest {
         assertThatThrownBy(() -> values(cut)).isInstanceOf(InvalidInputException.class);
     }
 
+    @Test
+    @OpenBug(name = "damaged-input-can-look-whole", symptom = "Expecting code to raise a throwable")
+    void soIsACsvFileThatIsCutInItsLastField() throws IOException {
+        var file = new ByteArrayOutputStream();
+        addMember(file, "value\n40\n6");
+
+        assertThatThrownBy(() -> values(file.toByteArray())).isInstanceOf(InvalidInputException.class);
+    }
+
+    @Test
+    @OpenBug(name = "damaged-input-can-look-whole", symptom = "Expecting code to raise a throwable")
+    void andOneThatEndsInARowOfTotals() throws IOException {
+        var file = new ByteArrayOutputStream();
+        addMember(file, "region,value\nnorth,40\nsouth,60\nall,100\n");
+
+        assertThatThrownBy(() -> values(file.toByteArray())).isInstanceOf(InvalidInputException.class);
+    }
+
     private static void addMember(ByteArrayOutputStream file, String rows) throws IOException {
         try (var member = new GZIPOutputStream(file)) {
             member.write(rows.getBytes(UTF_8));

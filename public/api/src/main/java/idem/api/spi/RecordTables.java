@@ -124,13 +124,7 @@ public final class RecordTables {
             case INT -> Integer.valueOf(table.integer(name, Integer.MIN_VALUE, Integer.MAX_VALUE));
             case LONG -> Long.valueOf(table.longInteger(name));
             case DOUBLE -> Double.valueOf(table.number(name));
-            case FLOAT -> {
-                float value = (float) table.number(name);
-                if (Float.isInfinite(value)) {
-                    throw table.mustBe(name, "a number that a float can hold");
-                }
-                yield Float.valueOf(value);
-            }
+            case FLOAT -> Float.valueOf(table.floatNumber(name));
             case BOOL -> Boolean.valueOf(table.bool(name));
             case TEXT -> table.text(name);
             case DECIMAL -> table.decimal(name);

@@ -113,6 +113,15 @@ class RecordTablesTest {
     }
 
     @Test
+    void aFloatComponentIsRoundedOnce() {
+        String row = "1,1,7.038531E-26,true,a,wind,2027-01-01,2027-01-01T10:00:00Z,x,1.5,1\n";
+
+        assertThat(Rehearsal.of(Copies.class, MemoryInput.ofText(Map.of("rows-1.csv", HEADER + row)))
+                        .text("out.csv"))
+                .contains(",7.038531E-26,");
+    }
+
+    @Test
     void aBadFieldFailsTheRunWithItsLine() {
         assertThat(reportOf("1,1,0.5,true,a,hail,2027-01-01,2027-01-01T10:00:00Z,x,1.5,1"))
                 .contains("rows-1.csv:2: peril must be one of WIND, FLOOD");

@@ -1,0 +1,77 @@
+package idem.api;
+
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table's name, in which {@code *} stands for any characters but a slash. It matches files, and all that is in the folders that
+ * it matches. As with a single name, capitals and an added {@code .gz} don't count, but they do in a partition's value.
+ */
+final class FilePattern {
+    private final String path;
+    private final Pattern asWritten;
+    private final List<Pattern> asFolded;
+    private final Pattern folders;
+
+    FilePattern(String name) {
+        path = name.endsWith("/") ? name.substring(0, name.length() - 1) : name;
+        asWritten = compile(path, "(?:/.*)?");
+        asFolded = List.of(compile(folded(path), "()(?:\\.gz)?"), compile(folded(path + "/"), "(.*)"));
+        folders = compile(folded(path.substring(0, path.lastIndexOf('/') + 1)), "");
+    }
+
+    boolean matches(String file) {
+        return spelled(file) != null;
+    }
+
+    /** {@return a file's path as the name spells it, so that capitals don't change the order of parts, or null if it does not match} */
+    @Nullable
+    String spelled(String file) {
+        if (asWritten.matcher(file).matches()) {
+            return file;
+        }
+        for (Pattern pattern : asFolded) {
+            Matcher match = pattern.matcher(folded(file));
+            if (match.matches()) {
+                String[] between = (match.group(match.groupCount()).isEmpty() ? path : path + "/").split("\\*", -1);
+                return IntStream.range(0, between.length)
+                        .mapToObj(at -> between[at] + file.substring(match.start(at + 1), match.end(at + 1)))
+                        .collect(Collectors.joining());
+            }
+        }
+        return null;
+    }
+
+    /** {@return whether the name picks among what is in a folder, which ends in a slash} The input's top is not counted. */
+    boolean looksIn(String folder) {
+        return !folder.isEmpty() && folders.matcher(folded(folder)).matches();
+    }
+
+    /** {@return what the name says of the folder or file at some depth, which is nothing below its own end} */
+    String nameAt(int depth) {
+        String[] names = path.split("/", -1);
+        return depth < names.length ? names[depth] : "";
+    }
+
+    /** {@return a path in small letters, but for its partitions' values, since grade=a and grade=A hold different rows} */
+    static String folded(String path) {
+        StringBuilder folded = new StringBuilder();
+        int foldersEnd = path.lastIndexOf('/');
+        boolean isValue = false;
+        for (int at = 0; at < path.length(); ) {
+            int c = path.codePointAt(at);
+            isValue = c != '/' && at < foldersEnd && (isValue || c == '=');
+            folded.appendCodePoint(isValue ? c : Character.toLowerCase(Character.toUpperCase(c)));
+            at += Character.charCount(c);
+        }
+        return folded.toString();
+    }
+
+    private static Pattern compile(String path, String ending) {
+        return Pattern.compile(Pattern.quote(path).replace("*", "\\E([^/]*)\\Q") + ending, Pattern.DOTALL);
+    }
+}

@@ -1,0 +1,147 @@
+package idem.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only a title is passed over above a header, and no header is read as a row. */
+class CsvTitleTest {
+    private static final String CLAIMS = "region,date,loss/nnorth,2027-01-01,100.00/nsouth,2027-01-03,3.00";
+
+    private static Table open(String text, String columns) {
+        return Table.open(InputFile.of("t.csv", text.replace("/n", "\n").getBytes(UTF_8)), columns.split(" "));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', quoteCharacter = '`', textBlock = """
+            region loss      ! 1 ! east,2027-01-02,20.00/nregion,date,loss/nsouth,2027-01-03,3.00
+            region loss      ! 1 ! east,20/nnorth,100/nregion,loss
+            region loss      ! 1 ! east,20/n/nregion,loss/nsouth,3
+            region loss      ! 1 ! east,20,/nregion,loss/nsouth,3
+            region loss      ! 1 ! east, 20/nregion, loss/nsouth, 3
+            region loss      ! 1 ! east, 20/nregion,loss/nsouth, 3
+            region loss      ! 1 ! #7,20/nregion,loss/nsouth,3
+            region loss      ! 1 ! east;1.020,5/nregion;loss/nsouth;3
+            region loss      ! 2 ! Claims,/neast,20/nregion,loss/nsouth,3
+            region date loss ! 1 ! east,2027-01-02,/nregion,date,loss/nsouth,2027-01-03,3.00
+            region date loss ! 1 ! east,2027-01-02,unknown/nregion,date,loss/nsouth,2027-01-03,3.00
+            region loss      ! 1 ! east,/nregion,loss/nsouth,/nwest,3
+            loss             ! 1 ! ,20/nregion,loss/nsouth,3
+            loss             ! 1 ! 20/nloss/n3
+            region           ! 1 ! east/nregion/nsouth
+            policy peril     ! 1 ! P-1,flood/npolicy,peril/nq,wind
+            zip town         ! 1 ! SW1A,London/nzip,town/n10115,Berlin
+            key value        ! 1 ! currency,EUR/nkey,value/nrate,0.5
+            region date loss ! 2 ! region,date,amount/nnorth,2027-01-01,100/nregion,date,loss/nsouth,2027-01-03,3
+            region date loss ! 2 ! region,loss/nnorth,100/n/nregion,date,loss/nsouth,2027-01-03,3
+            region loss      ! 2 ! region;amount/nnorth;100/nregion,loss/nsouth,3
+            region loss      ! 2 ! amount,region/n100,north/n/nid,region,loss/n7,south,3
+            policy peril     ! 2 ! policy,hazard/na,flood/n/npolicy,peril/nb,wind
+            """)
+    void refusesARowThatCouldBeData(String columns, int line, String text) {
+        assertThatThrownBy(() -> open(text, columns))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageStartingWith("t.csv:" + line + ": this could be a row of data, but the header is on line");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Claims",
+                "Claims,,",
+                "2027,,",
+                "Claims 2027,,/n,,",
+                "Claims report, January 8, 2027",
+                "\"Claims, all regions\",,",
+                "Exported,2027-01-08/nRows,2",
+                "Exported:,2027-01-08,/nBy:,the claims desk,",
+                "Exported,2027-01-08,/n",
+                "Region,North/nYear,2027",
+                "Where,When,How much",
+                "Policy,,Amounts in EUR",
+                "# east,2027-01-02,20.00",
+                "Claims;all of them;2027"
+            })
+    void passesOverATitleOrNotes(String title) {
+        assertThat(open(title + "/n" + CLAIMS, "region date loss").numbers("loss"))
+                .containsExactly(100, 3);
+    }
+
+    @Test
+    void alsoAboveOneColumnOrNoRows() {
+        assertThat(open("Losses of 2027/nloss/n3", "loss").numbers("loss")).containsExactly(3);
+        assertThat(open("Our regions/n/nregion/neast", "region").texts("region"))
+                .containsExactly("east");
+        assertThat(open("Settings,/nkey,value/nrate,2", "key value").texts("key"))
+                .containsExactly("rate");
+        assertThat(open("Claims,,/nregion,date,loss", "region loss").next()).isFalse();
+    }
+
+    @Test
+    void aTableInAnyOrderOfItsLinesIsReadWholeOrRefused() {
+        List<List<String>> kinds = List.of(
+                List.of("north", "East Anglia", "\"a,b\"", "#3"),
+                List.of("1", "20.5", "-3e2", "\"1,000.5\""),
+                List.of("2027-01-02", "2027/1/3 10:00"),
+                List.of("P-1", "17", "X9"),
+                List.of("true", "false"));
+        for (int seed = 0; seed < 3_000; seed++) {
+            var random = new Random(seed);
+            List<List<String>> columns = new ArrayList<>(kinds);
+            Collections.shuffle(columns, random);
+            columns = columns.subList(0, 1 + random.nextInt(kinds.size()));
+            List<String> names = List.of("a", "b", "c", "d", "e").subList(0, columns.size());
+            List<String> lines = new ArrayList<>(List.of(String.join(",", names)));
+            for (int rows = random.nextInt(6); rows > 0; rows--) {
+                lines.add(String.join(
+                        ",",
+                        columns.stream()
+                                .map(values -> values.get(random.nextInt(values.size())))
+                                .toList()));
+            }
+            Collections.shuffle(lines, random);
+            String text = String.join("\n", lines);
+            try {
+                Table table = open(text, String.join(" ", names.subList(0, 1 + random.nextInt(names.size()))));
+                assertThat(table.remainingRows()).as("seed %d: %s", seed, text).isEqualTo(lines.size() - 1);
+            } catch (InvalidInputException refusal) {
+                assertThat(lines.getFirst()).as("seed %d", seed).isNotEqualTo(String.join(",", names));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "policy,peril/na,flood/npolicy,peril/nb,wind",
+                "policy,peril/na,flood/nPeril,Policy/nwind,b",
+                "\uFEFFpolicy,peril\r\na,flood\r\n\uFEFFpolicy,peril\r\nb,wind",
+                "\"policy\",\"peril\"\r\na,flood\r\n\uFEFF\"policy\",\"peril\"\r\nb,wind"
+            })
+    void refusesTheHeaderOfASecondFile(String text) {
+        assertThatThrownBy(() -> open(text, "policy").texts("policy"))
+                .hasMessageStartingWith("t.csv:3: this is the header again");
+    }
+
+    @Test
+    void butReadsARowOfDataThatHasItsWords() {
+        assertThat(open("word/nword", "word").texts("word")).containsExactly("word");
+        assertThat(open("0,1/n1,0", "0 1").texts("0")).containsExactly("1");
+
+        TableWriter pairs = TableWriter.of("t.csv", Column.text("from"), Column.text("to"));
+        pairs.add("to").add("from").endRow();
+        pairs.add("go").add("home").endRow();
+        String written = new String(pairs.finish(), UTF_8);
+        assertThat(written).isEqualTo("from,to\nto,\"from\"\ngo,home\n");
+        assertThat(open(written, "from to").texts("to")).containsExactly("from", "home");
+    }
+}

@@ -1,0 +1,79 @@
+package idem.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each of a table's parts is listed once, or the table is refused. */
+class TableFilesTest {
+    private record Names(List<String> files) implements Input {
+        @Override
+        public byte[] bytes(String file) {
+            throw new AssertionError("a listing reads no file");
+        }
+    }
+
+    private static List<String> list(String name, String files) {
+        return Table.files(new Names(Stream.of(files.split(", ")).sorted().toList()), name);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', textBlock = """
+            ylt-*.csv          ! ylt-1.csv, ylt-2.csv.gz, ylt-3.CSV, YLT-4.csv, Ylt-10.Csv.GZ ! ylt-1.txt, elt-1.csv
+            claims             ! Claims/0.csv, claims/1.csv.gz                ! claims2/0.csv
+            t/year=*/p*.csv    ! t/year=1/p.csv, T/Year=2/P.CSV.gz            ! t/p.csv
+            t                  ! t/grade=A/0.csv, t/grade=a/0.csv             ! t/_SUCCESS, t/grade=a/.0.csv.crc
+            t/grade=a          ! t/grade=a/0.csv                              ! t/grade=A/1.csv
+            t/*A               ! t/grade=A/0.csv                              ! t/grade=B/0.csv
+            t                  ! t/0.csv, t/_late.csv                         ! t/.ipynb_checkpoints/0-checkpoint.csv, t/.gitkeep
+            *                  ! 0.csv                                        ! .ipynb_checkpoints/0-checkpoint.csv, SHA256SUMS.asc
+            t                  ! t/0.part, t/1.part                           ! u/_temporary/0.csv, _temporary/0.csv
+            t                  ! t/_id=1/0.csv, t/v1.0/0.csv, t/v1.1/0.csv    ! u/.hidden.csv
+            t/p*.csv           ! t/p1.csv                                     ! t/p1.csv.bak, t/p1.csv.zip, t/.p1.csv.swp, t/old/_temporary/p2.csv
+            .data/_raw/*.csv   ! .data/_raw/0.csv                             ! data/0.csv
+            t.csv              ! t.csv                                        ! t.csv.gz
+            """)
+    void listsEveryPartAndNothingElse(String name, String parts, String others) {
+        assertThat(list(name, parts + ", " + others)).containsExactly(parts.split(", "));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', textBlock = """
+            *                 ! 0.csv            ! _temporary/0/1.csv                 ! did not finish
+            part-*.csv        ! part-0.csv       ! _temporary/0/part-1.csv            ! did not finish
+            t/part-*.csv      ! t/part-0.csv     ! t/_temporary/0/part-1.csv          ! did not finish
+            t/part-*.csv      ! u/part-0.csv     ! t/_temporary/0/part-1.csv          ! did not finish
+            t/y=1             ! t/y=1/m=2/0.csv  ! t/y=1/m=2/_temporary/1.csv         ! did not finish
+            t/y=1/*/*.csv     ! t/y=1/m=2/0.csv  ! t/_temporary/0/y=1/m=2/1.csv       ! did not finish
+            t/*/p*.csv        ! t/a/p0.csv       ! t/b/_temporary/0/p1.csv            ! did not finish
+            t                 ! t/0.csv          ! t/.spark-staging-7c/0.csv          ! did not finish
+            t/*.csv           ! t/0.csv          ! t/.hive-staging_1/-ext-1/1.csv     ! did not finish
+            t                 ! t/0.csv          ! t/1.csv._COPYING_                  ! did not finish
+            t/*.csv           ! t/0.csv          ! t/1.csv.part                       ! did not finish
+            t/*.csv           ! t/0.csv          ! t/1.csv.gz.crdownload              ! did not finish
+            t/*.csv           ! t/0.csv          ! t/1.csv.zip                        ! can't be read
+            t                 ! t/0.csv          ! t/.1.csv                           ! hidden
+            t/*.csv           ! t/0.csv          ! t/.0.csv                           ! hidden
+            t                 ! t/0.csv          ! t/y=1/.trash/0.csv                 ! hidden
+            */t               ! a/t/0.csv        ! .snapshot/t/0.csv                  ! hidden
+            t                 ! t/0.csv          ! t/_old/0.csv                       ! hidden
+            t                 ! t/0.csv          ! t/0.csv~                           ! a backup
+            t*                ! t/0.csv          ! t.bak/0.csv                        ! a backup
+            t                 ! t/0.csv          ! t/0.csv.gz                         ! copies of one part
+            t/*.csv           ! t/a.csv          ! t/A.CSV.gz                         ! copies of one part
+            t*                ! t.csv            ! t.snappy.parquet                   ! copies of one part
+            t/*.csv           ! t/0.csv          ! t/0 - Copy (2).csv                 ! copies of one part
+            t/*.csv           ! t/0.csv          ! t/0 (1).csv                        ! copies of one part
+            t                 ! t/0.csv          ! t/Copy of 0.csv                    ! copies of one part
+            t*                ! t/0.csv          ! t copy/0.csv                       ! copies of one part
+            """)
+    void refusesWhatWouldLoseOrDoubleRows(String name, String part, String stray, String cause) {
+        assertThatThrownBy(() -> list(name, part + ", " + stray))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContainingAll(stray, cause);
+    }
+}
