@@ -38,6 +38,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [cluster-set-leaves-no-mark](cluster-set-leaves-no-mark.md): A restore silently undid `cluster set --confirm true`.
 - [code-compiled-before-the-flags](code-compiled-before-the-flags.md): Code that was compiled before Idem was loaded kept its faults.
 - [collector-parts-compare-as-the-same](collector-parts-compare-as-the-same.md): == on the parts of collectors, and on two of a formatter's queries.
+- [column-names-lose-their-signs](column-names-lose-their-signs.md): A column's name lost its sign, and pandas's periods were numbers.
 - [commit-too-large-for-the-log](commit-too-large-for-the-log.md): A commit that was too large for the log.
 - [commons-math-resamples-otherwise](commons-math-resamples-otherwise.md): Commons Math resampled otherwise than in plain Java.
 - [constructors-escape-static-state](constructors-escape-static-state.md): A hand-made constructor could change a constant that all objects share.
@@ -52,7 +53,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [csv-refuses-thousands-in-a-comma-file](csv-refuses-thousands-in-a-comma-file.md): A file with commas and `"250,000"` was refused.
 - [csv-refuses-what-tablewriter-wrote](csv-refuses-what-tablewriter-wrote.md): A file of one column that `TableWriter` wrote was refused.
 - [csv-sep-line-is-not-obeyed](csv-sep-line-is-not-obeyed.md): `sep=;` was passed over, so 250.000 was read as 250.
+- [csv-thousands-between-commas](csv-thousands-between-commas.md): A point for thousands between commas is read as a decimal point.
 - [currency-symbol-race](currency-symbol-race.md): Two objects that formatted money at once could get "null" for the symbol.
+- [cut-csv-or-missing-file](cut-csv-or-missing-file.md): A cut CSV file, a missing part and a row of totals are read as sound.
 - [cyclic-deep-to-string-fails-the-run](cyclic-deep-to-string-fails-the-run.md): The text of two arrays that held each other failed the run.
 - [damaged-index-goes-unreported](damaged-index-goes-unreported.md): `results --data` and `recover` said nothing of a damaged index.
 - [damaged-parquet-reads-as-other-values](damaged-parquet-reads-as-other-values.md): A changed bit in a Parquet file could be read as other values.
@@ -96,6 +99,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [fetch-across-restarts-calls-results-gone](fetch-across-restarts-calls-results-gone.md): Across two restarts, `results` said that saved results had no intact copy.
 - [finished-run-is-not-computed-again](finished-run-is-not-computed-again.md): A restored run computed nothing again if a voter's log had it as finished.
 - [first-try-of-a-deleted-run-returns](first-try-of-a-deleted-run-returns.md): An uncommitted submission escapes its run's tombstone.
+- [float-column-is-rounded-twice](float-column-is-rounded-twice.md): A float was rounded twice.
 - [forgotten-run-is-called-deleted](forgotten-run-is-called-deleted.md): A forgotten run is called deleted, if another with its number was.
 - [forgotten-run-saves-into-the-next](forgotten-run-saves-into-the-next.md): A forgotten run saved its results into the next run with its number.
 - [format-1-takeover-stops-the-cluster](format-1-takeover-stops-the-cluster.md): An early folder of format 1 was taken over, though its log could not be read.
@@ -125,6 +129,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [hashmap-subclass-gains-callbacks](hashmap-subclass-gains-callbacks.md): A subclass of HashMap had callbacks that the check did not know.
 - [hashmap-subclass-sequenced-views](hashmap-subclass-sequenced-views.md): A HashMap subclass's own `sequencedKeySet` became its `keySet`.
 - [healthy-nodes-quit-at-start](healthy-nodes-quit-at-start.md): Healthy nodes exited because a stranger had a founder's address.
+- [hidden-copies-are-read-as-rows](hidden-copies-are-read-as-rows.md): Hidden copies and doubled parts were read as rows.
 - [hold-on-disks-never-upgraded-loses-to-a-tombstone](hold-on-disks-never-upgraded-loses-to-a-tombstone.md): A disk that comes straight from version 0.2.0 drops a held run.
 - [hold-released-before-the-upgrade-revives-a-run](hold-released-before-the-upgrade-revives-a-run.md): A run that version 0.2.0 held, released and deleted comes back held.
 - [huge-string-breaks-a-paged-checkpoint](huge-string-breaks-a-paged-checkpoint.md): A page's block could not grow past 1 GiB.
@@ -294,6 +299,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [parts-pass-an-invented-failure](parts-pass-an-invented-failure.md): Every part passed an invented failure of an object with a slash in its name.
 - [parts-pass-forged-children](parts-pass-forged-children.md): Every part passed a forged line of children.
 - [passed-on-tasks-all-run-at-once](passed-on-tasks-all-run-at-once.md): Awaited tasks were all begun at once, and filled the heap.
+- [pattern-drops-gzipped-and-capital-parts](pattern-drops-gzipped-and-capital-parts.md): A pattern left out a part that was gzipped, or had other capitals.
 - [pause-ends-a-healthy-run](pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
 - [pause-fails-tasks-that-run-in-turn](pause-fails-tasks-that-run-in-turn.md): One pause failed a run whose tasks ran in turn.
 - [pauses-leave-long-timeouts](pauses-leave-long-timeouts.md): Voters that were paused again and again had no leader for a minute afterwards.
@@ -404,6 +410,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [rewrites-break-generic-signatures](rewrites-break-generic-signatures.md): The check broke the generic signatures that it then read.
 - [rewrites-differ-from-java-unlisted](rewrites-differ-from-java-unlisted.md): In corners of the JDK, accepted code gave another answer than plain Java.
 - [rollback-within-one-round](rollback-within-one-round.md): A voter that is rolled back while its leader is paused undoes no commit.
+- [rows-above-a-header-are-dropped-as-a-title](rows-above-a-header-are-dropped-as-a-title.md): Rows of data above a CSV header were dropped as a title.
 - [run-keep-reuses-a-forgotten-number](run-keep-reuses-a-forgotten-number.md): After a restore, `run --keep` gave a forgotten run's number again, and an earlier run passed for the latest.
 - [run-keep-then-recover-in-a-copy-founds-again](run-keep-then-recover-in-a-copy-founds-again.md): `run --keep` and then `recover` in a copy founded an empty cluster.
 - [run-waits-for-a-twin-that-never-comes](run-waits-for-a-twin-that-never-comes.md): A confirmed run never ends if its client dies before the twin is submitted.
@@ -447,6 +454,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [some-runs-fail-in-an-upgrade](some-runs-fail-in-an-upgrade.md): A run whose wiring had read over 256 MiB failed in an upgrade.
 - [sort-by-changing-keys-fails-a-run](sort-by-changing-keys-fails-a-run.md): A sort by keys that changed meanwhile failed a run.
 - [sorted-sample-quantile-one-too-high](sorted-sample-quantile-one-too-high.md): A sorted sample's quantile was one value too high.
+- [spark-temporary-at-the-top-is-summed-as-rows](spark-temporary-at-the-top-is-summed-as-rows.md): An unfinished Spark table was read unless it was named by its folder.
 - [spawn-rules-skipped](spawn-rules-skipped.md): The rules on a child's interface were skipped when reflection threw.
 - [spill-restart-says-null](spill-restart-says-null.md): A restart for an unreadable spill gave `null` as its reason.
 - [spilling-node-waits-for-a-commit](spilling-node-waits-for-a-commit.md): A node that spills can still stop its objects for a commit.
