@@ -8,6 +8,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [a-thread-for-each-offloaded-task](a-thread-for-each-offloaded-task.md): A thread for each offloaded task held nodes up on a busy machine.
 - [abandoned-history-is-elected-after-a-recovery](abandoned-history-is-elected-after-a-recovery.md): A disk of an abandoned history was elected, and denied a saved run.
 - [absent-nodes-shards-fill-a-survivor](absent-nodes-shards-fill-a-survivor.md): The shards of absent nodes filled the nodes that were up.
+- [archive-keeps-other-bytes-and-the-rule-deletes-the-run](archive-keeps-other-bytes-and-the-rule-deletes-the-run.md): A run counted as archived, though the archive had other bytes.
 - [archived-run-with-a-spaced-set-fails-verify](archived-run-with-a-spaced-set-fails-verify.md): An archived run failed `verify` if a key of `--set` had a space around it.
 - [asking-for-loans-starves-a-task](asking-for-loans-starves-a-task.md): A shard that had nothing to lend was asked so often that its task never ran.
 - [backup-copied-over-a-folder](backup-copied-over-a-folder.md): A backup that was copied over a newer data folder left a node that could not join, or a seat that could not log.
@@ -530,6 +531,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [vanished-folder-comes-back-in-format-0](vanished-folder-comes-back-in-format-0.md): A new seat made a vanished data folder again, and its node could not start on that.
 - [vector-loop-swaps-two-stores](vector-loop-swaps-two-stores.md): A hot loop did two stores into one array in the wrong order.
 - [vector-loop-throws-on-a-guarded-null-table](vector-loop-throws-on-a-guarded-null-table.md): A hot loop threw on a null table that it tested for.
+- [verify-archive-ignores-the-given-input](verify-archive-ignores-the-given-input.md): `verify --archive` ignored `--input`, and called it identical.
 - [verify-blames-the-caller](verify-blames-the-caller.md): `verify` blamed the caller of the object that replied otherwise.
 - [verify-cannot-locate-some-differences](verify-cannot-locate-some-differences.md): `verify` notices some differences that it can't locate.
 - [verify-cant-check-a-stopped-run](verify-cant-check-a-stopped-run.md): `verify` failed, or never ended, on a run that was stopped.

@@ -75,6 +75,44 @@ class ArchiveTest extends ArchivedClusterFixture {
         assertThat(Invocation.of("verify", 1, "--archive", archive()).out()).contains("different");
     }
 
+    /** The archive is given the bytes that another build computed, before the cluster was restored and started the run again. */
+    @Test
+    void aFinishedRunThatTheArchiveHasWithOtherBytesIsNotTakenForArchived() throws Exception {
+        found(1, archive());
+        idem(0, "submit", "hello", "--name=twice");
+        String identity =
+                ArchiveOption.open(archive().toString()).runs().getFirst().identity();
+        Path result = archive().resolve("runs/" + identity + "/results/hello.txt");
+        String saved = Sha256.of(Files.readAllBytes(result));
+        Files.write(result, new byte[(int) Files.size(result)]);
+        for (String list : List.of("results.json", "results.manifest")) {
+            Path file = archive().resolve("runs/" + identity + "/" + list);
+            Files.writeString(file, Files.readString(file).replace(saved, Sha256.of(Files.readAllBytes(result))));
+        }
+        idem(0, "results", 1, "--archive", archive(), "--out", folder.resolve("earlier"));
+
+        assertThat(idem(1, "wait", 1)).contains("hello.txt", "with other bytes");
+        idem(0, "retention", "2s");
+        assertThat(idem(1, "archive")).contains("run 1 is not archived", "with other bytes");
+        idem(0, "submit", "hello", "--name=later");
+        assertThat(runsOnceRidOf("later")).contains("twice");
+    }
+
+    @Test
+    void verifyJudgesAnInputThatIsGivenBesideTheArchive() throws IOException {
+        found(1, archive());
+        Path input = Files.createDirectory(folder.resolve("in"));
+        Files.writeString(input.resolve("settings.csv"), "key,value\ndeductible,0\n");
+        idem(0, "submit", "hello", "--input", input, "--set=more=1");
+        Object[] verify = {"verify", 1, "--archive", archive(), "--input", input};
+        assertThat(Invocation.of(verify).out()).startsWith("identical");
+
+        Files.writeString(input.resolve("settings.csv"), "key,value\ndeductible,5000\n");
+        assertThat(Invocation.of(verify).out()).contains("different", "settings.csv");
+        Folders.delete(input);
+        assertThat(Invocation.of(verify).exitCode()).isEqualTo(2);
+    }
+
     /** Before 0.3.0, a result that the server had dropped was left out of the note, which then vouched for the run. */
     @Test
     void aNoteOfAListingThatLacksAResultVouchesForNothing() throws IOException {

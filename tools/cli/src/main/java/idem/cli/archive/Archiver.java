@@ -133,7 +133,7 @@ public record Archiver(
         }
     }
 
-    /** Two records of a run that finished have the same results. Two histories may have stopped it short with different ones. */
+    /** After a restore, a run may have stopped short with other results, or have started again on a build that gives other bytes. */
     private Optional<Manifest> manifestIfKept(ClusterClient client, RunStatus run) throws IOException {
         Optional<ArchivedRun> known = archive.find(run.identity());
         if (known.isEmpty() || ArchivedRun.of(run, cluster).exceeds(known.get())) {
@@ -142,10 +142,9 @@ public record Archiver(
         return archive.manifestIfWhole(known.get())
                 .filter(manifest -> manifest.account() != null || run.outcome() == null)
                 .filter(manifest -> namesItsInput(manifest, client, run))
-                .filter(manifest -> run.phase() == Phase.FINISHED
-                        || client.results(run.id()).stream()
-                                .allMatch(result -> result.sha256()
-                                        .equals(manifest.results().get(result.name()))));
+                .filter(manifest -> client.results(run.id()).stream()
+                        .allMatch(result ->
+                                result.sha256().equals(manifest.results().get(result.name()))));
     }
 
     /** One that names no file may have been written while no disk had the input's hashes. */

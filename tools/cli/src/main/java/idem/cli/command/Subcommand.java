@@ -15,6 +15,11 @@ public abstract class Subcommand implements Callable<Integer> {
         return command.commandLine().getOut();
     }
 
+    /** Returns the value that an option was given, even in a mixin. */
+    protected final <T> T given(String option, T otherwise) {
+        return command.commandLine().getParseResult().matchedOptionValue(option, otherwise);
+    }
+
     public final PrintWriter stderr() {
         return command.commandLine().getErr();
     }

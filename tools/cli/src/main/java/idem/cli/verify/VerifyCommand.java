@@ -112,7 +112,7 @@ public final class VerifyCommand extends Subcommand {
             names = "--archive",
             paramLabel = "PLACE",
             description =
-                    "Take everything from this archive, a folder or s3://BUCKET/PREFIX. PROGRAM is then the number or identity of a run there.")
+                    "Take all that no other option gives from this archive, a folder or s3://BUCKET/PREFIX. PROGRAM is then the number or identity of a run there.")
     private @Nullable String archive;
 
     private final List<String> differences = new ArrayList<>();
@@ -133,7 +133,9 @@ public final class VerifyCommand extends Subcommand {
         ArchivedRun run = RunOption.naming(program.name()).find(source);
         source.requireConsistent(run);
         try (var scratch = new ScratchFolder()) {
-            program.replaceWith(source.copy(run, scratch.path()), scratch.path().resolve("input"));
+            program.replaceWith(
+                    source.copy(run, scratch.path()),
+                    given("--input", scratch.path().resolve("input")));
             results = Objects.requireNonNullElse(results, scratch.path().resolve("results"));
             manifest.nameByDefault(scratch.path().resolve("results.manifest"));
             return verify();
