@@ -72,6 +72,7 @@ public record Change(
                     Request.Leave _,
                     Request.UpdateIndex _,
                     Request.Restore _,
+                    Request.Mend _,
                     Request.Unanswered _,
                     Request.ConfirmGroup _,
                     Request.AdmitOtherFoundings _,

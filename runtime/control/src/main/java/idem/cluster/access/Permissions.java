@@ -87,6 +87,7 @@ public final class Permissions {
                     Request.AdmitOtherFoundings _,
                     Request.AddTombstones _,
                     Request.Restore _,
+                    Request.Mend _,
                     Request.Listing _,
                     Request.Dispute _,
                     Request.EndRecovery _ -> Role.NODE;

@@ -21,12 +21,13 @@ import java.util.stream.Stream;
  */
 record Reading(List<IndexUpdate> updates, boolean damaged, boolean wasDamaged, boolean unreadable) {
     static Reading of(RecordLog file) {
-        return of(file, InventoryPart.WHOLE);
+        return of(file, InventoryPart.WHOLE, _ -> {});
     }
 
-    static Reading of(RecordLog file, InventoryPart part) {
+    static Reading of(RecordLog file, InventoryPart part, Consumer<IndexUpdate> onEach) {
         List<IndexUpdate> updates = new ArrayList<>();
-        Reading rest = oneByOne(file, update -> within(part, update).ifPresent(updates::add));
+        Reading rest =
+                oneByOne(file, onEach.andThen(update -> within(part, update).ifPresent(updates::add)));
         return new Reading(updates, rest.damaged, rest.wasDamaged, rest.unreadable);
     }
 

@@ -126,13 +126,17 @@ public final class ResultIndex implements ResultNames {
 
     /** Does the same, passes on its tombstones, and says so if some of it is damaged or gave an error. */
     public static Stream<RunListing> read(Path path, Consumer<Tombstones> onTombstones, Consumer<String> onLoss) {
-        return read(path, InventoryPart.WHOLE, onTombstones, onLoss);
+        return read(path, InventoryPart.WHOLE, _ -> {}, onTombstones, onLoss);
     }
 
-    /** Does the same for a part of the results, and never holds the rest in memory together. */
+    /** Does the same for a part of the results, and never holds the rest in memory together. It shows {@code onEach} every record whole. */
     public static Stream<RunListing> read(
-            Path path, InventoryPart part, Consumer<Tombstones> onTombstones, Consumer<String> onLoss) {
-        Reading reading = Reading.of(new RecordFile(path), part);
+            Path path,
+            InventoryPart part,
+            Consumer<IndexUpdate> onEach,
+            Consumer<Tombstones> onTombstones,
+            Consumer<String> onLoss) {
+        Reading reading = Reading.of(new RecordFile(path), part, onEach);
         if (!reading.isWhole()) {
             onLoss.accept(path.toString());
         }

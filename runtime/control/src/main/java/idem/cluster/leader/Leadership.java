@@ -333,6 +333,7 @@ public final class Leadership implements BlobCatalogue {
             case Request.Restore restore ->
                 recovery.commit(
                         new Entry.Restore(restore.run(), null, restore.start(), restore.moreFollows(), true, true));
+            case Request.Mend mend -> recovery.commit(mend.change());
             case Request.Listing listing -> recovery.list(listing);
             case Request.SuspendDeletions _ -> deletions.suspend();
             case Request.Unanswered silent -> recovery.commit(new Entry.Unanswered(silent.nodes()));

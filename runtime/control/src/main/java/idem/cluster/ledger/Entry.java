@@ -9,6 +9,7 @@ import idem.verifier.stored.Tag;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -122,6 +123,17 @@ public sealed interface Entry {
             return queued == null
                     ? start
                     : new RunStart(run.lifecycle().serial(), 0, RunStart.Stage.WAITING, queued, 0);
+        }
+    }
+
+    /** Has some of a run's results name other copies of the same bytes, since those that they name are lost. */
+    @Tag(61)
+    record Mend(@Tag(1) String identity, @Tag(2) List<SavedResult> results) implements Entry {
+        public static List<Mend> pagesOf(String identity, List<SavedResult> results) {
+            return results.stream()
+                    .gather(Gatherers.windowFixed(IndexUpdate.MOST_RESULTS))
+                    .map(page -> new Mend(identity, page))
+                    .toList();
         }
     }
 

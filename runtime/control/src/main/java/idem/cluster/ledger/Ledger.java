@@ -99,6 +99,10 @@ public record Ledger(
                         deletions,
                         commands);
             case Entry.Restore restore -> withNothingArchived().restore(restore).showingHolds();
+            case Entry.Mend mend ->
+                runWithIdentity(mend.identity())
+                        .map(run -> with(run.after(mend)))
+                        .orElseGet(() -> with(roster));
             case Entry.EndRecovery end ->
                 new Ledger(
                         next,

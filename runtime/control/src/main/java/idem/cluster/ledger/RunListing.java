@@ -75,19 +75,46 @@ public record RunListing(
 
     /** Returns one listing for each run. */
     public static List<RunListing> byRun(Stream<RunListing> listings) {
+        return gatherByRun(listings).stream().map(RunListing::settled).toList();
+    }
+
+    /** Does the same, but has yet to leave out what is {@link #settled}, which may name further copies of the saved bytes. */
+    public static List<RunListing> gatherByRun(Stream<RunListing> listings) {
         return listings
                 .collect(Collectors.groupingBy(RunListing::identity, LinkedHashMap::new, Collectors.toList()))
                 .values()
                 .stream()
-                .map(RunListing::merge)
+                .map(RunListing::gather)
                 .sorted(Comparator.comparingLong(RunListing::number))
                 .toList();
     }
 
     /** Puts together what several sources say of one run. If they give a name two hashes, or cut it in two ways, it is listed twice. */
     static RunListing merge(List<RunListing> parts) {
-        List<SavedResult> confirmed = distinct(parts.stream().flatMap(part -> part.confirmed.stream()));
-        Set<String> settled = confirmed.stream().map(SavedResult::name).collect(Collectors.toSet());
+        return gather(parts).settled();
+    }
+
+    /** Leaves out the unconfirmed results that were never saved as such: their names are confirmed, or the run has ended without them. */
+    public RunListing settled() {
+        if (unconfirmed.isEmpty()) {
+            return this;
+        }
+        Set<String> names = confirmed.stream().map(SavedResult::name).collect(Collectors.toSet());
+        // A twin stores what it publishes, but has no results.
+        boolean whole =
+                (origin != null && origin.checks().isTwin()) || (stop != null && names.size() >= stop.results());
+        return withResults(
+                confirmed,
+                unconfirmed.stream()
+                        .filter(result -> !whole && !names.contains(result.name()))
+                        .toList());
+    }
+
+    private static RunListing gather(List<RunListing> parts) {
+        Map<Version, SavedResult> confirmed = distinct(parts.stream().flatMap(part -> part.confirmed.stream()));
+        Map<Version, SavedResult> unconfirmed = distinct(parts.stream()
+                .flatMap(part -> part.unconfirmed.stream())
+                .filter(result -> !confirmed.containsKey(new Version(result))));
         // Two histories, one of them restored from a backup, may have ended the run differently.
         Stop stop = parts.stream()
                 .map(RunListing::stop)
@@ -99,10 +126,6 @@ public record RunListing(
                         .thenComparing(one ->
                                 one.phase() == Phase.FINISHED && !one.why().isEmpty()))
                 .orElse(null);
-        // A twin stores what it publishes, but has no results.
-        boolean isTwin = parts.stream()
-                .anyMatch(part -> part.origin != null && part.origin.checks().isTwin());
-        boolean whole = isTwin || (stop != null && settled.size() >= stop.results());
         // A part without a number may be from a submission that was never committed, and whose retry got another
         // serial.
         Lifecycle lifecycle = parts.stream()
@@ -119,10 +142,8 @@ public record RunListing(
                                 known -> known.earlierBuilds().size()))
                         .orElse(null),
                 stop,
-                confirmed,
-                distinct(parts.stream()
-                        .flatMap(part -> part.unconfirmed.stream())
-                        .filter(result -> !whole && !settled.contains(result.name()))),
+                List.copyOf(confirmed.values()),
+                List.copyOf(unconfirmed.values()),
                 lifecycle);
     }
 
@@ -131,6 +152,11 @@ public record RunListing(
         return Optional.ofNullable(stop)
                 .filter(known ->
                         confirmed.stream().map(SavedResult::name).distinct().count() >= known.results());
+    }
+
+    /** Says whether it is known to have finished, though some of its results are not listed. */
+    public boolean hasFinishedBeyondItsResults() {
+        return stop != null && stop.phase == Phase.FINISHED && wholeStop().isEmpty();
     }
 
     /** Lists the confirmed results, and then the others. */
@@ -224,11 +250,11 @@ public record RunListing(
                 unconfirmed.stream().skip(skipped).limit(count - sure.size()).toList());
     }
 
-    private static List<SavedResult> distinct(Stream<SavedResult> results) {
+    private static Map<Version, SavedResult> distinct(Stream<SavedResult> results) {
         Map<Version, SavedResult> seen = new LinkedHashMap<>();
         results.forEach(result ->
                 seen.merge(new Version(result), result, (one, same) -> one.equals(same) ? one : one.alsoOn(same)));
-        return List.copyOf(seen.values());
+        return seen;
     }
 
     /** A result's name and {@link SavedResult#content}. Names seldom have two contents, and those are dear to work out. */

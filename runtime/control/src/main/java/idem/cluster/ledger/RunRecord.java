@@ -260,6 +260,19 @@ public record RunRecord(
                 disputer);
     }
 
+    RunRecord after(Entry.Mend mend) {
+        ResultList own = ResultList.of(state.results());
+        List<SavedResult> moved = mend.results().stream()
+                .filter(spare -> {
+                    SavedResult known = own.named(spare.name());
+                    return known != null
+                            && known.sha256().equals(spare.sha256())
+                            && !known.content().equals(spare.content());
+                })
+                .toList();
+        return with(state.withResults(own.merging(moved, (_, spare) -> spare)));
+    }
+
     RunRecord after(Entry.Hold hold) {
         return with(new Lifecycle(serial(), hold.reason(), hold.atMs(), false));
     }

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 /**
  * What a data folder says of itself.
  *
+ * @param runs as {@link RunListing#gatherByRun gathered}
  * @param copies the hashes of its durable blobs, whose bytes have not been checked
  * @param nodes the addresses of the members that it knows of
  * @param mayVote see {@link idem.cluster.ledger.Roster#mayVote}
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
  */
 public record DiskContents(
         List<RunListing> runs,
+        ResultPlaces places,
         RunStarts starts,
         Tombstones tombstones,
         Set<String> copies,
@@ -32,15 +34,18 @@ public record DiskContents(
         long recoveredAtMs,
         List<String> unreadable) {
     public DiskContents(List<RunListing> runs, Set<String> copies, List<Address> nodes) {
-        this(runs, RunStarts.NONE, Tombstones.NONE, copies, nodes, Map.of(), 0, 0, List.of());
+        this(runs, new ResultPlaces(), RunStarts.NONE, Tombstones.NONE, copies, nodes, Map.of(), 0, 0, List.of());
     }
 
     /** Puts together the {@link InventoryPart}s of one folder. */
     public static DiskContents sumOf(List<DiskContents> parts) {
+        var places = new ResultPlaces();
+        parts.forEach(part -> places.addAll(part.places));
         return parts.size() == 1
                 ? parts.getFirst()
                 : new DiskContents(
-                        RunListing.byRun(parts.stream().flatMap(part -> part.runs.stream())),
+                        RunListing.gatherByRun(parts.stream().flatMap(part -> part.runs.stream())),
+                        places,
                         parts.stream()
                                 .map(DiskContents::starts)
                                 .reduce(RunStarts::plus)
@@ -73,7 +78,7 @@ public record DiskContents(
     }
 
     public DiskContents with(Tombstones next) {
-        return new DiskContents(runs, starts, next, copies, nodes, mayVote, lastRun, recoveredAtMs, unreadable);
+        return new DiskContents(runs, places, starts, next, copies, nodes, mayVote, lastRun, recoveredAtMs, unreadable);
     }
 
     /** Says whether this disk may have a copy of a run's blob that another has not. */

@@ -4,6 +4,7 @@ import idem.cluster.access.Change;
 import idem.cluster.access.ChangeIds;
 import idem.cluster.ledger.CommandId;
 import idem.cluster.ledger.Deletions;
+import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Holds;
 import idem.cluster.ledger.IdentitySeed;
 import idem.cluster.ledger.IndexProgress;
@@ -424,6 +425,9 @@ public sealed interface Request {
             this(run, null, false);
         }
     }
+
+    /** Passes on where a recovery has found the bytes of some results. */
+    record Mend(Entry.Mend change) implements ForLeader {}
 
     /** Asks what the ledger holds of a run, with a page of its results that starts at {@code first}. It is refused if the run has been deleted. */
     record Listing(String identity, RunSerial serial, int first) implements ForLeader {}

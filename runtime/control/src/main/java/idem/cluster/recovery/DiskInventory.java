@@ -7,6 +7,7 @@ import idem.cluster.ledger.RunStart;
 import idem.cluster.ledger.RunStarts;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.DiskContents;
+import idem.cluster.protocol.ResultPlaces;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.ResultList;
 import idem.engine.run.SavedResult;
@@ -21,10 +22,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Adds up what some disks hold. A run that any of them knows to have been deleted is left out, unless it is held. */
+/**
+ * Adds up what some disks hold. A run that any of them knows to have been deleted is left out, unless it is held.
+ * A result counts as found if its bytes are, under whatever name and in whatever pack.
+ */
 public final class DiskInventory {
     /** Two readings must agree on the chunks that a lost result lacks, in whatever order they come to the disks. */
     private static final Comparator<SavedResult> BEST_CUT_FIRST = Comparator.comparing(SavedResult::isMissing)
@@ -32,10 +37,12 @@ public final class DiskInventory {
 
     private final Map<String, List<Integer>> holders = new HashMap<>();
 
-    /** Includes the deleted runs, since a later disk may know of a hold. */
+    private final ResultPlaces places = new ResultPlaces();
+
+    /** Includes the deleted runs, since a later disk may know of a hold, and what was only stored, since it may have the bytes of a saved result. */
     private List<RunListing> listed = List.of();
 
-    private List<RunListing> runs = List.of();
+    private HoldsAndCancels witnessed = HoldsAndCancels.NONE;
     private RunStarts starts = RunStarts.NONE;
     private Tombstones tombstones = Tombstones.NONE;
 
@@ -44,24 +51,20 @@ public final class DiskInventory {
         contents.copies()
                 .forEach(sha256 ->
                         holders.computeIfAbsent(sha256, _ -> new ArrayList<>()).add(disk));
-        listed = RunListing.byRun(Stream.concat(listed.stream(), contents.runs().stream()));
+        listed = RunListing.gatherByRun(Stream.concat(listed.stream(), contents.runs().stream()));
+        places.addAll(contents.places());
         starts = starts.plus(contents.starts());
-        add(contents.tombstones()
+        tombstones = tombstones.plus(contents.tombstones()
                 .withHoldsOn(contents.runs().stream()
                         .filter(run -> !contents.tombstones().cover(run))
                         .map(KnownRun::of)
                         .toList()));
     }
 
-    /** Takes in what a witness has kept. It must come after the disks, since a cancel adds no run that they lack. */
-    void add(HoldsAndCancels witnessed) {
-        listed = listed.stream().map(witnessed::appliedTo).toList();
-        add(witnessed.asTombstones());
-    }
-
-    private void add(Tombstones more) {
-        tombstones = tombstones.plus(more);
-        runs = listed.stream().filter(run -> !tombstones.cover(run)).toList();
+    /** Takes in what a witness has kept. A cancel adds no run that the disks lack. */
+    void add(HoldsAndCancels more) {
+        witnessed = witnessed.plus(more);
+        tombstones = tombstones.plus(more.asTombstones());
     }
 
     Tombstones tombstones() {
@@ -69,22 +72,79 @@ public final class DiskInventory {
     }
 
     /** Lists the blobs that some run names, and for which a disk has a file. */
-    List<BlobRef> namedIn(DiskContents disk) {
-        Map<String, BlobRef> named = new LinkedHashMap<>();
-        Stream.concat(runs.stream().flatMap(RunListing::blobs), starts.blobs())
-                .filter(blob -> disk.copies().contains(blob.sha256()))
-                .forEach(blob -> named.putIfAbsent(blob.sha256(), blob));
-        return List.copyOf(named.values());
+    List<BlobRef> namedAmong(Set<String> copies) {
+        return eachOnce(Stream.concat(listed.stream().flatMap(RunListing::blobs), starts.blobs())
+                .filter(blob -> copies.contains(blob.sha256())));
     }
 
-    /** Takes back one copy that a disk was thought to have. */
-    void discard(int disk, String sha256) {
-        holders.getOrDefault(sha256, new ArrayList<>()).remove(Integer.valueOf(disk));
+    /**
+     * Lists what the disks should be asked for once all have been read, since one that was read early may have stored it since. A
+     * lost result's bytes may also be in a blob of their own.
+     */
+    public List<BlobRef> unfound() {
+        Stream<BlobRef> named = Stream.concat(standing().flatMap(RunListing::blobs), starts.blobs());
+        return eachOnce(Stream.concat(
+                named.filter(blob -> locate(blob).holders().isEmpty()),
+                lostResults().filter(SavedResult::isPacked).map(DiskInventory::unpacked)));
+    }
+
+    /** Takes a disk's word on which of some blobs it has with the right bytes. */
+    public void correct(int disk, List<BlobRef> asked, Set<String> intact) {
+        for (BlobRef blob : asked) {
+            List<Integer> disks = holders.computeIfAbsent(blob.sha256(), _ -> new ArrayList<>());
+            if (!intact.contains(blob.sha256())) {
+                disks.remove(Integer.valueOf(disk));
+            } else if (!disks.contains(disk)) {
+                disks.add(disk);
+            }
+        }
     }
 
     /** Lists the runs by number. */
     public List<FoundRun> runs() {
-        return runs.stream().map(run -> judge(run.withBlobs(this::locate))).toList();
+        Map<String, SavedResult> spares = sparesFor(lostResults());
+        return standing()
+                .map(run -> judge(places.sort(run).withBlobs(this::locate), spares))
+                .toList();
+    }
+
+    private Stream<RunListing> standing() {
+        return listed.stream().filter(run -> !tombstones.cover(run)).map(run -> witnessed.appliedTo(run.settled()));
+    }
+
+    private Stream<SavedResult> lostResults() {
+        return standing()
+                .flatMap(run -> run.results().stream())
+                .filter(result -> result.withChunks(this::locate).isMissing());
+    }
+
+    /** Finds other copies of some results' bytes, by their hashes. */
+    private Map<String, SavedResult> sparesFor(Stream<SavedResult> lost) {
+        Map<String, SavedResult> wanted = new HashMap<>();
+        lost.forEach(result -> wanted.put(result.sha256(), result));
+        if (wanted.isEmpty()) {
+            return Map.of();
+        }
+        return Stream.concat(
+                        listed.stream()
+                                .flatMap(run -> run.results().stream())
+                                .filter(result -> wanted.containsKey(result.sha256())),
+                        wanted.values().stream()
+                                .filter(SavedResult::isPacked)
+                                .map(result -> new SavedResult(result.name(), unpacked(result))))
+                .map(result -> result.withChunks(this::locate))
+                .filter(result -> !result.isMissing())
+                .collect(Collectors.toMap(SavedResult::sha256, result -> result, (first, _) -> first));
+    }
+
+    private static BlobRef unpacked(SavedResult result) {
+        return new BlobRef(result.sha256(), (int) result.size(), List.of());
+    }
+
+    private static List<BlobRef> eachOnce(Stream<BlobRef> blobs) {
+        Map<String, BlobRef> byHash = new LinkedHashMap<>();
+        blobs.forEach(blob -> byHash.putIfAbsent(blob.sha256(), blob));
+        return List.copyOf(byHash.values());
     }
 
     private BlobRef locate(BlobRef blob) {
@@ -106,7 +166,7 @@ public final class DiskInventory {
     }
 
     /** Two histories may have cut the same bytes in two ways. Then one is taken whose chunks were all found, if there is one. */
-    private FoundRun judge(RunListing run) {
+    private FoundRun judge(RunListing run, Map<String, SavedResult> spares) {
         List<SavedResult> all = run.results();
         Map<String, SavedResult> best = new HashMap<>();
         Set<String> disputed = new HashSet<>();
@@ -116,6 +176,9 @@ public final class DiskInventory {
             }
             return BEST_CUT_FIRST.compare(one, other) <= 0 ? one : other;
         }));
+        best.replaceAll((name, result) -> result.isMissing()
+                ? spares.getOrDefault(result.sha256(), result).named(name)
+                : result);
         Predicate<SavedResult> agreed = result -> !disputed.contains(result.name());
         Function<List<SavedResult>, Stream<SavedResult>> chosen = some -> some.stream()
                 .filter(agreed)
@@ -130,6 +193,9 @@ public final class DiskInventory {
                 disputed.isEmpty()
                         ? List.of()
                         : all.stream().filter(agreed.negate()).toList(),
+                chosen.apply(all.stream().filter(SavedResult::isMissing).toList())
+                        .filter(result -> !result.isMissing())
+                        .toList(),
                 startOf(run),
                 false);
     }

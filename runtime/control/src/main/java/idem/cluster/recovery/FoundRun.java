@@ -17,21 +17,26 @@ import org.jspecify.annotations.Nullable;
  *
  * @param listing has each name once. Its blobs' holders are the disks on which they were found, if any.
  * @param disputed the results for whose names the disks give more than one hash. None of them is in the listing.
+ * @param mended those of the listing's results that were found in other chunks than a ledger may name
  * @param start what it can begin from, if a disk knows that, and its program and input were found
  * @param goesOn whether it is running in a control group that the recovery keeps
  */
 public record FoundRun(
         RunListing listing,
         List<SavedResult> disputed,
+        List<SavedResult> mended,
         @Nullable RunStart start,
         boolean goesOn) {
     public boolean isQueued() {
         return start != null && start.isWaiting();
     }
 
-    /** Says whether it has no known end, and can be started. It then goes on, from its beginning if the ledger has forgotten it. */
+    /** Says whether it has results left to give, and can be started. It then goes on, from its beginning if the ledger has forgotten it. */
     public boolean isUnfinished() {
-        return start != null && listing.stop() == null && disputed.isEmpty() && start.stage() != RunStart.Stage.STOPPED;
+        return start != null
+                && (listing.stop() == null || listing.hasFinishedBeyondItsResults())
+                && disputed.isEmpty()
+                && start.stage() != RunStart.Stage.STOPPED;
     }
 
     /** Returns the start as the ledger is to take it, by which an unfinished run waits in the queue again. */
@@ -81,12 +86,13 @@ public record FoundRun(
                 disputed.stream()
                         .filter(result -> !names.contains(result.name()))
                         .toList(),
+                mended,
                 start,
                 goesOn);
     }
 
     FoundRun goingOn(boolean now) {
-        return new FoundRun(listing, disputed, start, now);
+        return new FoundRun(listing, disputed, mended, start, now);
     }
 
     /** Says whether the run is known to have stopped, and every result that it saved was found, with its receipt. */

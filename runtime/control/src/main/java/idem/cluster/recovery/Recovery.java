@@ -1,5 +1,6 @@
 package idem.cluster.recovery;
 
+import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.HoldsAndCancels;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.NodeIdentity;
@@ -458,7 +459,7 @@ public final class Recovery implements AutoCloseable {
         commit(nodes, new Request.AddTombstones(found.tombstones()));
         Set<String> lost = (needsNewGroup() ? found : survivors).missingHashes();
         for (FoundRun run : found.runs()) {
-            // What a working group saves while the disks are being read may seem to have no copy, but not twice.
+            // A working group's run does not go back for a holder that missed only one of the two readings.
             List<String> missing =
                     run.listing().missingBlobs().map(BlobRef::sha256).toList();
             boolean runs = run.isQueued()
@@ -466,7 +467,7 @@ public final class Recovery implements AutoCloseable {
                             ? run.isUnfinished()
                             : missing.stream().anyMatch(lost::contains));
             restore(nodes, run.listing(), runs ? run.nextStart() : null);
-
+            mend(nodes, run);
             announceDisputed(nodes, found.nodes(), run);
         }
         commit(
@@ -546,13 +547,17 @@ public final class Recovery implements AutoCloseable {
             throws IOException, InterruptedException {
         int results = run.results().size();
         // A disk may know that a run has finished, and not all its results. A restored run then computes the rest.
-        boolean mayGoOn = run.stop() != null
-                && run.stop().phase() == Phase.FINISHED
-                && run.wholeStop().isEmpty();
+        boolean mayGoOn = run.hasFinishedBeyondItsResults();
         for (int first = 0; first == 0 || first < results; first += IndexUpdate.MOST_RESULTS) {
             RunListing slice = run.slice(first, IndexUpdate.MOST_RESULTS);
             boolean early = first + IndexUpdate.MOST_RESULTS < run.confirmed().size();
             commit(nodes, new Request.Restore(early || mayGoOn ? slice.withoutStop() : slice, start, early));
+        }
+    }
+
+    private void mend(List<Address> nodes, FoundRun run) throws IOException, InterruptedException {
+        for (Entry.Mend page : Entry.Mend.pagesOf(run.listing().identity(), run.mended())) {
+            commit(nodes, new Request.Mend(page));
         }
     }
 

@@ -14,13 +14,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -92,7 +90,11 @@ public record Survivors(
             });
         }
         findings.add(witnessed);
-        unreadable.addAll(readBack(calls, inventories, findings));
+        Set<String> unread =
+                new LinkedHashSet<>(readBack(calls, inventories, findings, disk -> findings.namedAmong(disk.copies())));
+        List<BlobRef> unfound = findings.unfound();
+        unread.addAll(readBack(calls, inventories, findings, _ -> unfound));
+        unreadable.addAll(unread);
         long lastRun = inventories.values().stream()
                 .mapToLong(inventory -> inventory.contents().lastRun())
                 .max()
@@ -117,27 +119,34 @@ public record Survivors(
                 unreadable);
     }
 
-    /** Takes the copies that are corrupt or can't be read out of the findings, and names the disks that did not say. */
+    /** Has each node read some blobs, corrects the findings by that, and names the disks that did not say. */
     private static List<String> readBack(
-            Calls calls, Map<Address, Reply.Inventory> inventories, DiskInventory findings) {
-        Map<Address, CompletableFuture<Set<String>>> readings = new HashMap<>();
-        inventories.forEach(
-                (node, inventory) -> readings.put(node, unsound(calls, node, findings.namedIn(inventory.contents()))));
+            Calls calls,
+            Map<Address, Reply.Inventory> inventories,
+            DiskInventory findings,
+            Function<DiskContents, List<BlobRef>> choice) {
+        record Reading(Address node, int disk, List<BlobRef> asked, CompletableFuture<Set<String>> intact) {}
+        List<Reading> readings = new ArrayList<>();
+        inventories.forEach((node, inventory) -> {
+            List<BlobRef> asked = choice.apply(inventory.contents());
+            readings.add(new Reading(node, inventory.node().disk(), asked, intact(calls, node, asked)));
+        });
         List<String> unread = new ArrayList<>();
-        inventories.forEach((node, inventory) -> Objects.requireNonNull(readings.get(node))
-                .exceptionally(_ -> inventory.contents().copies())
-                .join()
-                .forEach(sha256 -> findings.discard(inventory.node().disk(), sha256)));
-        inventories.keySet().stream()
-                .filter(node -> Objects.requireNonNull(readings.get(node)).isCompletedExceptionally())
-                .forEach(node -> unread.add("the blobs on " + node));
+        for (Reading reading : readings) {
+            findings.correct(
+                    reading.disk,
+                    reading.asked,
+                    reading.intact.exceptionally(_ -> Set.of()).join());
+            if (reading.intact.isCompletedExceptionally()) {
+                unread.add("the blobs on " + reading.node);
+            }
+        }
         return unread;
     }
 
-    /** Yields the hashes of those blobs that a node can't read back. It asks for a few at a time, however large the disk. */
-    private static CompletableFuture<Set<String>> unsound(Calls calls, Address node, List<BlobRef> blobs) {
-        CompletableFuture<Set<String>> unsound = CompletableFuture.completedFuture(
-                blobs.stream().map(BlobRef::sha256).collect(Collectors.toCollection(HashSet::new)));
+    /** Yields the hashes of those blobs that a node can read back. It asks for a few at a time, however large the disk. */
+    private static CompletableFuture<Set<String>> intact(Calls calls, Address node, List<BlobRef> blobs) {
+        CompletableFuture<Set<String>> intact = CompletableFuture.completedFuture(new HashSet<>());
         for (int next = 0; next < blobs.size(); ) {
             List<String> some = new ArrayList<>();
             for (long bytes = 0;
@@ -146,13 +155,13 @@ public record Survivors(
                 some.add(blobs.get(next).sha256());
                 bytes += blobs.get(next).size();
             }
-            unsound = unsound.thenCompose(left -> calls.send(node, new Request.ReadBack(some), READING_TIMEOUT)
+            intact = intact.thenCompose(found -> calls.send(node, new Request.ReadBack(some), READING_TIMEOUT)
                     .thenApply(reply -> {
-                        ((Reply.Intact) reply).hashes().forEach(left::remove);
-                        return left;
+                        found.addAll(((Reply.Intact) reply).hashes());
+                        return found;
                     }));
         }
-        return unsound;
+        return intact;
     }
 
     /** A node that enters a new generation sets its replicas aside, so a later reading no longer comes upon their damage. */

@@ -18,6 +18,7 @@ import idem.cluster.ledger.RunStarts;
 import idem.cluster.ledger.SubmitStamp;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.DiskContents;
+import idem.cluster.protocol.ResultPlaces;
 import idem.cluster.transport.RunSerial;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.Test;
 
 class DiskInventoryTest {
     private static final RunListing.Stop CANCELLED = new RunListing.Stop(Phase.CANCELLED, null, "", 1);
+    private static final String BYTES = "b".repeat(64);
     private static final RunState SUBMITTED = RunState.submitted(new BlobRef("plan", 1, List.of(9)), List.of(), 1)
             .withInput(List.of(new BlobRef("input", 1, List.of(9))));
     private static final RunCommand PLACE =
@@ -121,6 +123,66 @@ class DiskInventoryTest {
 
         assertThat(findings.runs().getFirst().listing().results()).containsExactly(chunked(List.of(1), "3", "4"));
         assertThat(findings.runs().getFirst().isWhole()).isTrue();
+    }
+
+    @Test
+    void aSavedResultIsFoundInAPackThatWasOnlyStoredWhicheverDiskComesFirst() {
+        RunListing stored = run("a", null, List.of(), List.of(packed("saved", "early")));
+        RunListing saved = run("a", CANCELLED, List.of(packed("saved", "lost")), List.of());
+        for (List<RunListing> disks : List.of(List.of(stored, saved), List.of(saved, stored))) {
+            var both = new DiskInventory();
+            disks.forEach(run -> both.add(0, new DiskContents(List.of(run), Set.of("early"), List.of())));
+
+            assertThat(both.runs().getFirst().listing().confirmed()).containsExactly(packed("saved", "early", 0));
+            assertThat(both.runs().getFirst().isWhole()).isTrue();
+        }
+    }
+
+    @Test
+    void orUnderAnotherNameOfAnotherRunOrInABlobOfItsOwn() {
+        add(0, run("a", CANCELLED, List.of(packed("saved", "lost")), List.of()));
+        assertThat(findings.runs().getFirst().missing()).hasSize(1);
+
+        findings.correct(1, findings.unfound(), Set.of(BYTES));
+        assertThat(findings.runs().getFirst().listing().confirmed()).containsExactly(result("saved", BYTES, 1));
+
+        add(2, run("b", CANCELLED, List.of(packed("other", "later")), List.of()), "later");
+        assertThat(findings.runs().getFirst().listing().confirmed()).containsExactly(packed("saved", "later", 2));
+    }
+
+    @Test
+    void aLedgerThatNamesTheLostPackIsGivenTheOther() {
+        RunListing saved = run("a", CANCELLED, List.of(packed("saved", "lost", 9)), List.of());
+        add(0, saved);
+        add(1, run("a", null, List.of(), List.of(packed("saved", "early"))), "early");
+        FoundRun found = findings.runs().getFirst();
+
+        Ledger kept = Ledger.EMPTY
+                .apply(new Entry.Restore(saved))
+                .apply(new Entry.Restore(found.listing()))
+                .apply(new Entry.Mend("a", found.mended()))
+                .apply(new Entry.Mend("a", List.of(result("saved", "other", 1), result("new", BYTES, 1))));
+
+        assertThat(kept.runs().getFirst().state().results()).containsExactly(packed("saved", "early", 1));
+    }
+
+    @Test
+    void aRunThatHadFinishedComputesTheResultsThatNoDiskNames() {
+        addVoter(
+                0,
+                QUEUE.apply(reissue(QueueTicket.QUEUED, QueueTicket.ALONE)).apply(new Entry.Advance(2, PLACE)),
+                "plan",
+                "input");
+        add(
+                0,
+                run(
+                        "queued",
+                        new RunListing.Stop(Phase.FINISHED, null, "", 2),
+                        List.of(result("first", "1")),
+                        List.of()),
+                "1");
+
+        assertThat(findings.runs().getLast().isUnfinished()).isTrue();
     }
 
     @Test
@@ -264,7 +326,17 @@ class DiskInventoryTest {
         addUncommitted(0, acceptedBy(1));
         findings.add(
                 1,
-                new DiskContents(List.of(), RunStarts.NONE, deleted, Set.of(), List.of(), Map.of(), 0, 0, List.of()));
+                new DiskContents(
+                        List.of(),
+                        new ResultPlaces(),
+                        RunStarts.NONE,
+                        deleted,
+                        Set.of(),
+                        List.of(),
+                        Map.of(),
+                        0,
+                        0,
+                        List.of()));
 
         assertThat(findings.runs()).as("the runs that come back").isEmpty();
     }
@@ -316,6 +388,7 @@ class DiskInventoryTest {
                 disk,
                 new DiskContents(
                         runs,
+                        new ResultPlaces(),
                         RunStarts.in(log),
                         Tombstones.NONE,
                         Set.of(copies),
@@ -324,6 +397,11 @@ class DiskInventoryTest {
                         0,
                         0,
                         List.of()));
+    }
+
+    private static SavedResult packed(String name, String pack, Integer... holders) {
+        return new SavedResult(
+                name, new BlobRef(pack, 9, List.of(holders)), List.of(), BYTES, new SavedResult.Slice(3, 1));
     }
 
     private static SavedResult chunked(List<Integer> holders, String... hashes) {

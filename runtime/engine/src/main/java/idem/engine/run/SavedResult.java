@@ -106,6 +106,11 @@ public record SavedResult(
         return isMendedBy(other) ? other : this;
     }
 
+    /** Returns a result with the same bytes in the same place, under another name. */
+    public SavedResult named(String otherName) {
+        return new SavedResult(otherName, firstChunk, laterChunks, ownSha256, slice);
+    }
+
     /** Changes the references to its chunks, which must go on naming the same bytes. */
     public SavedResult withChunks(UnaryOperator<BlobRef> change) {
         return in(chunks().stream().map(change).toList());

@@ -383,6 +383,7 @@ public final class Node implements AutoCloseable {
                     new Reply.Whereabouts(transport.generation(), member.disk()),
                     new DiskContents(
                             onDisk.runs(),
+                            onDisk.places(),
                             onDisk.starts(),
                             onDisk.tombstones(),
                             onDisk.copies(),

@@ -12,16 +12,19 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Nodes' data folders on this machine, read with no cluster up. */
 final class DataFolders {
     private final List<DiskReader> disks = new ArrayList<>();
+    private final DiskInventory findings = new DiskInventory();
 
     /** Takes data folders, and local clusters' folders, which stand for those of all their nodes. */
     DataFolders(List<Path> folders) throws IOException {
@@ -41,7 +44,6 @@ final class DataFolders {
 
     /** Warns of whatever can't be read, and fails only if no folder can. */
     List<FoundRun> runs(PrintWriter err) throws IOException {
-        DiskInventory findings = new DiskInventory();
         List<IOException> failures = new ArrayList<>();
         Map<Integer, Path> byCluster = new LinkedHashMap<>();
         for (int disk = 0; disk < disks.size(); disk++) {
@@ -66,7 +68,36 @@ final class DataFolders {
             throw failures.getFirst();
         }
         failures.forEach(failure -> err.println("warning: left out a folder: " + failure.getMessage()));
+        seek(findings.unfound());
         return findings.runs();
+    }
+
+    /** Reads the blobs of one of the {@link #runs}, and returns it with other copies in the place of the corrupt ones, or with those missing. */
+    FoundRun verified(FoundRun found) {
+        Set<String> tried = new HashSet<>();
+        for (FoundRun run = found; ; ) {
+            List<BlobRef> corrupt = run.listing()
+                    .blobs()
+                    .filter(blob -> !blob.holders().isEmpty() && tried.add(blob.sha256()))
+                    .filter(blob -> read(blob).isEmpty())
+                    .toList();
+            if (corrupt.isEmpty()) {
+                return run;
+            }
+            seek(corrupt);
+            run = findings.runs().stream()
+                    .filter(other ->
+                            other.listing().identity().equals(found.listing().identity()))
+                    .findAny()
+                    .orElseThrow();
+        }
+    }
+
+    private void seek(List<BlobRef> blobs) {
+        List<String> hashes = blobs.stream().map(BlobRef::sha256).toList();
+        for (int disk = 0; disk < disks.size(); disk++) {
+            findings.correct(disk, blobs, Set.copyOf(disks.get(disk).intact(hashes)));
+        }
     }
 
     /** Reads a blob that has just been found intact. */

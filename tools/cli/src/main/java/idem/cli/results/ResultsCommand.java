@@ -198,7 +198,7 @@ public final class ResultsCommand extends Subcommand {
 
     private int readFrom(DataFolders folders) throws IOException {
         List<FoundRun> runs = Setup.attempt(() -> folders.runs(stderr()));
-        FoundRun found = run.find(runs);
+        FoundRun found = folders.verified(run.find(runs));
         if (!run.isGiven() && runs.size() > 1) {
             runs.forEach(other -> stderr().println(RecoveryReport.line(other)));
         }
@@ -212,11 +212,8 @@ public final class ResultsCommand extends Subcommand {
         listing.unconfirmed().forEach(result -> remarks.put(result.name(), ResultsReport.UNCONFIRMED));
         found.disputed().forEach(result -> remarks.put(result.name(), ResultsReport.DISPUTED));
         var packs = new PackReader(folders::readFound);
-        Map<BlobRef, Boolean> intact = new HashMap<>();
         for (SavedResult result : listing.results()) {
-            if (!result.chunks().stream()
-                    .allMatch(chunk -> intact.computeIfAbsent(
-                            chunk, _ -> folders.read(chunk).isPresent()))) {
+            if (result.isMissing()) {
                 remarks.put(result.name(), ResultsReport.MISSING);
             } else if (out != null && !out.has(result.name())) {
                 ChunkCopier.copy(result, packs::read, out);

@@ -58,6 +58,11 @@ public record OfflineVoterReader(
     private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d{1,18})(?:-\\d+)?");
     private static final Pattern CUT = Pattern.compile(TornTail.CUT + "(\\d{1,18})");
     private static final SizeInBytes LARGEST_ENTRY = SizeInBytes.valueOf("32MB");
+    private static final int MOST_READINGS = 8;
+
+    /** Where Ratis gathers a snapshot that the leader is sending. */
+    private static final String ARRIVING = "tmp" + File.separator + "snapshot-";
+
     private static final Logger LOG = LoggerFactory.getLogger(OfflineVoterReader.class);
 
     /** Reads each replica in a node's folder of replicas. */
@@ -81,20 +86,38 @@ public record OfflineVoterReader(
                 .map(File::toPath);
     }
 
+    /** A running replica appends, rolls and purges while it is read. So only what stops two readings at the same entry counts as damage. */
     private static OfflineVoterReader read(Path replica, UnaryOperator<RunListing> wanted) {
-        List<Path> files = VoterFolders.contents(replica);
+        List<Object> lastObstacle = List.of();
+        for (int readings = 1; ; readings++) {
+            Replay replay = replay(replica);
+            List<Object> obstacle = List.of(replay.unreadable, replay.nextIndex);
+            if (replay.unreadable.isEmpty() || obstacle.equals(lastObstacle) || readings == MOST_READINGS) {
+                return of(replay, wanted);
+            }
+            lastObstacle = obstacle;
+        }
+    }
+
+    private static Replay replay(Path replica) {
+        List<Path> files = VoterFolders.contents(replica).stream()
+                .filter(file -> !replica.relativize(file).toString().contains(ARRIVING))
+                .toList();
         Replay replay = new Replay();
         for (Numbered snapshot : numbered(files, SNAPSHOT).reversed()) {
             if (replay.startFrom(snapshot.file(), snapshot.index())) {
                 break;
             }
         }
-        Ledger snapshot = replay.ledger;
         numbered(files, SEGMENT).forEach(segment -> replay.follow(segment.file()));
         numbered(files, CUT).forEach(cut -> replay.salvage(cut.file()));
+        return replay;
+    }
+
+    private static OfflineVoterReader of(Replay replay, UnaryOperator<RunListing> wanted) {
         return new OfflineVoterReader(
-                RunListing.byRun(Stream.of(
-                                snapshot.runs().stream().map(RunRecord::listing),
+                RunListing.gatherByRun(Stream.of(
+                                replay.atSnapshot.runs().stream().map(RunRecord::listing),
                                 replay.ledger.runs().stream().map(OfflineVoterReader::unlessUncommitted),
                                 replay.recovered.stream())
                         .flatMap(parts -> parts.map(wanted))),
@@ -161,6 +184,8 @@ public record OfflineVoterReader(
     private static final class Replay {
         private final List<String> unreadable = new ArrayList<>();
 
+        private Ledger atSnapshot = Ledger.EMPTY;
+
         private Ledger ledger = Ledger.EMPTY;
 
         private final LaterSubmissions later = new LaterSubmissions();
@@ -183,6 +208,7 @@ public record OfflineVoterReader(
         boolean startFrom(Path snapshot, long lastIndex) {
             try {
                 ledger = LedgerMachine.LEDGERS.decode(SealedFile.read(snapshot));
+                atSnapshot = ledger;
                 committed = ledger.deletions().tombstones();
                 nextIndex = lastIndex + 1;
                 return true;

@@ -76,6 +76,7 @@ public final class VoterNotes {
                     Request.ConfirmGroup _,
                     Request.AdmitOtherFoundings _,
                     Request.Restore _,
+                    Request.Mend _,
                     Request.Listing _ -> answer;
             default -> answer.thenComposeAsync(this::onceNoted, term.loop());
         };

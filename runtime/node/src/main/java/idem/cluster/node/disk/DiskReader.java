@@ -7,6 +7,7 @@ import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.DiskContents;
 import idem.cluster.protocol.InventoryPart;
+import idem.cluster.protocol.ResultPlaces;
 import idem.cluster.store.DurableFiles;
 import idem.cluster.store.Folders;
 import idem.cluster.transport.BadSetupException;
@@ -86,13 +87,22 @@ public record DiskReader(Path root) {
 
     /** Reads this folder's records, and lists the copies in {@code blobs}, which may be another. */
     private DiskContents contents(DiskReader blobs, InventoryPart part, List<String> unreadable) {
-        List<OfflineVoterReader> replicas = OfflineVoterReader.readAll(DataFolder.controlIn(root), part::of);
+        var places = new ResultPlaces();
+        List<OfflineVoterReader> replicas = OfflineVoterReader.readAll(DataFolder.controlIn(root), run -> {
+            places.note(run, 0, part);
+            return part.of(run);
+        });
         replicas.forEach(replica -> unreadable.addAll(replica.unreadable()));
         List<Tombstones> deleted = new ArrayList<>();
         // The index comes after the replicas, whose runs may be moving into it.
-        List<RunListing> indexed = ResultIndex.read(DataFolder.indexIn(root), part, deleted::add, unreadable::add)
+        List<RunListing> indexed = ResultIndex.read(
+                        DataFolder.indexIn(root),
+                        part,
+                        update -> places.note(update, part),
+                        deleted::add,
+                        unreadable::add)
                 .toList();
-        List<RunListing> runs = RunListing.byRun(
+        List<RunListing> runs = RunListing.gatherByRun(
                 Stream.concat(replicas.stream().flatMap(replica -> replica.runs().stream()), indexed.stream()));
         // A log may have a tombstone that has yet to reach the index, and to meet a hold there.
         Set<String> standing = indexed.stream()
@@ -105,6 +115,7 @@ public record DiskReader(Path root) {
                 .toList();
         return new DiskContents(
                 runs,
+                places,
                 new StartsFile(root).readWith(replicas),
                 replicas.stream()
                         .map(OfflineVoterReader::tombstones)
