@@ -131,9 +131,12 @@ class DiskInventoryTest {
         RunListing saved = run("a", CANCELLED, List.of(packed("saved", "lost")), List.of());
         for (List<RunListing> disks : List.of(List.of(stored, saved), List.of(saved, stored))) {
             var both = new DiskInventory();
-            disks.forEach(run -> both.add(0, new DiskContents(List.of(run), Set.of("early"), List.of())));
+            disks.forEach(run -> both.add(
+                    disks.indexOf(run),
+                    new DiskContents(List.of(run), Set.of(run.equals(stored) ? "early" : "other"), List.of())));
 
-            assertThat(both.runs().getFirst().listing().confirmed()).containsExactly(packed("saved", "early", 0));
+            assertThat(both.runs().getFirst().listing().confirmed())
+                    .containsExactly(packed("saved", "early", disks.indexOf(stored)));
             assertThat(both.runs().getFirst().isWhole()).isTrue();
         }
     }
