@@ -24,9 +24,10 @@ record Reading(List<IndexUpdate> updates, boolean damaged, boolean wasDamaged, b
         void take(IndexUpdate update, byte[] record) throws IOException;
     }
 
-    static Reading of(RecordLog file, InventoryPart part) {
+    static Reading of(RecordLog file, InventoryPart part, Consumer<IndexUpdate> onEach) {
         List<IndexUpdate> updates = new ArrayList<>();
-        Reading rest = oneByOne(file, update -> within(part, update).ifPresent(updates::add));
+        Reading rest =
+                oneByOne(file, onEach.andThen(update -> within(part, update).ifPresent(updates::add)));
         return new Reading(updates, rest.damaged, rest.wasDamaged, rest.unreadable);
     }
 
