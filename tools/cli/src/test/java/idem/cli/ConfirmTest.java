@@ -1,5 +1,6 @@
 package idem.cli;
 
+import idem.cluster.index.ResultIndex;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cli.command.ExitCode;
@@ -53,6 +54,11 @@ class ConfirmTest {
             assertThat(waited.exitCode()).as(waited.err()).isZero();
             assertThat(ask("results", "--json").out()).contains("\"run\":2", "sha256");
             assertThat(ask("results", 3, "--json").out()).doesNotContain("sha256");
+            assertThat(ResultIndex.read(folder.resolve("cluster/node-0/data/index")))
+                    .filteredOn(listed -> listed.number() == 3)
+                    .as("what a disk lists of the twin")
+                    .isNotEmpty()
+                    .allMatch(listed -> listed.results().isEmpty());
             assertThat(ask("runs").out()).contains("twin of hello");
             assertThat(ask("submit", "hello", "--input-from", 3).err()).contains("is a twin");
             assertThat(ask("archive", 3, "--archive", folder).err()).contains("is a twin");

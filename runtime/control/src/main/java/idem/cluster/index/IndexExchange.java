@@ -1,5 +1,6 @@
 package idem.cluster.index;
 
+import java.util.Objects;
 import idem.cluster.ledger.IndexFeed;
 import idem.cluster.ledger.IndexOutline;
 import idem.cluster.ledger.IndexUpdate;
@@ -61,13 +62,11 @@ final class IndexExchange {
 
     /** Adds whatever the leader has sent in answer to a request. */
     Lag take(Request.UpdateIndex request, Reply.IndexUpdates reply) throws IOException {
-        Tombstones deleted = reply.tombstones();
-        if (deleted != null) {
-            if (!index.tombstones().include(deleted)) {
-                index.keepTombstones(deleted);
-            }
-            leadersTombstones = deleted;
+        Tombstones deleted = Objects.requireNonNullElse(reply.tombstones(), Tombstones.NONE);
+        if (!index.hasWritten(deleted)) {
+            index.keepTombstones(deleted);
         }
+        leadersTombstones = Objects.requireNonNullElse(reply.tombstones(), leadersTombstones);
         // The digests are of a ledger without the deleted runs, and leave out those that are being sent.
         IndexFeed.Answer answer = reply.answer();
         differingGroups = index.positions().groupsDifferingFrom(answer.digestsOfRest(), request.outline());

@@ -95,18 +95,27 @@ public final class IndexFollower implements AutoCloseable {
                         loop);
     }
 
+    /** A disk that is too full for what the leader has sent must still give up its deleted runs. */
     private synchronized Lag add(IndexExchange current, Request.UpdateIndex request, Reply reply, News news) {
+        if (closed || !(reply instanceof Reply.IndexUpdates updates)) {
+            return Lag.SMALL;
+        }
+        Lag lag = Lag.SMALL;
         try {
-            if (!closed && reply instanceof Reply.IndexUpdates updates) {
-                Lag lag = current.take(request, updates);
-                index.keepLastRun(news.lastRun());
-                boolean rewrites = index.needsCompacting();
-                index.compact().forEach(onDeleted);
-                return rewrites && lag == Lag.NONE ? Lag.SMALL : lag;
-            }
+            Lag left = current.take(request, updates);
+            index.keepLastRun(news.lastRun());
+            lag = left;
         } catch (IOException | OutOfMemoryError e) {
             log.report("this disk's index of results is behind: " + e.getMessage());
         }
-        return Lag.SMALL;
+        if (!index.needsCompacting()) {
+            return lag;
+        }
+        try {
+            index.compact().forEach(onDeleted);
+        } catch (IOException | OutOfMemoryError e) {
+            log.report("this disk's index of results still has deleted runs: " + e.getMessage());
+        }
+        return lag == Lag.NONE ? Lag.SMALL : lag;
     }
 }

@@ -1,5 +1,6 @@
 package idem.cluster.index;
 
+import java.io.RandomAccessFile;
 import idem.cluster.store.FreeSpace;
 import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
@@ -51,8 +52,22 @@ final class RecordFile implements RecordLog {
         hasAppended = true;
     }
 
+    /** Takes back the part that fitted on a full disk, which would count as damage, and have every run sent again. */
     private void write(byte[] bytes) throws IOException {
-        Files.write(path, bytes, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        long before = path.toFile().length();
+        try {
+            Files.write(path, bytes, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        } catch (IOException e) {
+            // A length of 0 may only mean that it could not be found out.
+            if (before > 0 && path.toFile().length() > before) {
+                try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+                    file.setLength(before);
+                } catch (IOException too) {
+                    e.addSuppressed(too);
+                }
+            }
+            throw e;
+        }
     }
 
     @Override

@@ -1,5 +1,6 @@
 package idem.cluster.index;
 
+import idem.cluster.ledger.RunSerials;
 import java.util.HashSet;
 import java.util.HashMap;
 import java.util.ArrayList;
@@ -83,6 +84,7 @@ public final class ResultIndex implements ResultNames {
     private volatile boolean hasNewGarbage;
 
     private long tombstoneBytes;
+    private boolean hasUnwrittenTombstones;
 
     /** A compaction that has given up its blobs, but has yet to replace the file. */
     private @Nullable Compaction surveyed;
@@ -253,13 +255,32 @@ public final class ResultIndex implements ResultNames {
         }
     }
 
-    /** Notes durably that some runs have been deleted. Their blobs are still named until the next {@link #compact}. */
+    /**
+     * Notes durably that some runs have been deleted. Their blobs are still named until the next {@link #compact}. That follows even if
+     * this fails, since they have been committed, and a full disk has no room for the note until the blobs have gone.
+     */
     public void keepTombstones(Tombstones more) throws IOException {
-        if (!tombstones.include(more)) {
-            append(noting(withOldHolds(more)));
-        }
+        appendTombstones(more);
         // Another thread may have written them, and not yet synced them.
         file.sync();
+    }
+
+    /** Says whether some tombstones are all written, with any others that it knows of. */
+    synchronized boolean hasWritten(Tombstones some) {
+        return !hasUnwrittenTombstones && tombstones.include(some);
+    }
+
+    private synchronized void appendTombstones(Tombstones more) throws IOException {
+        if (!hasWritten(more)) {
+            IndexUpdate note = noting(withOldHolds(hasUnwrittenTombstones ? tombstones.plus(more) : more));
+            hasUnwrittenTombstones = true;
+            learn(note);
+            byte[] record = UPDATES.encode(note);
+            file.append(record);
+            hasUnwrittenTombstones = false;
+            tombstoneBytes += record.length;
+            hasNewGarbage = hasNewGarbage || BYTES_PER_TOMBSTONE_BYTE * tombstoneBytes > file.length();
+        }
     }
 
     /** Hears whether the ledger knows all that the index does, once it has nothing more to send. */
@@ -308,13 +329,17 @@ public final class ResultIndex implements ResultNames {
                 return Set.of();
             }
         }
+        // If this fails, the next sync tries again, and the old file is as good until then.
+        syncIfPossible();
+        return compaction.deletedRuns();
+    }
+
+    private void syncIfPossible() {
         try {
             file.sync();
         } catch (IOException e) {
-            // The next sync tries again, and the old file is as good until then.
             ERRORS.report(file + " can't be synced: " + e);
         }
-        return compaction.deletedRuns();
     }
 
     /** Gives up the blobs of the deleted runs. It returns null if that must be tried again. */
@@ -329,8 +354,8 @@ public final class ResultIndex implements ResultNames {
                 learn(note);
             }
         });
-        // No blob may go before its tombstone is durable.
-        file.sync();
+        // A tombstone should be durable before its blobs go, if the disk allows.
+        syncIfPossible();
         if (!isRead || hasNews.get() || !compaction.isAllowedBy(tombstones)) {
             return null;
         }
@@ -400,16 +425,11 @@ public final class ResultIndex implements ResultNames {
     /** Says as much as shows whether a ledger may know less, and names the runs that have finished only by their serials. */
     public IndexSummary briefSummary() {
         Set<String> others = new HashSet<>();
-        Map<Long, List<Long>> numbersByNonce = new HashMap<>();
-        knowledge.forEach((identity, run) -> run.serialIfFinished()
-                .ifPresentOrElse(
-                        serial -> numbersByNonce
-                                .computeIfAbsent(serial.nonce(), _ -> new ArrayList<>())
-                                .add(serial.number()),
-                        () -> others.add(identity)));
-        SortedMap<Long, NumberRanges> serials = new TreeMap<>();
-        numbersByNonce.forEach((nonce, numbers) -> serials.put(nonce, NumberRanges.of(numbers)));
-        return new IndexSummary(summaryOf(others).known(), !unreadable, new FinishedRuns(serials));
+        List<RunSerial> finished = new ArrayList<>();
+        knowledge.forEach(
+                (identity, run) -> run.serialIfFinished().ifPresentOrElse(finished::add, () -> others.add(identity)));
+        return new IndexSummary(
+                summaryOf(others).known(), !unreadable, new FinishedRuns(RunSerials.NONE.plus(finished)));
     }
 
     IndexSummary summaryOf(Set<String> identities) {
@@ -439,13 +459,8 @@ public final class ResultIndex implements ResultNames {
     /** A put may arrive after its run has been cancelled and deleted. */
     private synchronized void append(IndexUpdate update) throws IOException {
         if (!tombstones.cover(update.listing())) {
-            byte[] record = UPDATES.encode(update);
-            file.append(record);
+            file.append(UPDATES.encode(update));
             absorb(update);
-            if (update.tombstones() != null) {
-                tombstoneBytes += record.length;
-                hasNewGarbage = hasNewGarbage || BYTES_PER_TOMBSTONE_BYTE * tombstoneBytes > file.length();
-            }
         }
     }
 

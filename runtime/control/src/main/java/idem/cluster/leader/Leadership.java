@@ -1,5 +1,7 @@
 package idem.cluster.leader;
 
+import idem.cluster.ledger.KeptSerials;
+import java.util.TreeMap;
 import idem.cluster.consensus.LocalVoters;
 import idem.cluster.consensus.Quorum;
 import idem.cluster.consensus.Replica;
@@ -92,6 +94,7 @@ public final class Leadership implements BlobCatalogue {
     private final ReplicationCheck replicationCheck;
     private final CurrentPolicy policy;
     private final BlobTracker blobs = new BlobTracker();
+    private final KeptSerials keptSerials = new KeptSerials();
     private final DeletedBlobs deletedBlobs;
     private final CopyCensus census;
     private final MoveBatcher moves;
@@ -331,9 +334,8 @@ public final class Leadership implements BlobCatalogue {
             case Request.Remove remove -> nodes.remove(remove.node(), remove.id());
             case Request.UpdateIndex update -> recovery.updateIndex(update);
             case Request.SkipRuns skip -> recovery.commit(new Entry.SkipRuns(skip.lastRun()));
-            case Request.Restore restore ->
-                recovery.commit(
-                        new Entry.Restore(restore.run(), null, restore.start(), restore.moreFollows(), true, true));
+            case Request.Restore restore -> recovery.restore(restore.parts());
+            case Request.SmallListings asked -> recovery.listSmall(asked.identities());
             case Request.Mend mend -> recovery.commit(mend.change());
             case Request.Listing listing -> recovery.list(listing);
             case Request.SuspendDeletions _ -> deletions.suspend();
@@ -490,23 +492,24 @@ public final class Leadership implements BlobCatalogue {
         return census.count(ledger)
                 .thenCombine(
                         confirmations.ofNewResults(ledger),
-                        (count, _) -> status(ledger, voters, next, groupIsWhole, count.status(), _ -> true));
+                        (count, _) -> status(ledger, voters, next, groupIsWhole, count.status(), ledger.runs()));
     }
 
     private CompletableFuture<Reply> outline(Ledger ledger, List<String> names) {
-        Predicate<RunRecord> isNamed = run -> names.stream()
-                .anyMatch(name -> name.equals(run.identity())
-                        || name.equals(Long.toString(run.id()))
-                        || run.origin().booking().hasKey(name));
+        List<RunRecord> named = names.stream()
+                .flatMap(name -> ledger.table().named(name))
+                .collect(Collectors.toMap(RunRecord::id, run -> run, (one, _) -> one, TreeMap::new))
+                .values()
+                .stream()
+                .toList();
         Reply outline = status(
                 ledger,
                 replicas.addresses(),
                 replicas.nextAddresses(),
                 replicas.isSettled(ledger.roster()),
                 CopyStatus.SOUND,
-                isNamed);
-        return CompletableFuture.allOf(ledger.runs().stream()
-                        .filter(isNamed)
+                named);
+        return CompletableFuture.allOf(named.stream()
                         .map(confirmations::of)
                         .toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> outline);
@@ -518,7 +521,7 @@ public final class Leadership implements BlobCatalogue {
             List<Address> next,
             boolean groupIsWhole,
             CopyStatus copies,
-            Predicate<RunRecord> isListed) {
+            List<RunRecord> listed) {
         Map<String, Long> lacking = recovery.forgottenOn(ledger, _ -> true);
         // A run counts as forgotten until a recovery has added all of it, since a part would seem to have failed.
         Predicate<RunRecord> isKnown = run -> !(run.isArriving() && lacking.containsKey(run.identity()));
@@ -530,14 +533,11 @@ public final class Leadership implements BlobCatalogue {
                 next,
                 groupIsWhole,
                 copies,
-                ledger.runs().stream()
-                        .filter(isKnown.and(isListed))
+                listed.stream()
+                        .filter(isKnown)
                         .map(run -> runs.status(run, ledger))
                         .toList(),
-                ledger.runs().stream()
-                        .filter(isKnown.and(isListed.negate()))
-                        .map(RunRecord::identity)
-                        .toList(),
+                keptSerials.of(ledger),
                 ledger.lastRun(),
                 lacking.keySet().stream()
                         .filter(run ->

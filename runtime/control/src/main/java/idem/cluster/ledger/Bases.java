@@ -49,8 +49,28 @@ public final class Bases {
     static RunTable spreadingDisputes(RunTable runs) {
         Map<String, Long> disputerBySuspect = new HashMap<>();
         runs.ofKind(RunTable.Kind.DISAGREED)
-                .forEach(run -> selfAndSources(run).forEach(suspect -> disputerBySuspect.put(suspect, run.id())));
+                .forEach(run -> suspectsOf(run).forEach(suspect -> disputerBySuspect.put(suspect, run.id())));
         return disputerBySuspect.isEmpty() ? runs : runs.changed(run -> marked(run, disputerBySuspect));
+    }
+
+    /** Lifts the marks that version 0.3.0 gave to the sources of a run which had disagreed with its own earlier build. */
+    static RunTable withoutDisputesBetweenBuilds(RunTable runs) {
+        return runs.ofKind(RunTable.Kind.DISAGREED).stream().noneMatch(Bases::hasChangedBuilds)
+                ? runs
+                : spreadingDisputes(runs.changed(run -> runs.numbered(run.disputer())
+                        .filter(disputer -> hasChangedBuilds(disputer)
+                                && selfAndSources(run).noneMatch(disputer.identity()::equals))
+                        .map(_ -> run.disputedBy(0))
+                        .orElse(run)));
+    }
+
+    /** A run that has started again on another build takes nothing more from its sources, and that build may well give other bytes. */
+    private static Stream<String> suspectsOf(RunRecord disagreed) {
+        return hasChangedBuilds(disagreed) ? Stream.of(disagreed.identity()) : selfAndSources(disagreed);
+    }
+
+    private static boolean hasChangedBuilds(RunRecord run) {
+        return !run.origin().earlierBuilds().isEmpty();
     }
 
     private static RunRecord marked(RunRecord run, Map<String, Long> disputerBySuspect) {

@@ -126,6 +126,10 @@ public sealed interface Entry {
         }
     }
 
+    /** Does the same for many small runs, in their order. */
+    @Tag(20)
+    record RestoreAll(@Tag(1) List<Restore> parts) implements Entry {}
+
     /** Has some of a run's results name other copies of the same bytes, since those that they name are lost. */
     @Tag(61)
     record Mend(@Tag(1) String identity, @Tag(2) List<SavedResult> results) implements Entry {

@@ -1,5 +1,6 @@
 package idem.cluster.ledger;
 
+import java.util.ArrayList;
 import idem.cluster.transport.ClusterGeneration;
 import idem.engine.checkpoint.Layer;
 import idem.engine.ports.BlobRef;
@@ -76,7 +77,8 @@ public record Ledger(
             case Entry.Remove remove -> with(roster.remove(remove.disk(), next));
             case Entry.Forfeit forfeit -> with(roster.forfeit(forfeit.disk(), forfeit.inARow(), next));
             case Entry.Accounted found -> with(roster.account(found.node(), found.account(), next));
-            case Entry.TermBegun term -> with(roster.with(roster.leaderHistory().begin(term.nonce(), next)));
+            case Entry.TermBegun term -> with(roster.with(roster.leaderHistory().begin(term.nonce(), next)))
+                        .holding(Bases.withoutDisputesBetweenBuilds(table()));
             case Entry.TwoHistories met ->
                 with(roster.with(roster.leaderHistory().fork(met.node())));
             case Entry.WentBack _ -> with(roster.withRestored(true));
@@ -86,18 +88,9 @@ public record Ledger(
             case Entry.Move move -> move(List.of(move));
             case Entry.MoveAll all -> move(all.moves());
             case Entry.Trim trim -> trim(trim);
-            case Entry.SkipRuns skip ->
-                new Ledger(
-                        next,
-                        generation,
-                        Math.max(lastRun, skip.lastRun()),
-                        roster,
-                        runs,
-                        moved,
-                        pieces,
-                        deletions,
-                        commands);
-            case Entry.Restore restore -> withNothingArchived().restore(restore).showingHolds();
+            case Entry.SkipRuns skip -> with(roster).numberingFrom(Math.max(lastRun, skip.lastRun()));
+            case Entry.Restore restore -> apply(new Entry.RestoreAll(List.of(restore)));
+            case Entry.RestoreAll all -> withNothingArchived().restoreAll(all.parts()).showingHolds();
             case Entry.Mend mend ->
                 runWithIdentity(mend.identity())
                         .map(run -> with(run.after(mend)))
@@ -383,6 +376,34 @@ public record Ledger(
                         running().isEmpty()));
     }
 
+    /** Leaves out those of some parts, in their order, that would add nothing to this ledger. */
+    public List<Entry.Restore> lackedOf(List<Entry.Restore> parts) {
+        List<Entry.Restore> lacked = new ArrayList<>();
+        Ledger before = this;
+        for (Entry.Restore part : parts) {
+            Ledger after = before.restore(part);
+            Ledger known = before;
+            if (!after.table().changedSince(known.table()).stream()
+                    .allMatch(run -> known.run(run.id()).filter(run::equals).isPresent())) {
+                lacked.add(part);
+                before = after;
+            }
+        }
+        return lacked;
+    }
+
+    private Ledger restoreAll(List<Entry.Restore> parts) {
+        Ledger next = this;
+        for (Entry.Restore part : parts) {
+            next = next.restore(part);
+        }
+        return with(roster).holding(next.table()).numberingFrom(next.lastRun);
+    }
+
+    private Ledger numberingFrom(long last) {
+        return new Ledger(version, generation, last, roster, runs, moved, pieces, deletions, commands);
+    }
+
     private Ledger restore(Entry.Restore entry) {
         String identity = entry.run().identity();
         boolean arriving = entry.moreFollows()
@@ -468,7 +489,10 @@ public record Ledger(
     }
 
     private Ledger replacing(Stream<RunRecord> changed) {
-        RunTable next = table().withAll(changed.toList());
+        return holding(table().withAll(changed.toList()));
+    }
+
+    private Ledger holding(RunTable next) {
         return new Ledger(version, generation, lastRun, roster, next, moved, pieces, deletions, commands);
     }
 

@@ -1,5 +1,6 @@
 package idem.cluster.ledger;
 
+import java.util.stream.Stream;
 import idem.engine.run.RunState;
 import java.util.AbstractList;
 import java.util.ArrayList;
@@ -105,6 +106,13 @@ public final class RunTable extends AbstractList<RunRecord> {
     /** Two histories may each have given a key to a run. */
     public List<RunRecord> withKey(String key) {
         return labelled(Field.KEY, key);
+    }
+
+    /** Finds the runs that have a text as their identity, key or number. */
+    public Stream<RunRecord> named(String name) {
+        Optional<RunRecord> numbered = name.matches("[1-9]\\d{0,17}") ? numbered(Long.parseLong(name)) : Optional.empty();
+        return Stream.of(withIdentity(name).stream(), withKey(name).stream(), numbered.stream())
+                .flatMap(runs -> runs);
     }
 
     public List<RunRecord> twinsOf(String identity) {

@@ -1,5 +1,6 @@
 package idem.cluster.protocol;
 
+import idem.cluster.ledger.RunSerials;
 import idem.cluster.ledger.CommandId;
 import idem.cluster.ledger.Deletions;
 import idem.cluster.ledger.HoldsAndCancels;
@@ -27,7 +28,7 @@ import java.util.TreeMap;
  * @param voters where the control group's replicas are
  * @param nextVoters see {@link View#nextVoters}
  * @param groupIsWhole whether every replica is serving, with no change under way
- * @param otherRuns the identities of the runs that an outline leaves out
+ * @param keptRuns all the runs that have serials, of which an outline describes only some
  * @param lastRun the highest number that a run has had
  * @param forgottenRuns the runs that some disk knows, and the control group does not
  * @param behind the identities of runs that the control group knows, but with fewer results than a disk, or without their end
@@ -45,7 +46,7 @@ public record ClusterStatus(
         boolean groupIsWhole,
         CopyStatus copies,
         List<RunStatus> runs,
-        List<String> otherRuns,
+        RunSerials keptRuns,
         long lastRun,
         List<Forgotten> forgottenRuns,
         List<String> behind,

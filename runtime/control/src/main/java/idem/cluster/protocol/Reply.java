@@ -141,6 +141,8 @@ public sealed interface Reply {
 
     record Listed(RunListing run) implements Reply {}
 
+    record SmallListings(List<RunListing> runs) implements Reply {}
+
     /**
      * Gives an index what it lacks.
      *

@@ -417,8 +417,12 @@ public sealed interface Request {
     /** Gives no later run a number up to this one. */
     record SkipRuns(long lastRun) implements ForLeader {}
 
-    /** Adds what a recovery found of a run. See {@link idem.cluster.ledger.Entry.Restore}. */
-    record Restore(RunListing run, @Nullable RunStart start, boolean moreFollows) implements ForLeader {
+    /** Adds what a recovery found of some runs, as far as the ledger lacks it. */
+    record Restore(List<Entry.Restore> parts) implements ForLeader {
+        public Restore(RunListing run, @Nullable RunStart start, boolean moreFollows) {
+            this(List.of(new Entry.Restore(run, null, start, moreFollows, true, true)));
+        }
+
         public Restore(RunListing run) {
             this(run, null, false);
         }
@@ -429,6 +433,9 @@ public sealed interface Request {
 
     /** Asks what the ledger holds of a run, with a page of its results that starts at {@code first}. It is refused if the run has been deleted. */
     record Listing(String identity, RunSerial serial, int first) implements ForLeader {}
+
+    /** Asks for the whole listings of those of some runs that have less than a page of results, as far as they fit in a few pages. */
+    record SmallListings(List<String> identities) implements ForLeader {}
 
     /** Names the nodes that did not answer a recovery, so that they are told of it if they return. */
     record Unanswered(List<Address> nodes) implements ForLeader {}

@@ -458,6 +458,7 @@ public final class Recovery implements AutoCloseable {
         commit(nodes, new Request.SkipRuns(lastRun));
         commit(nodes, new Request.AddTombstones(found.tombstones()));
         Set<String> lost = (needsNewGroup() ? found : survivors).missingHashes();
+        List<Entry.Restore> parts = new ArrayList<>();
         for (FoundRun run : found.runs()) {
             // A working group's run does not go back for a holder that missed only one of the two readings.
             List<String> missing =
@@ -466,10 +467,15 @@ public final class Recovery implements AutoCloseable {
                     || (missing.isEmpty()
                             ? run.isUnfinished()
                             : missing.stream().anyMatch(lost::contains));
-            restore(nodes, run.listing(), runs ? run.nextStart() : null);
-            mend(nodes, run);
-            announceDisputed(nodes, found.nodes(), run);
+            parts.addAll(partsOf(run.listing(), runs ? run.nextStart() : null));
+            if (!run.mended().isEmpty() || !run.disputed().isEmpty()) {
+                restore(nodes, parts);
+                parts.clear();
+                mend(nodes, run);
+                announceDisputed(nodes, found.nodes(), run);
+            }
         }
+        restore(nodes, parts);
         commit(
                 nodes,
                 new Request.EndRecovery(
@@ -478,8 +484,10 @@ public final class Recovery implements AutoCloseable {
         Predicate<FoundRun> goesOn =
                 isRunningIn(poll(PATIENCE, () -> status(nodes)).orElseThrow(() -> unanswered()));
         List<FoundRun> kept = new ArrayList<>();
+        Map<String, RunListing> small = smallListings(nodes, found.runs());
         for (FoundRun run : found.runs()) {
-            listing(nodes, run.listing())
+            RunListing whole = small.get(run.listing().identity());
+            (whole != null ? Optional.of(whole) : listing(nodes, run.listing()))
                     .map(run.goingOn(goesOn.test(run))::keptAs)
                     .ifPresent(kept::add);
         }
@@ -543,16 +551,37 @@ public final class Recovery implements AutoCloseable {
     }
 
     /** A group that was kept serves clients meanwhile, and an end that came before its results would fail the run. */
-    private void restore(List<Address> nodes, RunListing run, @Nullable RunStart start)
-            throws IOException, InterruptedException {
+    private static List<Entry.Restore> partsOf(RunListing run, @Nullable RunStart start) {
+        List<Entry.Restore> parts = new ArrayList<>();
         int results = run.results().size();
         // A disk may know that a run has finished, and not all its results. A restored run then computes the rest.
         boolean mayGoOn = run.hasFinishedBeyondItsResults();
         for (int first = 0; first == 0 || first < results; first += IndexUpdate.MOST_RESULTS) {
             RunListing slice = run.slice(first, IndexUpdate.MOST_RESULTS);
             boolean early = first + IndexUpdate.MOST_RESULTS < run.confirmed().size();
-            commit(nodes, new Request.Restore(early || mayGoOn ? slice.withoutStop() : slice, start, early));
+            parts.add(new Entry.Restore(early || mayGoOn ? slice.withoutStop() : slice, null, start, early, true, true));
         }
+        return parts;
+    }
+
+    /** A start lists all of a run's input, and so may be large. */
+    private void restore(List<Address> nodes, List<Entry.Restore> parts) throws IOException, InterruptedException {
+        for (List<Entry.Restore> batch : RunBatches.of(parts, part -> part.start() == null ? part.run().results().size() : IndexUpdate.MOST_RESULTS)) {
+            commit(nodes, new Request.Restore(batch));
+        }
+    }
+
+    /** Returns, by identity, most of the runs with few results as the ledger has them. */
+    private Map<String, RunListing> smallListings(List<Address> nodes, List<FoundRun> runs) {
+        Map<String, RunListing> listed = new HashMap<>();
+        List<RunListing> found = runs.stream().map(FoundRun::listing).toList();
+        for (List<RunListing> batch : RunBatches.of(found, run -> run.results().size())) {
+            var request = new Request.SmallListings(batch.stream().map(RunListing::identity).toList());
+            if (askLeader(nodes, request).orElse(SILENCE) instanceof Reply.SmallListings(List<RunListing> some)) {
+                RunListing.byRun(some.stream()).forEach(run -> listed.put(run.identity(), run));
+            }
+        }
+        return listed;
     }
 
     private void mend(List<Address> nodes, FoundRun run) throws IOException, InterruptedException {

@@ -43,9 +43,13 @@ class CompactionTest {
         final List<byte[]> records = new ArrayList<>();
         List<byte[]> synced = List.of();
         Step before = _ -> {};
+        boolean isFull;
 
         @Override
-        public void append(byte[] content) {
+        public void append(byte[] content) throws IOException {
+            if (isFull) {
+                throw new IOException("No space left on device");
+            }
             records.add(content);
         }
 
@@ -172,6 +176,29 @@ class CompactionTest {
         assertThat(index.compact()).isEmpty();
 
         assertThat(List.of(index, new ResultIndex(log))).allMatch(opened -> opened.names("deleted/1"));
+    }
+
+    @Test
+    void aDiskWithNoRoomForATombstoneGivesUpTheBlobsAndNeverClaimsToHaveNotedIt() throws IOException {
+        var log = new FragileLog();
+        var index = new ResultIndex(log);
+        var leader = new ModelLeader(index, ledger);
+        var _ = leader.catchUp();
+        log.isFull = true;
+        log.before = step -> {
+            if (step.equals("begin")) {
+                throw new IOException("no room");
+            }
+        };
+
+        assertThatThrownBy(leader.apply(new Entry.Delete("deleted"))::answerOnce).hasMessageContaining("No space");
+        assertThatThrownBy(index::compact).hasMessage("no room");
+
+        assertThat(index.names("deleted/0")).isFalse();
+        assertThatThrownBy(() -> index.keepTombstones(first)).hasMessageContaining("No space");
+        log.isFull = false;
+        var _ = leader.catchUp();
+        assertThat(new ResultIndex(log).tombstones()).isEqualTo(first);
     }
 
     @Test

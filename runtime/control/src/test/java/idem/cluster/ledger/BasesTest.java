@@ -128,6 +128,46 @@ class BasesTest {
         assertThat(edit().state().skipping().isSmaller()).isFalse();
     }
 
+    @Test
+    void aRunThatDisagreesWithItsEarlierBuildDisputesNoSource() {
+        finished("base", "");
+        finished("sibling", "base");
+        failEditOnAnotherBuild();
+
+        assertThat(disputed()).containsExactly("edit");
+    }
+
+    @Test
+    void theNextLeaderLiftsSuchAMarkOfTheReleaseAndNoOther() {
+        finished("base", "");
+        finished("other base", "");
+        submit("wrong", origin("ann", "build", reusing("other base")));
+        end("wrong", DISAGREE);
+        failEditOnAnotherBuild();
+        RunRecord marked = ledger.runs().getFirst().disputedBy(edit().id());
+        ledger = new Ledger(
+                ledger.version(),
+                ledger.generation(),
+                ledger.lastRun(),
+                ledger.roster(),
+                ledger.table().with(marked),
+                ledger.moved(),
+                ledger.pieces(),
+                ledger.deletions(),
+                ledger.commands());
+
+        ledger = ledger.apply(new Entry.TermBegun(3));
+
+        assertThat(disputed()).containsExactly("other base", "wrong", "edit");
+    }
+
+    private void failEditOnAnotherBuild() {
+        submit("edit", origin("ann", "build", reusing("base")));
+        var next = new Rewiring("next build", "", "", BLOB, List.of(), 1, edit().state().line());
+        ledger = ledger.apply(new Entry.Rewire(edit().id(), 0, next));
+        end("edit", DISAGREE);
+    }
+
     private RunRecord edit() {
         return ledger.runWithIdentity("edit").orElseThrow();
     }

@@ -1,5 +1,6 @@
 package idem.cluster.recovery;
 
+import idem.cluster.ledger.RunSerials;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.LeaderHistory;
@@ -67,7 +68,7 @@ class SlowElectionTest {
                         true,
                         CopyStatus.SOUND,
                         List.of(),
-                        List.of(),
+                        RunSerials.NONE,
                         0,
                         List.of(),
                         List.of(),

@@ -1,5 +1,6 @@
 package idem.cluster.client;
 
+import idem.cluster.ledger.RunSerials;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -157,7 +158,7 @@ class StoringAgainTest {
                 true,
                 CopyStatus.SOUND,
                 List.copyOf(runs),
-                List.of(),
+                RunSerials.NONE,
                 runs.size(),
                 List.of(),
                 List.of(),

@@ -1,5 +1,6 @@
 package idem.cli.connection;
 
+import java.util.function.Function;
 import idem.cli.command.CommandException;
 import idem.cli.command.Errors;
 import idem.cli.command.Setup;
@@ -75,17 +76,17 @@ public final class ClusterOption {
 
     /** Asks for the cluster's status, and warns if it has forgotten runs, and refuses a name that would mislead. */
     public ClusterStatus checkedStatus(ClusterClient client, RunOption run, PrintWriter err) throws IOException {
-        return checked(client::status, run, err);
+        return checked(_ -> client.status(), run, err);
     }
 
     /** Does the same for a command that needs to know of no other run, and returns the one that is named. */
     public RunStatus checkedRun(ClusterClient client, RunOption run, PrintWriter err) throws IOException {
-        return run.find(checked(() -> run.outlineFrom(client), run, err));
+        return run.find(checked(log -> log.completed(run.outlineFrom(client), client), run, err));
     }
 
-    private ClusterStatus checked(Supplier<ClusterStatus> ask, RunOption run, PrintWriter err) throws IOException {
+    private ClusterStatus checked(Function<SubmissionLog, ClusterStatus> ask, RunOption run, PrintWriter err) throws IOException {
         SubmissionLog submitted = new SubmissionLog(folder);
-        ClusterStatus status = ask.get();
+        ClusterStatus status = ask.apply(submitted);
         submitted.warnOfForgotten(status, err);
         run.checkAgainst(submitted, status);
         return status;

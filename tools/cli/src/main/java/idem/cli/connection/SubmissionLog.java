@@ -92,14 +92,25 @@ public final class SubmissionLog {
         return earlier.stream().mapToLong(Submission::number).max().orElse(0);
     }
 
+    /** Takes the whole status, or an outline that has been {@link #completed}. */
     public List<Submission> forgottenBy(ClusterStatus cluster) {
-        Set<String> known = Stream.concat(
-                        cluster.runs().stream().map(RunStatus::identity), cluster.otherRuns().stream())
-                .collect(Collectors.toSet());
+        Set<String> known = cluster.runs().stream().map(RunStatus::identity).collect(Collectors.toSet());
         return earlier.stream()
+                .filter(run -> !cluster.keptRuns().contains(run.serial()))
                 .filter(run -> !known.contains(run.identity()) && !struckOut.contains(run))
                 .filter(run -> !run.isDeletedFrom(cluster))
                 .toList();
+    }
+
+    /** An outline names most runs only by their serials. If that leaves any of this log's in doubt, this asks for those by their identities. */
+    ClusterStatus completed(ClusterStatus outline, ClusterClient client) {
+        List<Submission> doubtful = forgottenBy(outline);
+        return doubtful.isEmpty()
+                ? outline
+                : client.outline(Stream.concat(
+                                doubtful.stream().map(Submission::identity),
+                                outline.runs().stream().map(RunStatus::identity))
+                        .toArray(String[]::new));
     }
 
     /** Says so if the cluster has forgotten runs that this log, or one of its own disks, knows of. */
@@ -141,7 +152,7 @@ public final class SubmissionLog {
     public ClusterStatus passOverForgottenNumbers(ClusterClient client, PrintWriter err) {
         ClusterStatus status = client.outline();
         if (lastNumber() > 0) {
-            warnOfForgotten(status, err);
+            warnOfForgotten(completed(status, client), err);
         }
         if (status.lastRun() >= lastNumber()) {
             return status;

@@ -1,5 +1,6 @@
 package idem.cli.connection;
 
+import idem.cluster.ledger.RunSerials;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -115,7 +116,7 @@ class SubmissionLogTest {
                 true,
                 CopyStatus.SOUND,
                 List.of(run),
-                List.of(),
+                RunSerials.NONE,
                 number,
                 List.of(),
                 List.of(),

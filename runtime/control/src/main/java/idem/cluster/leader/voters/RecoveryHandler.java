@@ -1,5 +1,8 @@
 package idem.cluster.leader.voters;
 
+import java.util.List;
+import java.util.ArrayList;
+import idem.cluster.ledger.RunListing;
 import idem.cluster.index.IndexSource;
 import idem.cluster.leader.Term;
 import idem.cluster.leader.nodes.DrainAudit;
@@ -286,6 +289,32 @@ public final class RecoveryHandler {
                         .orElseGet(() -> ledger.deletions().tombstones().cover(request.identity(), request.serial())
                                 ? new Reply.Refused("it has been deleted")
                                 : new Reply.NotYet("it has no such run")));
+    }
+
+    public CompletableFuture<Reply> listSmall(List<String> identities) {
+        return term.read().thenApply(ledger -> {
+            List<RunListing> runs = new ArrayList<>();
+            int room = 2 * IndexUpdate.MOST_RESULTS;
+            for (String identity : identities) {
+                RunRecord run = ledger.runWithIdentity(identity).orElse(null);
+                if (run != null && run.state().results().size() < Math.min(room, IndexUpdate.MOST_RESULTS)) {
+                    runs.add(run.listing());
+                    room -= run.state().results().size();
+                }
+            }
+            return new Reply.SmallListings(runs);
+        });
+    }
+
+    /** Commits only the parts that the ledger lacks. Even none has every run reported to the archive again, as any recovery must. */
+    public CompletableFuture<Reply> restore(List<Entry.Restore> parts) {
+        return term.read()
+                .thenCompose(ledger -> term.loop().offload(() -> ledger.lackedOf(parts)))
+                .thenComposeAsync(
+                        lacked -> lacked.isEmpty() && term.ledger().deletions().rule().archived().count() == 0
+                                ? CompletableFuture.completedFuture(new Reply.Done())
+                                : commit(new Entry.RestoreAll(lacked)),
+                        term.loop());
     }
 
     /** Repeats what a disk knows. Every hold is first put where a deletion yields to it. */

@@ -77,7 +77,8 @@ public final class VoterNotes {
                     Request.AdmitOtherFoundings _,
                     Request.Restore _,
                     Request.Mend _,
-                    Request.Listing _ -> answer;
+                    Request.SmallListings _,
+Request.Listing _ -> answer;
             default -> answer.thenComposeAsync(this::onceNoted, term.loop());
         };
     }
