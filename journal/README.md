@@ -123,6 +123,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [deleting-runs](deleting-runs.md): tombstones that are exact and do not grow, and a retention rule that trusts no date.
 - [roles](roles.md): who may send what, and why revocations and the log of changes stay out of the ledger.
 - [outages](outages.md): why three voters stay three, how a majority goes on without a dead voter, and when slow voters are replaced.
+- [indexes-exchange-news](indexes-exchange-news.md): how indexes, entries, outlines and joins stopped growing with the runs that are kept.
 - [restores-and-fences](restores-and-fences.md): why a recovery must fence the old group, suspends deletions, and takes holds and cancels from the witness.
 - [review-of-restores-and-fences](review-of-restores-and-fences.md): five gaps that an independent review found in those guards, and what held.
 - [workers-certificates](workers-certificates.md): six ways round a role for workers, and what a worker's key can still do.

@@ -75,6 +75,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [default-method-opens-the-jdk](default-method-opens-the-jdk.md): A default method gave a program the JDK's forbidden methods.
 - [delete-frees-nothing-on-a-full-disk](delete-frees-nothing-on-a-full-disk.md): On a full disk with a large index, `delete` freed nothing.
 - [deleted-data-stays-on-disk](deleted-data-stays-on-disk.md): Parts of a deleted run stay on a disk.
+- [deleting-a-run-puts-every-node-in-a-restart-loop](deleting-a-run-puts-every-node-in-a-restart-loop.md): Deleting any run filled every node's heap.
+- [deleting-or-holding-a-run-makes-sound-disks-seem-hung](deleting-or-holding-a-run-makes-sound-disks-seem-hung.md): A hold or a deletion made sound disks seem hung.
+- [deleting-runs-never-frees-a-full-disk](deleting-runs-never-frees-a-full-disk.md): Deleting runs never freed a disk that was full to the last byte.
 - [denying-disks-stop-saves](denying-disks-stop-saves.md): Two disks that denied their blobs stopped all saves, though three voters were sound.
 - [detached-run-hides-what-threw](detached-run-hides-what-threw.md): No command said what had thrown in a run that was not waited for.
 - [dismissal-becomes-the-programs-exception](dismissal-becomes-the-programs-exception.md): A dismissal or a lack of memory became the program's own exception.
@@ -226,6 +229,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [manifest-into-a-pipe-hangs](manifest-into-a-pipe-hangs.md): `--manifest /dev/stdout` into a pipe never returned.
 - [manifest-to-redirected-stdout-garbled](manifest-to-redirected-stdout-garbled.md): `--manifest /dev/stdout > file` left a damaged manifest.
 - [many-halts-starve-the-leader](many-halts-starve-the-leader.md): Many halted objects kept each leader out of memory.
+- [many-objects-publishing-at-once-take-the-control-group-down](many-objects-publishing-at-once-take-the-control-group-down.md): Many objects that published at once took the control group down.
 - [members-resolved-unlike-the-jvm](members-resolved-unlike-the-jvm.md): The check linked fields and methods otherwise than the JVM.
 - [method-named-like-a-resume-copy](method-named-like-a-resume-copy.md): A method whose name ends in $resumed gave a wrong result on a cluster.
 - [missed-hold-stays-forgotten](missed-hold-stays-forgotten.md): A hold that a recovery had missed stayed forgotten.
@@ -246,6 +250,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [node-cut-from-its-judges-is-suspected](node-cut-from-its-judges-is-suspected.md): A node that had lost only its judges could be suspected.
 - [node-cut-from-the-leader-cannot-join](node-cut-from-the-leader-cannot-join.md): A node that was cut from the leader could not join.
 - [nodes-zone-rules-differ](nodes-zone-rules-differ.md): A node with other time zones saved another answer.
+- [nothing-bounds-the-ledger](nothing-bounds-the-ledger.md): Nothing bounded the ledger.
 - [oasis-accepts-broken-tables](oasis-accepts-broken-tables.md): `oasis` took repeated and missing rows.
 - [oasis-counts-a-waiting-period-as-a-deductible](oasis-counts-a-waiting-period-as-a-deductible.md): `oasis` refunded a waiting period under a maximum deductible.
 - [oasis-empty-footprint-loses-nothing](oasis-empty-footprint-loses-nothing.md): `oasis` gave losses of 0 for a table with only a header.
@@ -335,6 +340,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recovered-second-founding-loses-to-the-old-side](recovered-second-founding-loses-to-the-old-side.md): A recovery that kept a second founding did not fence the first.
 - [recovered-twin-asks-for-recoveries](recovered-twin-asks-for-recoveries.md): A recovered twin kept asking for another recovery.
 - [recovery-adds-results-to-a-cancelled-run](recovery-adds-results-to-a-cancelled-run.md): A recovery added results to a run that was cancelled before the backup.
+- [recovery-after-a-power-cut-commits-every-kept-run-again](recovery-after-a-power-cut-commits-every-kept-run-again.md): A recovery committed every kept run again.
 - [recovery-cannot-fence-a-cut-off-majority](recovery-cannot-fence-a-cut-off-majority.md): A majority that is cut off from a recovery goes on serving.
 - [recovery-does-not-give-up-a-replaced-disk](recovery-does-not-give-up-a-replaced-disk.md): A recovery did not give up a replaced disk until the leader changed.
 - [recovery-ends-a-run-whose-results-are-gone](recovery-ends-a-run-whose-results-are-gone.md): A recovery ended a restored run that would have computed its lost results again.
@@ -404,6 +410,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [retry-meets-the-stopped-tasks](retry-meets-the-stopped-tasks.md): A run was tried again while its stopped tasks still held the heap.
 - [retry-passes-off-doubted-results](retry-passes-off-doubted-results.md): A retry, `--input-from` and `archive` took part of a run for all of it.
 - [returning-disk-halts-a-recovered-cluster](returning-disk-halts-a-recovered-cluster.md): After a restore and its recovery, a disk that returned halted the working cluster.
+- [reuse-runs-one-leader-after-another-out-of-memory](reuse-runs-one-leader-after-another-out-of-memory.md): One `--reuse` of a large graph filled the heap of one leader after another.
 - [reused-state-folder-stops-a-new-cluster](reused-state-folder-stops-a-new-cluster.md): A reused folder for state kept a new cluster from beginning.
 - [revived-seat-without-a-mark](revived-seat-without-a-mark.md): A replica kept another history's entries, and stayed a voter.
 - [revocation-binds-only-who-heard](revocation-binds-only-who-heard.md): A revocation bound only those who had heard of it.
@@ -497,6 +504,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [tripwire-fails-a-run-that-fits](tripwire-fails-a-run-that-fits.md): A run that filled under half of the heap was stopped for lack of memory.
 - [twin-names-the-wrong-object](twin-names-the-wrong-object.md): A disagreement with a twin named an object that was only sent the difference.
 - [twin-nodes-empty-the-queue](twin-nodes-empty-the-queue.md): Idle nodes for twins let every run out of the queue.
+- [twins-results-stay-in-every-heap-and-on-every-disk](twins-results-stay-in-every-heap-and-on-every-disk.md): A twin's results stayed in every heap and on every disk.
 - [two-confirmed-hashes-hold-up-every-drain](two-confirmed-hashes-hold-up-every-drain.md): Two confirmed hashes for one name held up every drain, and all collection, for good.
 - [two-machines-go-back-whole](two-machines-go-back-whole.md): Two machines that go back whole revive the three voters of their time.
 - [two-nodes-one-empty-disk-never-returns](two-nodes-one-empty-disk-never-returns.md): In a cluster of two, an empty disk never caught up.
@@ -526,6 +534,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [up-kills-a-drained-node](up-kills-a-drained-node.md): A drained voter that was restarted got no seat.
 - [up-starts-a-removed-node](up-starts-a-removed-node.md): `cluster up` started a removed node again, if its folder had been lost.
 - [up-then-recover-in-a-copy-founds-again](up-then-recover-in-a-copy-founds-again.md): `cluster up` and then `recover` in a copy founded an empty cluster.
+- [upgrade-turns-a-finished-base-into-a-failed-run](upgrade-turns-a-finished-base-into-a-failed-run.md): A rolling upgrade turned a finished base into a failed run.
 - [valid-jar-called-damaged](valid-jar-called-damaged.md): The check called a valid method of moderate size damaged.
 - [vanished-folder-begins-a-history](vanished-folder-begins-a-history.md): A running founder whose folder was emptied led an empty history.
 - [vanished-folder-comes-back-in-format-0](vanished-folder-comes-back-in-format-0.md): A new seat made a vanished data folder again, and its node could not start on that.

@@ -1,9 +1,9 @@
 package idem.cli;
 
-import idem.cluster.index.ResultIndex;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cli.command.ExitCode;
+import idem.cluster.index.ResultIndex;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

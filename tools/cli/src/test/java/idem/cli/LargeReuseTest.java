@@ -30,14 +30,15 @@ class LargeReuseTest {
     }
 
     private String stencil(int side, Object... options) {
-        Stream<Object> command =
-                Stream.of("submit", "stencil", "--set=width=" + side, "--set=height=" + side, "--set=steps=1", "--json");
+        Stream<Object> command = Stream.of(
+                "submit", "stencil", "--set=width=" + side, "--set=height=" + side, "--set=steps=1", "--json");
         return ask(Stream.concat(command, Stream.of(options)).toArray());
     }
 
     private String ask(Object... words) {
-        Invocation done = Invocation.of(Stream.concat(Stream.of(words), Stream.of("--cluster", folder.resolve("cluster")))
-                .toArray());
+        Invocation done =
+                Invocation.of(Stream.concat(Stream.of(words), Stream.of("--cluster", folder.resolve("cluster")))
+                        .toArray());
         assertThat(done.exitCode()).as(done.err()).isZero();
         return done.out();
     }

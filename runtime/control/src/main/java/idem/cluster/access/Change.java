@@ -77,7 +77,7 @@ public record Change(
                     Request.ConfirmGroup _,
                     Request.AdmitOtherFoundings _,
                     Request.Listing _,
-Request.SmallListings _,
+                    Request.SmallListings _,
                     Request.GiveUp _,
                     Request.WiringTwin _,
                     Request.Status _,

@@ -89,7 +89,7 @@ public final class Permissions {
                     Request.Restore _,
                     Request.Mend _,
                     Request.Listing _,
-Request.SmallListings _,
+                    Request.SmallListings _,
                     Request.Dispute _,
                     Request.EndRecovery _ -> Role.NODE;
             case Request.Raft _,

@@ -1,6 +1,5 @@
 package idem.cluster.index;
 
-import java.util.Objects;
 import idem.cluster.ledger.IndexFeed;
 import idem.cluster.ledger.IndexOutline;
 import idem.cluster.ledger.IndexUpdate;
@@ -9,6 +8,7 @@ import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.Set;
 
 /**

@@ -1,20 +1,20 @@
 package idem.cluster.index;
 
-import java.util.Optional;
-import idem.cluster.transport.RunSerial;
-import idem.engine.run.Phase;
 import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.KnownRun;
 import idem.cluster.ledger.Lifecycle;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunOptions;
+import idem.cluster.transport.RunSerial;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Fingerprints;
+import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -105,9 +105,8 @@ final class Knowledge {
 
     /** Returns its one serial, if it has finished and no more is known than its results and that end. */
     synchronized Optional<RunSerial> serialIfFinished() {
-        boolean isFinished = lastStop != null
-                && lastStop.phase() == Phase.FINISHED
-                && isOnlyTheEndAfter(lastStop.results());
+        boolean isFinished =
+                lastStop != null && lastStop.phase() == Phase.FINISHED && isOnlyTheEndAfter(lastStop.results());
         return Optional.of(lifecycle.serial())
                 .filter(serial -> isFinished && serial.isKnown() && !lifecycle.mayHaveOtherSerial());
     }

@@ -1,11 +1,11 @@
 package idem.cluster.index;
 
-import java.io.RandomAccessFile;
 import idem.cluster.store.FreeSpace;
 import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

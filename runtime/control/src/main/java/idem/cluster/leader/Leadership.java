@@ -1,7 +1,5 @@
 package idem.cluster.leader;
 
-import idem.cluster.ledger.KeptSerials;
-import java.util.TreeMap;
 import idem.cluster.consensus.LocalVoters;
 import idem.cluster.consensus.Quorum;
 import idem.cluster.consensus.Replica;
@@ -41,6 +39,7 @@ import idem.cluster.leader.voters.VoterReconfigurer;
 import idem.cluster.ledger.BlobTracker;
 import idem.cluster.ledger.CommandId;
 import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.KeptSerials;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.Roster;
 import idem.cluster.ledger.RunRecord;
@@ -64,6 +63,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -509,9 +509,7 @@ public final class Leadership implements BlobCatalogue {
                 replicas.isSettled(ledger.roster()),
                 CopyStatus.SOUND,
                 named);
-        return CompletableFuture.allOf(named.stream()
-                        .map(confirmations::of)
-                        .toArray(CompletableFuture<?>[]::new))
+        return CompletableFuture.allOf(named.stream().map(confirmations::of).toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> outline);
     }
 

@@ -1,12 +1,12 @@
 package idem.cluster.ledger;
 
-import java.util.ArrayList;
 import idem.cluster.transport.ClusterGeneration;
 import idem.engine.checkpoint.Layer;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Fallback;
 import idem.engine.trace.RunTrace;
 import idem.verifier.stored.Tag;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -77,7 +77,8 @@ public record Ledger(
             case Entry.Remove remove -> with(roster.remove(remove.disk(), next));
             case Entry.Forfeit forfeit -> with(roster.forfeit(forfeit.disk(), forfeit.inARow(), next));
             case Entry.Accounted found -> with(roster.account(found.node(), found.account(), next));
-            case Entry.TermBegun term -> with(roster.with(roster.leaderHistory().begin(term.nonce(), next)))
+            case Entry.TermBegun term ->
+                with(roster.with(roster.leaderHistory().begin(term.nonce(), next)))
                         .holding(Bases.withoutDisputesBetweenBuilds(table()));
             case Entry.TwoHistories met ->
                 with(roster.with(roster.leaderHistory().fork(met.node())));
@@ -90,7 +91,8 @@ public record Ledger(
             case Entry.Trim trim -> trim(trim);
             case Entry.SkipRuns skip -> with(roster).numberingFrom(Math.max(lastRun, skip.lastRun()));
             case Entry.Restore restore -> apply(new Entry.RestoreAll(List.of(restore)));
-            case Entry.RestoreAll all -> withNothingArchived().restoreAll(all.parts()).showingHolds();
+            case Entry.RestoreAll all ->
+                withNothingArchived().restoreAll(all.parts()).showingHolds();
             case Entry.Mend mend ->
                 runWithIdentity(mend.identity())
                         .map(run -> with(run.after(mend)))

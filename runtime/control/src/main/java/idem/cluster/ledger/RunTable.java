@@ -1,6 +1,5 @@
 package idem.cluster.ledger;
 
-import java.util.stream.Stream;
 import idem.engine.run.RunState;
 import java.util.AbstractList;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.function.BiConsumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePSet;
 
@@ -110,7 +110,8 @@ public final class RunTable extends AbstractList<RunRecord> {
 
     /** Finds the runs that have a text as their identity, key or number. */
     public Stream<RunRecord> named(String name) {
-        Optional<RunRecord> numbered = name.matches("[1-9]\\d{0,17}") ? numbered(Long.parseLong(name)) : Optional.empty();
+        Optional<RunRecord> numbered =
+                name.matches("[1-9]\\d{0,17}") ? numbered(Long.parseLong(name)) : Optional.empty();
         return Stream.of(withIdentity(name).stream(), withKey(name).stream(), numbered.stream())
                 .flatMap(runs -> runs);
     }

@@ -1,6 +1,5 @@
 package idem.cluster.protocol;
 
-import idem.cluster.ledger.RunSerials;
 import idem.cluster.ledger.CommandId;
 import idem.cluster.ledger.Deletions;
 import idem.cluster.ledger.HoldsAndCancels;
@@ -8,6 +7,7 @@ import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.NumberRanges;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.RunSerials;
 import idem.cluster.ledger.Safeguards;
 import idem.cluster.ledger.SubmitStamp;
 import idem.cluster.ledger.Tombstones;

@@ -559,14 +559,16 @@ public final class Recovery implements AutoCloseable {
         for (int first = 0; first == 0 || first < results; first += IndexUpdate.MOST_RESULTS) {
             RunListing slice = run.slice(first, IndexUpdate.MOST_RESULTS);
             boolean early = first + IndexUpdate.MOST_RESULTS < run.confirmed().size();
-            parts.add(new Entry.Restore(early || mayGoOn ? slice.withoutStop() : slice, null, start, early, true, true));
+            parts.add(
+                    new Entry.Restore(early || mayGoOn ? slice.withoutStop() : slice, null, start, early, true, true));
         }
         return parts;
     }
 
     /** A start lists all of a run's input, and so may be large. */
     private void restore(List<Address> nodes, List<Entry.Restore> parts) throws IOException, InterruptedException {
-        for (List<Entry.Restore> batch : RunBatches.of(parts, part -> part.start() == null ? part.run().results().size() : IndexUpdate.MOST_RESULTS)) {
+        for (List<Entry.Restore> batch : RunBatches.of(
+                parts, part -> part.start() == null ? part.run().results().size() : IndexUpdate.MOST_RESULTS)) {
             commit(nodes, new Request.Restore(batch));
         }
     }
@@ -576,7 +578,8 @@ public final class Recovery implements AutoCloseable {
         Map<String, RunListing> listed = new HashMap<>();
         List<RunListing> found = runs.stream().map(FoundRun::listing).toList();
         for (List<RunListing> batch : RunBatches.of(found, run -> run.results().size())) {
-            var request = new Request.SmallListings(batch.stream().map(RunListing::identity).toList());
+            var request = new Request.SmallListings(
+                    batch.stream().map(RunListing::identity).toList());
             if (askLeader(nodes, request).orElse(SILENCE) instanceof Reply.SmallListings(List<RunListing> some)) {
                 RunListing.byRun(some.stream()).forEach(run -> listed.put(run.identity(), run));
             }

@@ -191,7 +191,8 @@ class CompactionTest {
             }
         };
 
-        assertThatThrownBy(leader.apply(new Entry.Delete("deleted"))::answerOnce).hasMessageContaining("No space");
+        assertThatThrownBy(leader.apply(new Entry.Delete("deleted"))::answerOnce)
+                .hasMessageContaining("No space");
         assertThatThrownBy(index::compact).hasMessage("no room");
 
         assertThat(index.names("deleted/0")).isFalse();

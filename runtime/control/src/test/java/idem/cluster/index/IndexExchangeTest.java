@@ -1,20 +1,20 @@
 package idem.cluster.index;
 
-import idem.cluster.ledger.Origin;
-import idem.engine.run.RunState;
-import idem.engine.run.RunCommand;
-import idem.engine.wire.RecordCodec;
 import static idem.cluster.index.ModelLeader.stoppedRun;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.protocol.IndexSummary;
 import idem.cluster.store.ResultLabel;
 import idem.engine.ports.BlobRef;
+import idem.engine.run.RunCommand;
+import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
+import idem.engine.wire.RecordCodec;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.file.Files;
@@ -66,7 +66,8 @@ class IndexExchangeTest {
         List<Ledger> behind = new ArrayList<>();
         for (int run = 1; run <= 500; run++) {
             behind.add(ledger);
-            ledger = ledger.apply(new Entry.Submit("run" + run, Origin.UNKNOWN, RunState.submitted(blob, List.of(), 1), 1));
+            ledger = ledger.apply(
+                    new Entry.Submit("run" + run, Origin.UNKNOWN, RunState.submitted(blob, List.of(), 1), 1));
             behind.add(ledger);
             behind.add(ledger.apply(new Entry.Advance(run, new RunCommand.Cancel())));
             ledger = ledger.apply(new Entry.Advance(run, new RunCommand.Finish(blob)));

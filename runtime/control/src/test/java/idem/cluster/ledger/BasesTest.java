@@ -163,7 +163,8 @@ class BasesTest {
 
     private void failEditOnAnotherBuild() {
         submit("edit", origin("ann", "build", reusing("base")));
-        var next = new Rewiring("next build", "", "", BLOB, List.of(), 1, edit().state().line());
+        var next = new Rewiring(
+                "next build", "", "", BLOB, List.of(), 1, edit().state().line());
         ledger = ledger.apply(new Entry.Rewire(edit().id(), 0, next));
         end("edit", DISAGREE);
     }

@@ -37,16 +37,25 @@ class RunTableTest {
 
             assertThat(table.numbered(id)).isEqualTo(Optional.ofNullable(model.get(id)));
             assertThat(table.withIdentity(run.identity())).isEqualTo(Optional.ofNullable(model.get(id)));
-            assertThat(old == null || table.withIdentity(old.identity()).isEmpty()).isTrue();
+            assertThat(old == null || table.withIdentity(old.identity()).isEmpty())
+                    .isTrue();
             if (step % 50 == 0) {
                 assertThat(table).isEqualTo(List.copyOf(model.values()));
-                assertThat(table.after(id)).isEqualTo(List.copyOf(model.tailMap(id, false).values()));
-                assertThat(table.running()).isEqualTo(model.values().stream().filter(RunRecord::isRunning).toList());
+                assertThat(table.after(id))
+                        .isEqualTo(List.copyOf(model.tailMap(id, false).values()));
+                assertThat(table.running())
+                        .isEqualTo(model.values().stream()
+                                .filter(RunRecord::isRunning)
+                                .toList());
                 var before = earlierModel;
                 assertThat(table.changedSince(earlier))
-                        .isEqualTo(model.values().stream().filter(now -> !now.equals(before.get(now.id()))).toList());
+                        .isEqualTo(model.values().stream()
+                                .filter(now -> !now.equals(before.get(now.id())))
+                                .toList());
                 assertThat(table.goneSince(earlier))
-                        .isEqualTo(before.values().stream().filter(was -> !model.containsKey(was.id())).toList());
+                        .isEqualTo(before.values().stream()
+                                .filter(was -> !model.containsKey(was.id()))
+                                .toList());
                 earlier = table;
                 earlierModel = new TreeMap<>(model);
             }

@@ -1,9 +1,9 @@
 package idem.cluster.recovery;
 
-import idem.cluster.ledger.RunSerials;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.LeaderHistory;
+import idem.cluster.ledger.RunSerials;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;

@@ -1,10 +1,5 @@
 package idem.engine.coordinator;
 
-import java.util.HashSet;
-import java.util.Map;
-import java.util.Objects;
-import idem.engine.run.ResultList;
-import org.jspecify.annotations.Nullable;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Network;
 import idem.engine.ports.TooFewCopiesException;
@@ -15,14 +10,19 @@ import idem.engine.protocol.TerminationCounts;
 import idem.engine.protocol.WithheldResults;
 import idem.engine.run.BlockedReason;
 import idem.engine.run.ExecutionState;
+import idem.engine.run.ResultList;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which published results are saved, and tells their shards once they are. A result is proposed only if it takes no

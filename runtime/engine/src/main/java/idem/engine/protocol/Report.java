@@ -1,7 +1,5 @@
 package idem.engine.protocol;
 
-import java.util.OptionalInt;
-import idem.engine.wire.MalformedException;
 import idem.engine.checkpoint.NewLayers;
 import idem.engine.placement.ShardLoad;
 import idem.engine.ports.BlobRef;
@@ -9,10 +7,12 @@ import idem.engine.replay.Verdict;
 import idem.engine.run.Progress;
 import idem.engine.run.SavedResult;
 import idem.engine.trace.ResultTrace;
+import idem.engine.wire.MalformedException;
 import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Outcome;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.Predicate;
 
 /** What a host tells the coordinator. It repeats a report until it sees the effect. */

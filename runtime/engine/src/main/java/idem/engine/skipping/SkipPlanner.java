@@ -1,10 +1,10 @@
 package idem.engine.skipping;
 
-import idem.engine.wire.Deflation;
 import idem.engine.plan.Plan;
 import idem.engine.reuse.Hashing;
 import idem.engine.run.SkipReport;
 import idem.engine.run.SkippedPart;
+import idem.engine.wire.Deflation;
 import idem.verifier.outcome.History;
 import idem.verifier.outcome.Outcome;
 import idem.verifier.outcome.Thrown;

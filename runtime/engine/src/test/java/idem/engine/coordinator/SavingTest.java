@@ -1,8 +1,5 @@
 package idem.engine.coordinator;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.ports.BlobRef;
@@ -19,12 +16,15 @@ import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
 import idem.engine.wire.PacketKind;
 import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,6 +1,5 @@
 package idem.cluster.client;
 
-import idem.cluster.ledger.RunSerials;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -12,6 +11,7 @@ import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.NodeState;
+import idem.cluster.ledger.RunSerials;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.membership.Directory;
 import idem.cluster.protocol.Calls;

@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import idem.cluster.ledger.RunSerials;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.api.Program;
@@ -48,7 +49,8 @@ class SmallRunsTest {
 
             assertThat(outline.runs()).map(RunStatus::identity).containsExactly(all.getFirst(), all.getLast());
             assertThat(outline.runs()).allMatch(run -> run.results() == 1);
-            assertThat(outline.otherRuns()).containsExactly(all.get(1));
+            assertThat(outline.keptRuns().countBeyond(RunSerials.NONE)).isEqualTo(all.size());
+            assertThat(outline.keptRuns().contains(cluster.client.latestSerial())).isTrue();
         }
     }
 

@@ -1,6 +1,5 @@
 package idem.cli.connection;
 
-import java.util.function.Function;
 import idem.cli.command.CommandException;
 import idem.cli.command.Errors;
 import idem.cli.command.Setup;
@@ -23,7 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -84,7 +83,8 @@ public final class ClusterOption {
         return run.find(checked(log -> log.completed(run.outlineFrom(client), client), run, err));
     }
 
-    private ClusterStatus checked(Function<SubmissionLog, ClusterStatus> ask, RunOption run, PrintWriter err) throws IOException {
+    private ClusterStatus checked(Function<SubmissionLog, ClusterStatus> ask, RunOption run, PrintWriter err)
+            throws IOException {
         SubmissionLog submitted = new SubmissionLog(folder);
         ClusterStatus status = ask.apply(submitted);
         submitted.warnOfForgotten(status, err);

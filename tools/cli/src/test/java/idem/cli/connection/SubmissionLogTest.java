@@ -1,11 +1,11 @@
 package idem.cli.connection;
 
-import idem.cluster.ledger.RunSerials;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.RunSerials;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.CopyStatus;

@@ -53,7 +53,7 @@ public final class ReplicationCheck {
     private final Set<Naming> namings = new LinkedHashSet<>();
     private final Set<Inquiry> inquiries = new LinkedHashSet<>();
     private final Map<String, Long> givenUpNs = new HashMap<>();
-    private Roster seen = Roster.EMPTY;
+    private Roster seen = Ledger.EMPTY.roster();
 
     public ReplicationCheck(Term term, Holders holders, CurrentPolicy policy) {
         this.term = term;
@@ -244,7 +244,9 @@ public final class ReplicationCheck {
             inquiries.remove(this);
             if (lacking.isEmpty()) {
                 verdict.complete(null);
-            } else if (awaited.stream().noneMatch(node -> roster.disk(node.disk()).filter(NodeRecord::isLive).isPresent())) {
+            } else if (awaited.stream()
+                    .noneMatch(node ->
+                            roster.disk(node.disk()).filter(NodeRecord::isLive).isPresent())) {
                 verdict.completeExceptionally(new TooFewCopiesException(lacking));
             } else {
                 inquiries.add(this);

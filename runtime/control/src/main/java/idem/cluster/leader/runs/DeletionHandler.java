@@ -1,6 +1,5 @@
 package idem.cluster.leader.runs;
 
-import idem.cluster.ledger.RunTable;
 import idem.cluster.leader.Term;
 import idem.cluster.leader.voters.RecoveryHandler;
 import idem.cluster.leader.voters.VoterIndexes;
@@ -11,6 +10,7 @@ import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NumberRanges;
 import idem.cluster.ledger.RetentionRule;
 import idem.cluster.ledger.RunRecord;
+import idem.cluster.ledger.RunTable;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
@@ -180,7 +180,8 @@ public final class DeletionHandler {
     private void adoptHolds(Ledger ledger) {
         if (adoption.isDone()) {
             // A hold that stands, or has been released, never comes to be lacking.
-            List<RunRecord> changed = ledger.table().changedSince(adoption.isCompletedExceptionally() ? RunTable.EMPTY : searched);
+            List<RunRecord> changed =
+                    ledger.table().changedSince(adoption.isCompletedExceptionally() ? RunTable.EMPTY : searched);
             searched = ledger.table();
             Holds holds = ledger.deletions().tombstones().holds();
             adoption = CompletableFuture.completedFuture(true);

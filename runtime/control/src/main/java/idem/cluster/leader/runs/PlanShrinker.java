@@ -1,8 +1,5 @@
 package idem.cluster.leader.runs;
 
-import idem.cluster.store.AsyncSemaphore;
-import idem.engine.skipping.Decision;
-import java.util.function.Supplier;
 import idem.cluster.leader.Term;
 import idem.cluster.leader.copies.ReplicationCheck;
 import idem.cluster.ledger.Bases;
@@ -11,10 +8,13 @@ import idem.cluster.ledger.Reuse;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.ledger.StoredBlobs;
 import idem.cluster.protocol.Request;
+import idem.cluster.store.AsyncSemaphore;
+import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
 import idem.engine.reuse.CacheSettings;
 import idem.engine.run.RunState;
 import idem.engine.run.Skipping;
+import idem.engine.skipping.Decision;
 import idem.engine.skipping.Fingerprinter;
 import idem.engine.skipping.SkipPlanner;
 import java.time.Duration;
@@ -23,6 +23,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,7 +51,8 @@ public final class PlanShrinker {
     private final long plannerBytes = Runtime.getRuntime().maxMemory() / HEAP_FRACTION;
 
     /** All submissions together fetch no more than one decision could read. */
-    private final int mostFetchedKib = (int) Math.min(Integer.MAX_VALUE, (plannerBytes / SkipPlanner.HEAP_BYTES_PER_BYTE) >> 10);
+    private final int mostFetchedKib =
+            (int) Math.min(Integer.MAX_VALUE, (plannerBytes / SkipPlanner.HEAP_BYTES_PER_BYTE) >> 10);
 
     private final AsyncSemaphore fetchedKib = new AsyncSemaphore(mostFetchedKib);
     private final AsyncSemaphore planner = new AsyncSemaphore(1);
@@ -116,12 +118,17 @@ public final class PlanShrinker {
         if (kib > mostFetchedKib) {
             return whole(whole, TOO_LARGE);
         }
-        return inTurn(fetchedKib, (int) kib, () -> fetch(read, blobs)
-                .thenComposeAsync(
-                        bytes -> inTurn(planner, 1, () -> term.loop().offload(() -> decide(bytes, base, recheckGap))),
-                        term.loop())
-                .thenCompose(decision -> decision.map(found -> found.appliedTo(whole, content -> inTime(blobs.putDurable(content))))
-                        .orElseGet(() -> whole(whole, TOO_LARGE))));
+        return inTurn(
+                fetchedKib,
+                (int) kib,
+                () -> fetch(read, blobs)
+                        .thenComposeAsync(
+                                bytes -> inTurn(
+                                        planner, 1, () -> term.loop().offload(() -> decide(bytes, base, recheckGap))),
+                                term.loop())
+                        .thenCompose(decision -> decision.map(
+                                        found -> found.appliedTo(whole, content -> inTime(blobs.putDurable(content))))
+                                .orElseGet(() -> whole(whole, TOO_LARGE))));
     }
 
     private CompletableFuture<List<byte[]>> fetch(List<BlobRef> wanted, Blobs blobs) {

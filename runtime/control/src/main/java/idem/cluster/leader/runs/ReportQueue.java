@@ -1,14 +1,14 @@
 package idem.cluster.leader.runs;
 
-import java.nio.ByteBuffer;
-import java.util.LinkedHashMap;
-import java.util.OptionalInt;
-import java.util.SequencedMap;
 import idem.engine.protocol.Report;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -38,7 +38,8 @@ final class ReportQueue {
     private record Host(long runTag, int node) {}
 
     /** What a report about results says: the shard that offers some, or else all its bytes. */
-    private record Subject(Host host, OptionalInt shard, @Nullable ByteBuffer content) {
+    private record Subject(
+            Host host, OptionalInt shard, @Nullable ByteBuffer content) {
         static Subject of(Packet packet) {
             OptionalInt shard = Report.publisherOf(packet.bytes);
             return new Subject(

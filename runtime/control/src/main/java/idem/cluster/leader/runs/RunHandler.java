@@ -1,6 +1,5 @@
 package idem.cluster.leader.runs;
 
-import idem.cluster.ledger.LedgerLimit;
 import idem.cluster.leader.AwakeClock;
 import idem.cluster.leader.Term;
 import idem.cluster.leader.builds.FirstWirings;
@@ -16,6 +15,7 @@ import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.Keys;
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.LedgerLimit;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.OversizedEntryException;
@@ -114,7 +114,7 @@ public final class RunHandler {
             return confirm(submit, CompletableFuture.completedFuture(term.ledger()));
         }
         Optional<String> objection = Twins.objectionTo(submit.origin(), term.ledger())
-.or(() -> limit.objectionTo(submit.origin(), term.ledger()));
+                .or(() -> limit.objectionTo(submit.origin(), term.ledger()));
         if (objection.isPresent()) {
             return CompletableFuture.completedFuture(new Reply.Refused(objection.get()));
         }

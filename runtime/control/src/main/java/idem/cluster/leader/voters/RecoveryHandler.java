@@ -1,8 +1,5 @@
 package idem.cluster.leader.voters;
 
-import java.util.List;
-import java.util.ArrayList;
-import idem.cluster.ledger.RunListing;
 import idem.cluster.index.IndexSource;
 import idem.cluster.leader.Term;
 import idem.cluster.leader.nodes.DrainAudit;
@@ -14,6 +11,7 @@ import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.NodeState;
 import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.CommitWatermark;
@@ -24,6 +22,8 @@ import idem.cluster.protocol.Request;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
 import idem.engine.run.Phase;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -311,7 +311,13 @@ public final class RecoveryHandler {
         return term.read()
                 .thenCompose(ledger -> term.loop().offload(() -> ledger.lackedOf(parts)))
                 .thenComposeAsync(
-                        lacked -> lacked.isEmpty() && term.ledger().deletions().rule().archived().count() == 0
+                        lacked -> lacked.isEmpty()
+                                        && term.ledger()
+                                                        .deletions()
+                                                        .rule()
+                                                        .archived()
+                                                        .count()
+                                                == 0
                                 ? CompletableFuture.completedFuture(new Reply.Done())
                                 : commit(new Entry.RestoreAll(lacked)),
                         term.loop());

@@ -78,7 +78,7 @@ public final class VoterNotes {
                     Request.Restore _,
                     Request.Mend _,
                     Request.SmallListings _,
-Request.Listing _ -> answer;
+                    Request.Listing _ -> answer;
             default -> answer.thenComposeAsync(this::onceNoted, term.loop());
         };
     }

@@ -1,0 +1,14 @@
+# A recovery committed every kept run again
+
+**Found by** a tester of large sizes.
+
+**How it showed.** Three nodes kept 7,939 runs, and lost power. Two came back. `cluster recover --destroyed` took 213 s, in which the cluster served nobody.
+
+**Cause.** For each run, the recovery looked for the leader and had an entry committed, which walked and copied all the runs. It then made another round trip for each run's listing.
+
+**Fix.** A request has about a page of results, from up to 200 runs. The leader tries them on a copy of its ledger, and commits in one entry those that change anything (`Ledger.lackedOf`).
+That is exact, where a summary of counts would have missed a new holder or a hold. Small runs' listings come back in the same batches, and an entry no longer walks the runs ([`RunTable`](../indexes-exchange-news.md#the-ledger)).
+
+**Test.** `ManyKeptRunsTest.aRecoveryCommitsNoRunThatTheLedgerHas`.
+
+**Cost.** A new kind of entry in the log.

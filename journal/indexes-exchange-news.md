@@ -1,0 +1,46 @@
+# No routine work grows with the runs that are kept
+
+## The problem
+Runs are kept for good by default, and a script can make several a second. An independent review measured that each request of a disk's index described every kept run: 2.3 MB and 39 ms of the leader's time for 10,000.
+On 107 nodes with 1,100 runs, that was two fifths of the leader's samples. Reading the code showed the same kind in five more places.
+
+| where | what it did for each kept run |
+| --- | --- |
+| Each entry of the ledger | Copied the list of runs, and walked it up to four times. |
+| Each tick of the leader | Walked the list about eight times, for the running runs. |
+| Each outline, of which a submission asks for several | Sent the run's identity. |
+| Each node that joined | Described the run. |
+| Each deletion or hold | Decoded and encoded the run's records, on every disk. |
+
+## The exchange
+A report must still show a disk that knows more than the ledger, as after a restore, and an old disk must still be sent what it lacks.
+
+| option | why not, or why |
+| --- | --- |
+| A full report for each leader and process, and then the changes | The review suggested it. Each election then costs 499 full reports, just when the leader is cold. The leader would also need a journal of changes, and each side the other's state. |
+| Digests in the request, compared by the leader | Under a retention rule, some run has always just been deleted. The digests would never agree, so no report would count. |
+| **Digests in the answer, compared by the disk** | The disk compares once it has applied the tombstones of the same ledger. The leader keeps nothing about it. |
+
+None but the last was built. A request lists the runs that may yet change, and one sum over the others. If the leader's sum differs, it sends 256, and the disk lists the groups that differ.
+A report counts if the sums agree, or if it follows this leader's own answer. The tombstones are sent only when they have changed, since they carry every hold.
+
+A run is left out only if the disk knows exactly what its position says. Even that can exceed a ledger's record, such as one with unconfirmed results, so the leader then spoils that run's digest.
+`IndexExchangeTest` takes the ledger and the disk back at random, and compares each report that counts with a full one.
+
+A node that joins can't wait for a second round, and must not make a cold leader go through every result. It names its finished runs by ranges of serials (`FinishedRuns`), as an outline does with all kept runs.
+
+## The ledger
+`RunTable` has the runs in pages of 128, which versions share, and one sorted set of labels: identities, keys, twins, and the few kinds that routine work looks for. Comparing two versions passes over the pages that they share.
+The stored shape is still a list.
+
+## Compaction
+It streams the file twice. One pass would do, but a full disk must give up its blobs before it has room for a draft. What was appended meanwhile is copied from the file as it is, so later tombstones keep their place.
+The draft is given up if a hold has saved one of its deleted runs meanwhile, or if the second pass finds other damage than the first.
+
+The up to three records of a result are not merged. A recovery takes the results' order from those that came in turn, and finds spare copies through those that were never confirmed.
+
+## What still grows
+- A deletion passes over every run's blobs in the ledger, and rewrites each index. The manual promises that a record goes within seconds, so it is not put off. The retention rule deletes at most a hundred times in a period.
+- `LeaderHistory` has 16 bytes for each election. Pruning it would make a disk that has long been away look like one of another history, which halts the group. A thousand elections are 16 kB, in votes and joins alone.
+- A node that joins still describes each cancelled or failed run, and the leader walks the ledger once for it.
+- The whole `status`, a snapshot and a scan of the disks are about all runs by their nature.
