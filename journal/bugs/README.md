@@ -10,6 +10,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [absent-nodes-shards-fill-a-survivor](absent-nodes-shards-fill-a-survivor.md): The shards of absent nodes filled the nodes that were up.
 - [archive-keeps-other-bytes-and-the-rule-deletes-the-run](archive-keeps-other-bytes-and-the-rule-deletes-the-run.md): A run counted as archived, though the archive had other bytes.
 - [archived-run-with-a-spaced-set-fails-verify](archived-run-with-a-spaced-set-fails-verify.md): An archived run failed `verify` if a key of `--set` had a space around it.
+- [archiving-packed-results-fetches-a-pack-for-each](archiving-packed-results-fetches-a-pack-for-each.md): Archiving small results fetched a whole pack for each.
 - [asking-for-loans-starves-a-task](asking-for-loans-starves-a-task.md): A shard that had nothing to lend was asked so often that its task never ran.
 - [backup-copied-over-a-folder](backup-copied-over-a-folder.md): A backup that was copied over a newer data folder left a node that could not join, or a seat that could not log.
 - [borrowed-tasks-fill-a-heap-and-fail-the-run](borrowed-tasks-fill-a-heap-and-fail-the-run.md): Borrowed tasks filled a heap, and failed their run.
@@ -337,11 +338,14 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recovery-adds-results-to-a-cancelled-run](recovery-adds-results-to-a-cancelled-run.md): A recovery added results to a run that was cancelled before the backup.
 - [recovery-cannot-fence-a-cut-off-majority](recovery-cannot-fence-a-cut-off-majority.md): A majority that is cut off from a recovery goes on serving.
 - [recovery-does-not-give-up-a-replaced-disk](recovery-does-not-give-up-a-replaced-disk.md): A recovery did not give up a replaced disk until the leader changed.
+- [recovery-drops-results-that-survive-in-another-pack](recovery-drops-results-that-survive-in-another-pack.md): A recovery called results lost whose bytes were in another pack.
 - [recovery-ends-a-run-whose-results-are-gone](recovery-ends-a-run-whose-results-are-gone.md): A recovery ended a restored run that would have computed its lost results again.
 - [recovery-fails-queued-runs](recovery-fails-queued-runs.md): A recovery failed runs that were waiting in the queue.
 - [recovery-forgets-a-damaged-seat](recovery-forgets-a-damaged-seat.md): A recovery's report left out a seat that it could not read.
 - [recovery-report-omits-a-lost-receipt](recovery-report-omits-a-lost-receipt.md): A recovery's report said nothing of a lost receipt.
+- [recovery-reports-sound-results-as-lost](recovery-reports-sound-results-as-lost.md): On a sound cluster, a recovery reported saved results as being on no disk.
 - [recovery-shows-a-finished-run-as-failed](recovery-shows-a-finished-run-as-failed.md): During a recovery, a waiting client was told that a finished run had failed.
+- [recovery-shuffles-a-finished-runs-results](recovery-shuffles-a-finished-runs-results.md): A recovery that made a new group changed the order of a run's results.
 - [recut-result-never-reaches-the-index](recut-result-never-reaches-the-index.md): A result that is computed again in other chunks never reaches an index.
 - [reference-deep-recursion-with-a-wait](reference-deep-recursion-with-a-wait.md): The reference failed on a deep recursion that waits at its bottom.
 - [reference-needs-more-heap-on-more-cores](reference-needs-more-heap-on-more-cores.md): The reference needed more heap on more cores.
@@ -482,6 +486,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [substitute-skips-an-override](substitute-skips-an-override.md): A rewrite skipped the program's own override of a JDK method.
 - [successor-and-founder-evict-each-other](successor-and-founder-evict-each-other.md): Two nodes under one host name replaced each other without end.
 - [successor-loses-its-seat-at-a-drain](successor-loses-its-seat-at-a-drain.md): A node at a removed one's address lost its replica at a mere drain.
+- [sums-pass-a-missing-inner-list](sums-pass-a-missing-inner-list.md): A `SHA256SUMS` that named only an inner list passed without it.
 - [surplus-copies-are-never-dropped](surplus-copies-are-never-dropped.md): A copy that stood in for an absent holder stayed when that was back.
 - [surviving-disk-stops-the-recomputing](surviving-disk-stops-the-recomputing.md): Any surviving disk kept a restored run from computing its lost results.
 - [sweep-repeats-a-run-for-reordered-settings](sweep-repeats-a-run-for-reordered-settings.md): A keyed sweep started a second run for the same settings in another order.

@@ -33,7 +33,11 @@ public final class PackReader {
         }
         byte[] pack = packOf(place.pack()).bytes(place.pack());
         Objects.checkFromIndexSize(place.offset(), blob.size(), pack.length);
-        byte[] own = Arrays.copyOfRange(pack, place.offset(), place.offset() + blob.size());
+        return checked(blob, Arrays.copyOfRange(pack, place.offset(), place.offset() + blob.size()));
+    }
+
+    /** Returns what was taken from a pack, if that has the blob's hash. */
+    static byte[] checked(BlobRef blob, byte[] own) {
         if (!Sha256.of(own).equals(blob.sha256())) {
             throw new UncheckedIOException(new IOException(
                     "its bytes in the cluster lack its hash; suspect a machine, and run the program again"));

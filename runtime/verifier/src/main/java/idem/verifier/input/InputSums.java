@@ -78,7 +78,7 @@ public final class InputSums {
 
     private void add(String list, List<SumsText.Entry> entries, Predicate<String> isExempt) {
         String folder = list.substring(0, list.lastIndexOf('/') + 1);
-        String root = rootOf(entries, folder);
+        String root = rootOf(entries, folder, list);
         for (SumsText.Entry entry : entries) {
             String file = fileOf(entry, root, folder);
             // A list that was written into its own folder often has itself, as it was then.
@@ -100,9 +100,9 @@ public final class InputSums {
 
     /**
      * A list that was made from elsewhere has the path of its own folder before each name, as in {@code C:\model\in\}. Returns the shortest
-     * such beginning with which the most names are files.
+     * such beginning with which the most names are other files than the list.
      */
-    private String rootOf(List<SumsText.Entry> entries, String folder) {
+    private String rootOf(List<SumsText.Entry> entries, String folder, String list) {
         String first = entries.getFirst().name();
         String best = "";
         long most = 0;
@@ -111,7 +111,8 @@ public final class InputSums {
                 String root = first.substring(0, end);
                 long found = entries.stream().allMatch(entry -> entry.name().startsWith(root))
                         ? entries.stream()
-                                .filter(entry -> files.contains(fileOf(entry, root, folder)))
+                                .map(entry -> fileOf(entry, root, folder))
+                                .filter(file -> files.contains(file) && !file.equals(list))
                                 .count()
                         : 0;
                 if (found > most) {

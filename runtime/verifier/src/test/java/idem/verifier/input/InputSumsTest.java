@@ -71,6 +71,7 @@ class InputSumsTest {
             assertRefused("@  other\n@  " + name + "\n", "SHA256SUMS:2: lists " + name + ", which the input lacks");
         }
         assertRefused("@  in/other\n@  in/lost\n", "SHA256SUMS:2: lists in/lost");
+        assertRefused("@  claims/SHA256SUMS\n", "SHA256SUMS:1: lists claims/SHA256SUMS");
         assertRefused("SHA256   %   C:\\in\\oth...\r\n", "PowerShell has cut the name short");
     }
 

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -110,7 +111,8 @@ public record Archive(ObjectStore store) {
         if (earlier.isPresent()) {
             requireOnlyAdditions(earlier.get(), manifest);
         }
-        Map<String, FileContent> files = new TreeMap<>();
+        // Results that were saved together share a pack, which is then fetched once.
+        Map<String, FileContent> files = new LinkedHashMap<>();
         contents.results().forEach(result -> files.put(resultKey(run, result.name()), source.open(result.name())));
         String jarSha256 = Sha256.of(jar);
         if (jar.length > 0 && !has(programKey(jarSha256), jarSha256)) {
