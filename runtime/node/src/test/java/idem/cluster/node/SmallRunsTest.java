@@ -1,6 +1,5 @@
 package idem.cluster.node;
 
-import idem.cluster.ledger.RunSerials;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.api.Program;
@@ -8,6 +7,7 @@ import idem.api.Publisher;
 import idem.api.Wiring;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.KeptConnections;
+import idem.cluster.ledger.RunSerials;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
 import idem.verifier.MemoryInput;
@@ -50,7 +50,8 @@ class SmallRunsTest {
             assertThat(outline.runs()).map(RunStatus::identity).containsExactly(all.getFirst(), all.getLast());
             assertThat(outline.runs()).allMatch(run -> run.results() == 1);
             assertThat(outline.keptRuns().countBeyond(RunSerials.NONE)).isEqualTo(all.size());
-            assertThat(outline.keptRuns().contains(cluster.client.latestSerial())).isTrue();
+            assertThat(outline.keptRuns().contains(cluster.client.latestSerial()))
+                    .isTrue();
         }
     }
 
