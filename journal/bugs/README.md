@@ -118,6 +118,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [full-heap-taken-for-a-lost-checkpoint](full-heap-taken-for-a-lost-checkpoint.md): A fetch that ran out of memory was taken for a lost checkpoint.
 - [full-out-folder-destroys-saved-results](full-out-folder-destroys-saved-results.md): With `--out` full, `idem run` deleted the only copies of the other results.
 - [full-voter-keeps-a-dead-voter](full-voter-keeps-a-dead-voter.md): Beside a full voter, a dead one was never dropped.
+- [gate-shortcut-is-unproved](gate-shortcut-is-unproved.md): Three rules about one history had no test.
 - [gathered-ring-is-spread-again](gathered-ring-is-spread-again.md): A ring that has been gathered is spread again.
 - [gossip-dials-out-of-turn](gossip-dials-out-of-turn.md): Gossip opened a second connection after a reset.
 - [greedy-run-stays-queued](greedy-run-stays-queued.md): A run that fits no heap stays queued beside a large one.

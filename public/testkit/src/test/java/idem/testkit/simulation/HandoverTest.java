@@ -16,13 +16,19 @@ import idem.engine.run.RunCommand;
 import idem.engine.run.SavedResult;
 import idem.engine.wire.PacketKind;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnNode;
@@ -79,6 +85,59 @@ public class HandoverTest {
 
         assertThat(ending("afterAMissedRecovery")).isEqualTo("FAILED");
         assertThat(ending("afterAMissedRecovery", overlooks)).isEqualTo(TWO_HISTORIES);
+    }
+
+    /** The machines compute otherwise from the kill on, so whatever is replayed differs. */
+    @ParameterizedTest
+    @ValueSource(strings = {"owner", "successor", "leader"})
+    void aKillAtEachStepLeavesOneHistory(String victim) throws Exception {
+        List<String> sound = PatchedIdem.run(List.of(), HandoverTest.class, "killingAtEachStep", victim);
+        List<String> skewed = PatchedIdem.run(List.of(SKEWED_VALUES), HandoverTest.class, "killingAtEachStep", victim);
+
+        assertThat(sound).hasSizeGreaterThanOrEqualTo(7).containsOnly("FINISHED");
+        assertThat(skewed).hasSameSizeAs(sound).isSubsetOf("FINISHED", "FAILED");
+    }
+
+    /** A kill comes as each direction leaves, as it has arrived and been answered, and as the ledger names the successor. */
+    public static List<String> killingAtEachStep(String victim) {
+        var rehearsal = new Trial();
+        SortedSet<Long> momentsNs = new TreeSet<>();
+        Set<String> steps = new HashSet<>();
+        rehearsal.lose(direction -> {
+            String step = switch (direction) {
+                case Direction.Successors named when named.moving() -> "successors";
+                case Direction.Prefetch(var offer)
+                when offer.moving() || offer.isSealed() -> offer.isSealed() ? "last image" : "interim";
+                case Direction.Seal _ -> "seal";
+                default -> "";
+            };
+            if (!step.isEmpty() && steps.add(step)) {
+                long nowNs = rehearsal.script.cluster.timeline.nowNs();
+                Collections.addAll(momentsNs, nowNs, nowNs + 3 * MS / 2, nowNs + 3 * MS);
+            }
+            return false;
+        });
+        rehearsal.awaitHandover("source", () -> rehearsal.drain("source"));
+        long endNs = rehearsal.script.cluster.timeline.nowNs();
+        Collections.addAll(momentsNs, endNs - MS, endNs, endNs + 3 * MS);
+        assertThat(steps).contains("successors", "seal", "last image");
+        int successor = rehearsal.ownerOf("source").node();
+
+        List<String> endings = new ArrayList<>();
+        for (long momentNs : momentsNs) {
+            Hooks.skew = 0;
+            var trial = new Trial();
+            Machine machine = switch (victim) {
+                case "owner" -> trial.script.machineOf("source");
+                case "successor" -> trial.script.cluster.nodes.get(successor).machine;
+                default -> trial.script.leader().node.machine;
+            };
+            trial.drain("source");
+            trial.script.runUntil(() -> trial.script.cluster.timeline.nowNs() >= momentNs);
+            trial.script.restart(machine);
+            endings.add(trial.endingOnOtherMachines());
+        }
+        return endings;
     }
 
     @Test
@@ -149,7 +208,7 @@ public class HandoverTest {
     void handoversAtAnyMomentOfARandomScheduleKeepEveryPromise(Workload workload) {
         long handovers = 0;
         long first = SchedulesTest.firstSeedOf(workload);
-        for (long seed = first; seed < first + Integer.getInteger("idem.schedules", 8); seed++) {
+        for (long seed = first; seed < first + Integer.getInteger("idem.schedules", 12); seed++) {
             var dice = new Dice(seed);
             var script = new Script(workload, Conditions.draw(dice), seed);
             shuffle(script, dice, 40);
@@ -186,12 +245,10 @@ public class HandoverTest {
 
     public static String ofADrainedNode() {
         var trial = new Trial();
-        trial.mayCheckpoint = true;
         List<Direction> withheld = new ArrayList<>();
         trial.lose(direction -> direction instanceof Direction.Withheld && !withheld.add(direction));
-        Node drained = trial.script.machineOf("source").node;
 
-        trial.awaitHandover("source", () -> drained.draining = true);
+        trial.awaitHandover("source", () -> trial.drain("source"));
 
         String ending = trial.endingOnOtherMachines();
         assertThat(withheld).isEmpty();
@@ -273,6 +330,11 @@ public class HandoverTest {
             cause.run();
             script.runUntil(() -> !ownerOf(object).equals(before));
             assertThat(ownerOf(object).since()).isEqualTo(before.since());
+        }
+
+        void drain(String object) {
+            mayCheckpoint = true;
+            script.machineOf(object).node.draining = true;
         }
 
         void move(String object, RunCommand.Cause cause) {
