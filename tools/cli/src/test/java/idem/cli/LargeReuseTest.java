@@ -18,21 +18,15 @@ class LargeReuseTest {
     void aGraphThatIsTooLargeToCompareInTheLeadersHeapRunsWholeAndSaysWhy() {
         ask("cluster", "init", "--nodes", 1);
         try {
-            ask("cluster", "up", "--heap", "384m", "--cores", 1, "--warm-up", 0);
-            stencil(20);
-            assertThat(stencil(20, "--reuse=1")).containsPattern("\"skipped\":[1-9]");
+            ask("cluster", "up", "--heap", "256m", "--cores", 1, "--warm-up", 0);
+            ask("submit", "stencil", "--set=width=9", "--set=height=9", "--set=steps=1");
+            assertThat(ask("submit", "stencil", "--set=width=9", "--set=height=9", "--set=steps=1", "--reuse=1", "--json")).containsPattern("\"skipped\":[1-9]");
 
-            stencil(280);
-            assertThat(stencil(280, "--reuse=3")).contains("\"skipped\":0", "a quarter of the leader's heap");
+            ask("submit", "fanout", "--set=holders=50000");
+            assertThat(ask("submit", "fanout", "--set=holders=50000", "--reuse=3", "--json")).contains("\"skipped\":0", "a quarter of the leader's heap");
         } finally {
             ask("cluster", "down");
         }
-    }
-
-    private String stencil(int side, Object... options) {
-        Stream<Object> command = Stream.of(
-                "submit", "stencil", "--set=width=" + side, "--set=height=" + side, "--set=steps=1", "--json");
-        return ask(Stream.concat(command, Stream.of(options)).toArray());
     }
 
     private String ask(Object... words) {

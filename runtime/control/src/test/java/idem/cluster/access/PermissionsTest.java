@@ -72,7 +72,7 @@ class PermissionsTest {
                 SUBMITTER Submit BeginCheck GiveUp WiringTwin SkipRuns Cancel Delete Archived AwaitArchive
                 OPERATOR Hold Retain Safeguard Drain Drained Remove Revoke ReadChanges Since
                 NODE PassOn JoinThrough SurveyNode ConfirmGroup AdmitOtherFoundings
-                NODE Allowance Inventory ReadBack EnterGeneration AcceptRestore ReadProgress NoteProgress FoundGroup Unanswered AddTombstones Restore Listing SmallListings Dispute
+                NODE Allowance Inventory ReadBack EnterGeneration AcceptRestore ReadProgress NoteProgress FoundGroup Unanswered AddTombstones Restore Mend Listing SmallListings Dispute
                 NODE EndRecovery Raft Survey TakeReplica Announce Identify Join HoldsReplica Leave SyncIndex UpdateIndex
                 NODE MergeLog UncopiedLogs SuspendDeletions WhoIsAwaited GoOnWithout
                 NODE KeepLog CheckPlan Rewire Weigh KeepChanges SyncRevocation NoteIssued

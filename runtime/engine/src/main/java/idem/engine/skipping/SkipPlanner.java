@@ -38,8 +38,8 @@ public final class SkipPlanner {
 
     private static final int NS_PER_WORD_READ = 8;
 
-    /** What a decision holds at once for each byte that it reads. An object comes to about a kilobyte, and an edge to about fifty bytes. */
-    public static final int HEAP_BYTES_PER_BYTE = 10;
+    /** What a decision may hold at once for each byte that it reads. It was 5 for 100,000 objects of one sender each, and edges cost more. */
+    public static final int HEAP_BYTES_PER_BYTE = 7;
 
     /** What a run that finished has left. The first two are encoded. */
     public record Base(long number, byte[] fingerprints, byte[] profiles, Outcome outcome) {}
