@@ -20,10 +20,19 @@ class LargeReuseTest {
         try {
             ask("cluster", "up", "--heap", "256m", "--cores", 1, "--warm-up", 0);
             ask("submit", "stencil", "--set=width=9", "--set=height=9", "--set=steps=1");
-            assertThat(ask("submit", "stencil", "--set=width=9", "--set=height=9", "--set=steps=1", "--reuse=1", "--json")).containsPattern("\"skipped\":[1-9]");
+            assertThat(ask(
+                            "submit",
+                            "stencil",
+                            "--set=width=9",
+                            "--set=height=9",
+                            "--set=steps=1",
+                            "--reuse=1",
+                            "--json"))
+                    .containsPattern("\"skipped\":[1-9]");
 
             ask("submit", "fanout", "--set=holders=50000");
-            assertThat(ask("submit", "fanout", "--set=holders=50000", "--reuse=3", "--json")).contains("\"skipped\":0", "a quarter of the leader's heap");
+            assertThat(ask("submit", "fanout", "--set=holders=50000", "--reuse=3", "--json"))
+                    .contains("\"skipped\":0", "a quarter of the leader's heap");
         } finally {
             ask("cluster", "down");
         }
