@@ -422,6 +422,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [run-waits-for-a-twin-that-never-comes](run-waits-for-a-twin-that-never-comes.md): A confirmed run never ends if its client dies before the twin is submitted.
 - [runs-share-one-heap](runs-share-one-heap.md): Runs share one heap.
 - [runs-wait-for-holders-or-space](runs-wait-for-holders-or-space.md): A run waited minutes for a checkpoint that took seconds to compute.
+- [s3-input-unpacks-unread-gzip-results](s3-input-unpacks-unread-gzip-results.md): With input in S3, a `.gz` result that nobody opened refused the run.
 - [s3-loser-leaves-results-in-the-winners-prefix](s3-loser-leaves-results-in-the-winners-prefix.md): A run that lost a shared prefix left its other results there.
 - [s3-lost-reply-fails-a-finished-upload](s3-lost-reply-fails-a-finished-upload.md): One lost reply from S3 failed an upload that had succeeded.
 - [s3-lost-reply-still-fails-a-medium-result](s3-lost-reply-still-fails-a-medium-result.md): One lost reply from S3 still failed the upload of a result of a few MB.

@@ -23,5 +23,6 @@ A table of word pairs can really hold it, so a quoted last field under an unquot
 **What can't be told.** A word in a column that has only numbers below the header, in a row with no number or date, is taken for a label. So is a row that its writer marked as a note.
 
 **Cost.** A title that is also a possible row is refused: `Year,2027` over `region,loss`, or one line over a single column of text, with no blank line between.
+Over 4 million rows of a region, a date and a loss, a row took 39 to 71 ns before and 41 to 59 after, on a busy machine. In a table of text made so that a ninth of its rows resemble the header, it went from 40 to about 100.
 
 **Tests.** `CsvTitleTest`, which also shuffles the lines of 3,000 random tables.

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 final class RepeatedHeader {
     private final List<String> names;
 
-    /** A bit for each name's length and first letter, which rules out nearly every row at its last field. */
+    /** A bit for each name's length and its first and last letters, which rules out nearly every row at its last field. */
     private long hints;
 
     RepeatedHeader(List<String> columns) {
@@ -28,9 +28,11 @@ final class RepeatedHeader {
 
     /** {@return whether the current row, which is as wide as the header, has its names} */
     boolean isCurrentOf(CsvScanner rows) {
-        // The first field may begin with a second byte order mark.
-        for (int field = rows.fields() - 1; field > 0; field--) {
-            if ((hints & hint(rows.window(), rows.start(field), rows.end(field))) == 0) {
+        byte[] bytes = rows.window();
+        for (int field = rows.fields() - 1; field >= 0; field--) {
+            int start = rows.start(field);
+            // The first field may begin with a second byte order mark, which is not ASCII.
+            if ((hints & hint(bytes, start, rows.end(field))) == 0 && (field > 0 || bytes[start] >= 0)) {
                 return false;
             }
         }
@@ -42,7 +44,7 @@ final class RepeatedHeader {
     }
 
     private static long hint(byte[] bytes, int start, int end) {
-        return 1L << (start == end ? 0 : (bytes[start] | ' ') + 11 * (end - start));
+        return 1L << (start == end ? 0 : (bytes[start] | ' ') + 5 * (bytes[end - 1] | ' ') + 11 * (end - start));
     }
 
     private static List<String> comparable(List<String> cells) {

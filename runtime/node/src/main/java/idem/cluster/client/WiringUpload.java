@@ -1,5 +1,6 @@
 package idem.cluster.client;
 
+import idem.api.InvalidInputException;
 import idem.api.spi.Gzip;
 import idem.cluster.input.ChunkedFile;
 import idem.cluster.input.WiringFiles;
@@ -62,12 +63,20 @@ final class WiringUpload implements FileContent {
                 apart.put(name, file);
             } else if (Gzip.isItsName(name)) {
                 append(name, file);
-                var unpacked = new SpillFile(name);
-                Gzip.unpack(name, file.size(), file::read, unpacked::append);
-                forObjects.put(name, unpacked);
+                unpackForObjects(name, file);
             } else {
                 forObjects.put(name, file);
             }
+        }
+    }
+
+    private void unpackForObjects(String name, FileContent file) {
+        var unpacked = new SpillFile(name);
+        try {
+            Gzip.unpack(name, file.size(), file::read, unpacked::append);
+            forObjects.put(name, unpacked);
+        } catch (InvalidInputException _) {
+            // A wiring that opens it is refused for the same cause, so none can hand it over.
         }
     }
 

@@ -14,6 +14,7 @@ import idem.engine.plan.Submission;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.ChunkedBlob;
 import idem.verifier.FolderInput;
+import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
 import idem.verifier.input.FileContent;
@@ -101,6 +102,16 @@ class WiringUploadTest {
         CheckedProgram first = check(256 << 20);
 
         assertThatCode(() -> wireAgain(first)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void aFileThatIsOnlyNamedAsGzipIsLeftForTheWiringToOpenOrNot() {
+        var upload = new WiringUpload(MemoryInput.ofText(Map.of("claims.csv", "loss\n1\n", "rejected.csv.gz", "no")));
+
+        assertThat(upload.forObjects().files()).containsOnlyKeys("claims.csv");
+        assertThat(WiringFiles.CODEC.decode(upload.list(new TreeMap<>())).names())
+                .contains("rejected.csv.gz");
+        assertThat(upload.size()).isEqualTo(2);
     }
 
     private CheckedProgram wireAgain(CheckedProgram program) {
