@@ -132,6 +132,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [confirmed-writes-to-s3](confirmed-writes-to-s3.md): when an object counts as written, and what Amazon's SDK costs.
 - [checksums-of-input](checksums-of-input.md): where a `SHA256SUMS` is checked, and why `verify` does not refuse by it.
 - [run-queue](run-queue.md): admitting runs whose needs nobody knows, and telling a greedy run from one that was crowded out.
+- [one-decision-that-a-run-does-not-fit](one-decision-that-a-run-does-not-fit.md): the table that alone fails a run for memory, and what each row costs.
 - [memory-guard](memory-guard.md): failing the greedy run, and not its neighbour.
 - [local-cluster](local-cluster.md): node processes that start quickly, and die with their owner.
 

@@ -114,6 +114,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [full-voter-keeps-a-dead-voter](full-voter-keeps-a-dead-voter.md): Beside a full voter, a dead one was never dropped.
 - [gathered-ring-is-spread-again](gathered-ring-is-spread-again.md): A ring that has been gathered is spread again.
 - [gossip-dials-out-of-turn](gossip-dials-out-of-turn.md): Gossip opened a second connection after a reset.
+- [graceful-restart-fails-a-large-run](graceful-restart-fails-a-large-run.md): A SIGTERM or a drain failed a run that a kill only delayed.
 - [greedy-run-stays-queued](greedy-run-stays-queued.md): A run that fits no heap stays queued beside a large one.
 - [grown-cluster-unreachable-without-founder](grown-cluster-unreachable-without-founder.md): No command reached a grown cluster whose founder was down (open in part).
 - [growth-is-noted-too-late](growth-is-noted-too-late.md): A group that had only just grown could be revived by two old disks.
@@ -192,6 +193,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [lending-test-rewards-a-slow-calm-run](lending-test-rewards-a-slow-calm-run.md): A test of lending rewarded a slow run without faults.
 - [library-declares-an-absent-type](library-declares-an-absent-type.md): A library was rejected for a type that it only declares.
 - [limits-of-the-roles](limits-of-the-roles.md): Limits of the roles that exceed none.
+- [loading-beside-a-large-run-fails-for-good](loading-beside-a-large-run-fails-for-good.md): A run failed for good if another had filled the heap while its classes loaded.
 - [log-hole-brings-a-deleted-run-back](log-hole-brings-a-deleted-run-back.md): A hole in a voter's log brought a deleted run back.
 - [log-of-changes-can-lose-records](log-of-changes-can-lose-records.md): A change is made though no disk has its record.
 - [log-pages-out-of-order](log-pages-out-of-order.md): A half-written log entry cost the seat if its later page reached the disk first.
@@ -357,6 +359,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [remove-trusts-a-rotten-copy](remove-trusts-a-rotten-copy.md): `remove` retired both sound copies, since the node that stayed had a file of that name.
 - [removed-disk-keeps-the-cluster-stale](removed-disk-keeps-the-cluster-stale.md): After `remove --lost`, commands still asked for a recovery.
 - [removed-node-keeps-its-seat](removed-node-keeps-its-seat.md): A dead voter that was removed kept its seat.
+- [removing-a-dead-node-fails-a-waiting-run](removing-a-dead-node-fails-a-waiting-run.md): Removing a dead node failed a waiting run that fitted the rest.
 - [renumbered-run-is-called-lost](renumbered-run-is-called-lost.md): Commands advised submitting again a run that a recovery had only renumbered.
 - [reopened-empty-replica-is-no-witness](reopened-empty-replica-is-no-witness.md): An empty replica that had been reopened was no witness after its node had joined.
 - [repair-never-ends-on-a-slow-link](repair-never-ends-on-a-slow-link.md): Repair never copied a large blob over a slow link.
@@ -404,9 +407,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [rewrites-break-generic-signatures](rewrites-break-generic-signatures.md): The check broke the generic signatures that it then read.
 - [rewrites-differ-from-java-unlisted](rewrites-differ-from-java-unlisted.md): In corners of the JDK, accepted code gave another answer than plain Java.
 - [rollback-within-one-round](rollback-within-one-round.md): A voter that is rolled back while its leader is paused undoes no commit.
+- [run-fails-for-a-stopped-runs-memory](run-fails-for-a-stopped-runs-memory.md): A run failed for the memory that a stopped run's thread still held.
 - [run-keep-reuses-a-forgotten-number](run-keep-reuses-a-forgotten-number.md): After a restore, `run --keep` gave a forgotten run's number again, and an earlier run passed for the latest.
 - [run-keep-then-recover-in-a-copy-founds-again](run-keep-then-recover-in-a-copy-founds-again.md): `run --keep` and then `recover` in a copy founded an empty cluster.
 - [run-waits-for-a-twin-that-never-comes](run-waits-for-a-twin-that-never-comes.md): A confirmed run never ends if its client dies before the twin is submitted.
+- [run-waits-for-ever-for-a-forgotten-worker](run-waits-for-ever-for-a-forgotten-worker.md): A run that fitted the rest waited without end for a forgotten worker.
 - [runs-share-one-heap](runs-share-one-heap.md): Runs share one heap.
 - [runs-wait-for-holders-or-space](runs-wait-for-holders-or-space.md): A run waited minutes for a checkpoint that took seconds to compute.
 - [s3-loser-leaves-results-in-the-winners-prefix](s3-loser-leaves-results-in-the-winners-prefix.md): A run that lost a shared prefix left its other results there.

@@ -204,6 +204,7 @@ final class SimulatedNode implements Machine {
                         links.server.faultyProgram, () -> layoutOf(code).loadedOn(node)),
                 null);
         host.join(uncommittedBudget);
+        host.useRoom(() -> hasMoreShards(host, world.shardsPerShelter));
         host.useReplayer((_, sample, _) -> core.offload(() -> replay(sample, node)));
         var released = new CompletableFuture<Void>();
         tick(host, released);
@@ -262,8 +263,15 @@ final class SimulatedNode implements Machine {
             if (!released.isDone()) {
                 tick(host, released);
                 host.tick();
+                if (hasMoreShards(host, world.shardsPerHeap)) {
+                    host.outOfMemory("the heap is full");
+                }
             }
         });
+    }
+
+    private static boolean hasMoreShards(RunHost host, int most) {
+        return most < Integer.MAX_VALUE && host.counters().getOrDefault("shards", 0L) > most;
     }
 
     /** Whatever touches the disk happens all at once, at the moment when it would have been synced. */

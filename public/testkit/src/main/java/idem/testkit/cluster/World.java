@@ -52,6 +52,11 @@ final class World {
     /** How much of each node's heap each of its runs seems to take. */
     int heapPercentPerRun = 20;
 
+    /** How many of one run's shards fit a heap, and how many do while they must leave it room to spare. */
+    int shardsPerHeap = Integer.MAX_VALUE;
+
+    int shardsPerShelter = Integer.MAX_VALUE;
+
     /** Whether a leader's computing takes time, beside its packets. Only tests of that ask for it, so a new price changes no other seed. */
     boolean chargesForWork;
 

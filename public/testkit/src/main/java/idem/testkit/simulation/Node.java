@@ -220,8 +220,8 @@ final class Node implements Network, Threads {
     }
 
     @Override
-    public boolean isResting() {
-        return !hasStraggler;
+    public boolean hasStragglers() {
+        return hasStraggler;
     }
 
     @Override

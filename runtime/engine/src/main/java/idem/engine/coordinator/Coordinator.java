@@ -106,14 +106,15 @@ public final class Coordinator {
         this.blobs = blobs;
         this.nanoClock = nanoClock;
         long nowNs = nanoClock.getAsLong();
-        proposer = new Proposer(this, command -> propose.apply(Ending.forPlanOf(skipping, command)));
+        proposer = new Proposer(this, command -> propose.apply(skipping.inPlaceOf(command)));
         pool = new NodePool(nanoClock);
         broadcaster = new ViewBroadcaster(network, pool, effort, nanoClock);
         trace = new TraceKeeper(proposer, nanoClock);
         mover = new ShardMover(network, proposer, pool, trace, nanoClock, nowNs);
         borrowing = new Borrowing(network, pool);
         results = new ResultCommitter(network, proposer, nowNs);
-        memory = new MemoryPolicy(network, proposer, pool, mover);
+        memory = new MemoryPolicy(
+                network, proposer, pool, mover, () -> await(BlockedReason.Lack.ROOM, NodePool.disksOf(pool.away())));
         scheduler = new CheckpointScheduler(nowNs);
         meter = new UsageMeter(pool);
         usage = pool.tallied(meter::sample);
@@ -122,9 +123,9 @@ public final class Coordinator {
         createdNs = nowNs;
     }
 
-    /** Has {@code action} told why, instead of the run being failed, when no placement has room for it. Other runs may be to blame. */
-    public synchronized void whenOutOfMemory(Function<String, CompletableFuture<?>> action) {
-        memory.whenOutOfMemory(action);
+    /** Tells it of the other runs, which may be to blame when a node is full. */
+    public synchronized void setRivals(Rivals rivals) {
+        memory.setRivals(rivals);
     }
 
     /** Says how far round the ring of nodes the first placement starts, from 0 to 1. Runs that share nodes get different turns. */
@@ -215,6 +216,7 @@ public final class Coordinator {
         ExecutionState execution = state.execution();
         latestExecution = execution;
         skipping = state.skipping();
+        memory.see(execution);
         if (known == null || execution.epoch() > known.epoch().number()) {
             // A new leader guesses that the hosts are up to date, since the whole view is large.
             int previous = known == null
@@ -303,10 +305,8 @@ public final class Coordinator {
             case Report.ResultLost lost -> rollBack(known, lost.shard(), lost.incarnation(), true);
             case Report.CheckpointAway away -> awaitCheckpoint(known, away);
             case Report.InitialStateAway away -> awaitInitialState(known, away);
-            case Report.OutOfMemory full ->
-                memory.hear(known, node, full, () -> await(BlockedReason.Lack.ROOM, NodePool.disksOf(pool.away())));
+            case Report.OutOfMemory full -> memory.hear(known, node, full);
             case Report.NodeRestarted restarted -> memory.hear(known, node, restarted);
-            case Report.Failed failed when failed.forMemory() -> memory.giveUp(failed.why());
             case Report.Failed failed -> proposer.decide(new RunCommand.Fail(failed.why()));
         }
     }
@@ -410,7 +410,7 @@ public final class Coordinator {
                 missed, pool.live(), node -> pool.hasHeard(node) && !memory.hasGivenUp(), nanoClock.getAsLong())) {
             return;
         }
-        if (lacksOwners && awaitsFirstStatus(now)) {
+        if (lacksOwners && (awaitsFirstStatus(now) || memory.holdsRecoveryBack())) {
             return;
         }
         Optional<String> alarm = spotChecks == null ? Optional.empty() : spotChecks.alarm();

@@ -39,14 +39,6 @@ final class Ending {
                 .exceptionally(_ -> new RunCommand.RunWhole("the histories of the skipped objects are lost"));
     }
 
-    /** A smaller plan has other loads and other ways to fail, so only the whole one can show that the run fails. */
-    static RunCommand forPlanOf(Skipping skipping, RunCommand command) {
-        if (skipping.isSmaller() && command instanceof RunCommand.Fail(String why) && !RunState.disputesResults(why)) {
-            return skipping.isProbing() ? new RunCommand.Probed(false) : new RunCommand.RunWhole(why);
-        }
-        return command;
-    }
-
     private static CompletableFuture<RunCommand> join(
             Outcome own, Map<Integer, History> histories, SkippedPart skipped, Blobs blobs) {
         Optional<String> other = skipped.repeated().entrySet().stream()

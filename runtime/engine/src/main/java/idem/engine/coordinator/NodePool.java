@@ -4,6 +4,7 @@ import static java.util.function.Predicate.not;
 
 import idem.engine.placement.Rebalancer;
 import idem.engine.ports.Member;
+import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
 import idem.engine.run.Progress;
 import java.util.HashMap;
@@ -38,7 +39,9 @@ final class NodePool {
     /** The live nodes without the slow ones, and with the preempted ones draining, unless the run can't do without those. */
     private List<Member> wanted = List.of();
 
+    private List<Member> draining = List.of();
     private boolean needsEveryHeap;
+    private boolean fillsToTheBrim;
     private int liveCores;
 
     NodePool(LongSupplier nanoClock) {
@@ -47,12 +50,14 @@ final class NodePool {
 
     /** Takes the latest membership, and says whether the live nodes have changed. */
     boolean see(List<Member> members, List<Member> absent) {
+        fillsToTheBrim &= absent.size() == suspected.size();
         suspected = absent;
         if (members.equals(live)) {
             return false;
         }
         live = List.copyOf(members);
         slow = live.stream().filter(Member::slow).map(Member::node).toList();
+        draining = live.stream().filter(Member::draining).toList();
         List<Member> well = live.stream()
                 .filter(not(Member::slow))
                 .map(Member::drainedIfPreempted)
@@ -188,16 +193,46 @@ final class NodePool {
                 .toList();
     }
 
-    /** Says whether some nodes are away or left out, so that the rest may be given more than they have room for. */
-    boolean isShortHanded() {
-        return !suspected.isEmpty() || admitted().size() < live.size();
+    /** Says whether some nodes are out of reach or left out, and so may be back at any moment. */
+    boolean expectsNodes() {
+        return suspected.stream().anyMatch(not(Member::isVacancy)) || admitted().size() < live.size();
+    }
+
+    /** Lets shards fill the heaps as if no node were expected, until another goes or comes back. */
+    void fillToTheBrim() {
+        fillsToTheBrim = expectsNodes();
+    }
+
+    Direction.Intake intake() {
+        if (expectsNodes()) {
+            return fillsToTheBrim ? Direction.Intake.PACED : Direction.Intake.SHELTERED;
+        }
+        return suspected.isEmpty() && draining.isEmpty() ? Direction.Intake.AT_ONCE : Direction.Intake.PACED;
     }
 
     /** Lists the nodes that the run can't have now, but may have later. */
     List<Member> away() {
-        Set<Member> admitted = Set.copyOf(admitted());
-        return Stream.concat(suspected.stream(), wanted.stream().filter(member -> !admitted.contains(member)))
+        List<Member> admitted = admitted();
+        Stream<Member> setAside = admitted.size() == wanted.size()
+                ? Stream.empty()
+                : wanted.stream().filter(not(Set.copyOf(admitted)::contains));
+        // If every node is draining, the run has them all.
+        Stream<Member> drained = draining.size() < live.size() ? draining.stream() : Stream.empty();
+        return Stream.concat(suspected.stream(), Stream.concat(setAside, drained))
                 .toList();
+    }
+
+    /** Lists the nodes that the run would have if every one were back, and none draining. */
+    List<Member> all() {
+        return Stream.concat(live.stream(), suspected.stream())
+                .map(Member::undrained)
+                .toList();
+    }
+
+    /** Says whether any of some nodes is draining, while another could take its shards. */
+    boolean isAnyToBeDrained(Set<Integer> nodes) {
+        return draining.stream().map(Member::node).anyMatch(nodes::contains)
+                && Rebalancer.willing(admitted()).stream().noneMatch(Member::draining);
     }
 
     static Set<Integer> disksOf(List<Member> members) {

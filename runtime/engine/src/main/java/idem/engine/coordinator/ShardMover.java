@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Carries out a run's placement: it asks the {@link Rebalancer} where shards belong, has their successors fetch them, and
@@ -133,7 +134,7 @@ final class ShardMover {
      * @param mayCarry whether checkpoints are under way, which the survivors should keep
      */
     void recover(EpochContext now, boolean mayCarry) {
-        abandonMoves();
+        handovers.abandon();
         List<RunCommand.Move> moves = evacuation(now);
         propose(new RunCommand.Reassign(
                 now.execution().epoch(),
@@ -145,13 +146,21 @@ final class ShardMover {
                 trace.lossesBehind(moves, now)));
     }
 
-    void abandonMoves() {
-        handovers.abandon();
-    }
-
     /** Places every shard anew, among the nodes that are admitted now. */
     void deal(EpochContext now) {
+        handovers.abandon();
         move(now.execution(), movesOf(now.rebalancer().deal(pool.admitted()), RunCommand.Cause.PLACEMENT));
+    }
+
+    /** Starts a node's shards there again, from their checkpoints. */
+    void restartOn(EpochContext now, int node) {
+        handovers.abandon();
+        move(
+                now.execution(),
+                IntStream.range(0, now.nodes().length)
+                        .filter(shard -> now.nodes()[shard] == node)
+                        .mapToObj(shard -> new RunCommand.Move(shard, node, RunCommand.Cause.PLACEMENT))
+                        .toList());
     }
 
     /** As {@link #deal}, and has the shards go back to the run's fallback or its beginning. */

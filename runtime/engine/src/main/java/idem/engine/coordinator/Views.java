@@ -28,7 +28,7 @@ final class Views {
 
     private final RunState state;
     private final List<Member> hosts;
-    private final boolean shortHanded;
+    private final Direction.Intake intake;
     private final boolean replaysAgreed;
     private final int agreedEpoch;
     /** Filled when it is first needed, which it is not for a change of owners. */
@@ -45,7 +45,7 @@ final class Views {
 
     Views(RunState state, NodePool pool, ResultCommitter results, Supplier<List<Integer>> slow) {
         this.state = state;
-        shortHanded = pool.isShortHanded();
+        intake = pool.intake();
         replaysAgreed = !results.awaitsReplays();
         agreedEpoch = results.agreedEpoch();
         hosts = pool.hosts();
@@ -98,7 +98,7 @@ final class Views {
                 agreedEpoch,
                 reportGapNs);
         return new Direction.View(
-                since, standing, changes.owners, own.starts(), shortHanded, packs, own.retention(), spared);
+                since, standing, changes.owners, own.starts(), intake, packs, own.retention(), spared);
     }
 
     Direction.Follower forFollower(int node, int since, boolean checkpointWanted) {

@@ -1,6 +1,7 @@
 package idem.engine.host;
 
 import idem.engine.protocol.Report;
+import idem.engine.protocol.Report.OutOfMemory.Strain;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -14,12 +15,11 @@ import org.jspecify.annotations.Nullable;
 final class Lifecycle {
     private HostState state = HostState.RUNNING;
     private @Nullable String failure;
-    private boolean failedForMemory;
 
     /** It outlasts {@link HostState#OUT_OF_MEMORY}, since a host is closed before it is succeeded. */
     private @Nullable String lackOfMemory;
 
-    private boolean sharedTasks;
+    private Strain strain = Strain.NONE;
 
     /** The epoch from which a host that has run out of memory may be replaced, or 0. */
     private volatile int spentIn;
@@ -46,12 +46,12 @@ final class Lifecycle {
     }
 
     /** Says whether this is news, so that the host must stop its shards and report. Only the first lack of memory is. */
-    boolean runOutOfMemory(String why, boolean hasSharedTasks) {
+    boolean runOutOfMemory(String why, Strain itsStrain) {
         if (lackOfMemory != null || isClosed()) {
             return false;
         }
         lackOfMemory = why;
-        sharedTasks = hasSharedTasks;
+        strain = itsStrain;
         if (state == HostState.RUNNING) {
             state = HostState.OUT_OF_MEMORY;
         }
@@ -59,13 +59,12 @@ final class Lifecycle {
     }
 
     /** Says whether this is news, so that the host must stop its shards and report. Only the first failure is. */
-    boolean fail(String why, boolean forMemory) {
+    boolean fail(String why) {
         if (!takesDirections()) {
             return false;
         }
         state = HostState.FAILED;
         failure = why;
-        failedForMemory = forMemory;
         return true;
     }
 
@@ -109,13 +108,13 @@ final class Lifecycle {
 
     /** Words this host's own lack of memory, which it must have had. */
     Report.OutOfMemory lackOfMemoryReport(int epoch, List<Integer> shards) {
-        return new Report.OutOfMemory(epoch, shards, Objects.requireNonNull(lackOfMemory), sharedTasks);
+        return new Report.OutOfMemory(epoch, shards, Objects.requireNonNull(lackOfMemory), strain);
     }
 
     /** Returns the trouble that the coordinator must hear of with every report, if there is any. */
     Optional<Report> trouble(int epoch, Supplier<List<Integer>> shardsToBlame) {
         if (state == HostState.FAILED) {
-            return Optional.of(new Report.Failed(Objects.requireNonNull(failure), failedForMemory));
+            return Optional.of(new Report.Failed(Objects.requireNonNull(failure)));
         }
         if (state == HostState.OUT_OF_MEMORY) {
             return Optional.of(lackOfMemoryReport(epoch, shardsToBlame.get()));

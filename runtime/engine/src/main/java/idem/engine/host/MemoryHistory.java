@@ -17,6 +17,7 @@ public final class MemoryHistory {
     private int restarts;
     private volatile boolean runsTasksInTurn;
     private volatile boolean isSharingTasks;
+    private volatile boolean isBesideStragglers;
     private int latestCommit;
     private int commits;
     private int commitsWhenFilled;
@@ -51,14 +52,23 @@ public final class MemoryHistory {
     }
 
     /**
-     * One does not count if it may have come of running tasks side by side.
+     * One does not count if it may have come of spare room that the run had taken, or of {@link Stragglers}.
      *
      * @param isToBlame whether the node would have stopped this run, had it had the memory to do so
      */
     public synchronized void countRestart(boolean isToBlame) {
-        culprits = isToBlame && !isSharingTasks ? tenants : null;
-        restarts += isSharingTasks ? 0 : 1;
+        boolean counts = !isSharingTasks && !isBesideStragglers;
+        culprits = isToBlame && counts ? tenants : null;
+        restarts += counts ? 1 : 0;
         heapFilled();
+    }
+
+    synchronized void forgiveRestarts() {
+        restarts = 0;
+    }
+
+    void seeStragglers(boolean areAny) {
+        isBesideStragglers = areAny;
     }
 
     void seeTenants(@Nullable Tenants present) {

@@ -16,6 +16,7 @@ import idem.engine.ports.Transit;
 import idem.engine.protocol.DeadlockProbe;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
+import idem.engine.protocol.Report.OutOfMemory.Strain;
 import idem.engine.protocol.StandbyState;
 import idem.engine.replay.Replayer;
 import idem.engine.replay.Sample;
@@ -33,7 +34,6 @@ import idem.engine.wire.PacketKind;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -51,6 +51,8 @@ import org.jspecify.annotations.Nullable;
 public final class RunHost implements AutoCloseable {
     static {
         MachineErrors.rehearse();
+        // A class that is first initialized on a full heap can never be used.
+        var _ = Strain.values();
     }
 
     /** All the shards answer at once, so they may as well share their writes. */
@@ -76,6 +78,7 @@ public final class RunHost implements AutoCloseable {
     private final CompletableFuture<ShardEnvironment> world;
     private final Relay relay;
     private final StateFetcher stateFetcher;
+    private final Stragglers stragglers;
     private final ShardStarter starter;
     private final ViewAdopter adopter;
     private final ViewForwarder forwarder;
@@ -182,7 +185,8 @@ public final class RunHost implements AutoCloseable {
             var _ = world.thenAccept(surroundings -> cache.loaded(surroundings.program()));
         }
         stateFetcher = new StateFetcher(world, blobs, nanoClock, settings.standbyBytes());
-        starter = new ShardStarter(world, workers, stateFetcher, network, backlog, settings, this::outOfMemory);
+        stragglers = new Stragglers(workers);
+        starter = new ShardStarter(world, workers, stateFetcher, network, backlog, settings, stragglers, this::giveWay);
         var oversight = new Oversight();
         adopter = new ViewAdopter(
                 node,
@@ -219,7 +223,7 @@ public final class RunHost implements AutoCloseable {
     public synchronized void useHistory(MemoryHistory history) {
         sharing.use(history);
         if (history.takeCulprits() instanceof MemoryHistory.Tenants(int epoch, List<Integer> shards)) {
-            lifecycle.reportLate(new Report.OutOfMemory(epoch, shards, MachineErrors.fullHeap(heapBytes), false));
+            lifecycle.reportLate(new Report.OutOfMemory(epoch, shards, MachineErrors.fullHeap(heapBytes), Strain.NONE));
         }
     }
 
@@ -269,8 +273,9 @@ public final class RunHost implements AutoCloseable {
         }
         ticks++;
         if (lifecycle.state() != HostState.FAILED && !runners.isEmpty() && world.isCompletedExceptionally()) {
-            failUnlessDisabled(StateFetcher.lost("the program", world.exceptionNow()), world.exceptionNow());
+            breakDown(StateFetcher.lost("the program", world.exceptionNow()), world.exceptionNow());
         }
+        noteStragglers();
         if (cutShort != null) {
             outOfMemory(MachineErrors.describe(cutShort, ""));
             cutShort = null;
@@ -318,20 +323,11 @@ public final class RunHost implements AutoCloseable {
     }
 
     /**
-     * Stops running the program here. The coordinator then fails the run, or gives every shard a new incarnation. The lack
-     * of memory may have left work half done, so this host starts none of those, and {@link #isSpent} instead.
+     * Stops running the program here, and leaves what follows to the coordinator. The lack of memory may have left work half done,
+     * so this host starts no new incarnation of any shard, and {@link #isSpent} instead.
      */
     public synchronized void outOfMemory(String why) {
-        MemoryHistory history = sharing.history();
-        boolean sharedTasks = history.isSharingTasks() || (history.runsTasksInTurn() && starter.awaitsFormerWorkers());
-        if (!adopter.hasRecentShards() && !sharedTasks) {
-            // No placement is to blame.
-            fail(why, true);
-        } else if (lifecycle.runOutOfMemory(why, sharedTasks)) {
-            // The state changes first, since all that follows allocates, and may fail.
-            dismissAll();
-            report();
-        }
+        stopForMemory(why, Strain.NONE);
     }
 
     /** Estimates the memory that the run holds only until an epoch commits. It takes no lock. */
@@ -355,7 +351,7 @@ public final class RunHost implements AutoCloseable {
     public synchronized void succeed(RunHost spent) {
         Report.OutOfMemory report = spent.lackOfMemoryReport();
         lifecycle.succeed(spent.lifecycle, report);
-        starter.succeed(spent.starter, spent.workers);
+        starter.awaitStragglers();
         sharing.use(spent.sharing.history());
         sharing.history().heapFilled();
     }
@@ -406,18 +402,41 @@ public final class RunHost implements AutoCloseable {
         return world.resultNow().program();
     }
 
-    private void failUnlessDisabled(String why, Throwable cause) {
-        Consumer<String> action = restart;
-        Optional<String> disabled = MachineErrors.disabledClass(cause);
-        if (action != null && disabled.isPresent()) {
-            action.accept(MachineErrors.whyDisabled(disabled.get()));
-        } else {
-            fail(why, false);
+    private synchronized void giveWay() {
+        stopForMemory(MachineErrors.fullHeap(heapBytes), Strain.SHELTER);
+    }
+
+    private void stopForMemory(String why, Strain otherwise) {
+        Strain strain = stragglers.mayBeToBlame()
+                ? Strain.STOPPED_THREAD
+                : sharing.history().isSharingTasks() ? Strain.SPARE_ROOM : otherwise;
+        if (lifecycle.runOutOfMemory(why, strain)) {
+            // The state changes first, since all that follows allocates, and may fail.
+            dismissAll();
+            report();
         }
     }
 
-    private synchronized void fail(String why, boolean forMemory) {
-        if (lifecycle.fail(why, forMemory)) {
+    /** The threads that a host leaves behind when it stops are no excuse for that. */
+    private void noteStragglers() {
+        if (lifecycle.state() == HostState.RUNNING) {
+            sharing.history().seeStragglers(stragglers.areAny());
+        }
+    }
+
+    private void breakDown(String why, Throwable cause) {
+        Consumer<String> action = restart;
+        if (MachineErrors.isLackOfMemory(cause)) {
+            outOfMemory(why);
+        } else if (action != null && MachineErrors.disabledClass(cause).orElse(null) instanceof String name) {
+            action.accept(MachineErrors.whyDisabled(name));
+        } else {
+            fail(why);
+        }
+    }
+
+    private synchronized void fail(String why) {
+        if (lifecycle.fail(why)) {
             dismissAll();
             report();
         }
@@ -441,6 +460,7 @@ public final class RunHost implements AutoCloseable {
             case Direction.PinsArrived arrived ->
                 arrived.shards().forEach(index -> runners.tell(index, shard -> shard.pinsArrived(arrived.epoch())));
             case Direction.DealtAgain(int epoch) -> lifecycle.answered(epoch);
+            case Direction.RestartsForgiven _ -> sharing.history().forgiveRestarts();
             case Direction.SendFindings wanted -> sendFindings(wanted.shards());
             case Direction.LogTurns _ -> logsTurns = true;
             case Direction.TakeSample order -> spotChecker.begin(order).ifPresent(this::offerTo);
@@ -522,6 +542,7 @@ public final class RunHost implements AutoCloseable {
                 if (!view.owners().after(ownership.epoch()).isEmpty()) {
                     sharing.history().seeTenants(null);
                 }
+                noteStragglers();
                 adopter.adopt(view);
                 noteTenants();
                 if (logsTurns) {
@@ -545,6 +566,10 @@ public final class RunHost implements AutoCloseable {
         if (lifecycle.state() == HostState.RUNNING
                 && !ownership.owners().isEmpty()
                 && !runners.has(offer.id().shard())) {
+            if (offer.moving()) {
+                adopter.hearOfMoveHere(offer.id().shard());
+                noteTenants();
+            }
             starter.prefetch(offer, ownership.owners());
         }
     }
@@ -690,11 +715,7 @@ public final class RunHost implements AutoCloseable {
             if (!(cause instanceof ShardCancellation)) {
                 var _ = world.thenAccept(loaded -> loaded.program().retireClasses());
             }
-            if (MachineErrors.isLackOfMemory(cause)) {
-                outOfMemory(why);
-            } else {
-                failUnlessDisabled(why, cause);
-            }
+            breakDown(why, cause);
         }
     }
 }

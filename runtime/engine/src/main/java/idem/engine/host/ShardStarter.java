@@ -16,13 +16,10 @@ import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when the shards that come to a node are fetched and launched, and counts how they began. Those that come while other
@@ -31,15 +28,13 @@ import org.jspecify.annotations.Nullable;
 final class ShardStarter {
     private static final System.Logger LOG = System.getLogger(ShardStarter.class.getName());
 
-    private static final String NO_ROOM =
-            "a node has no room for the program's shards; give the nodes larger heaps, add nodes, or make the program keep less";
-
     private final CompletableFuture<ShardEnvironment> world;
     private final Threads workers;
     private final StateFetcher stateFetcher;
     private final Network network;
     private final UncommittedBytes backlog;
-    private final Consumer<String> outOfMemory;
+    private final Stragglers stragglers;
+    private final Runnable giveWay;
     private final FailoverAdmission admission = new FailoverAdmission();
     private final RestoreLimiter restoreLimiter;
     private final Surges surges;
@@ -52,15 +47,14 @@ final class ShardStarter {
     /** The incarnations that were handed to this node and can't start, by shard. Any other image would be a replay that nobody checks. */
     private final Map<Integer, Integer> withoutImage = new TreeMap<>();
 
-    /** Null unless it waits for those of an earlier host. */
-    private @Nullable Threads formerWorkers;
+    private boolean awaitsStragglers;
 
     private long shardsStarted;
     private long shardsRestored;
     private long movesFromInterims;
     private long recoveriesFromInterims;
 
-    /** Makes one that tells {@code outOfMemory}, on a worker, when the run must give the node up. */
+    /** Makes one that runs {@code giveWay}, on a worker, when the node can shelter no more of the run. */
     ShardStarter(
             CompletableFuture<ShardEnvironment> world,
             Threads workers,
@@ -68,13 +62,15 @@ final class ShardStarter {
             Network network,
             UncommittedBytes backlog,
             HostSettings settings,
-            Consumer<String> outOfMemory) {
+            Stragglers stragglers,
+            Runnable giveWay) {
         this.world = world;
         this.workers = workers;
         this.stateFetcher = stateFetcher;
         this.network = network;
         this.backlog = backlog;
-        this.outOfMemory = outOfMemory;
+        this.stragglers = stragglers;
+        this.giveWay = giveWay;
         restoreLimiter = new RestoreLimiter(settings.intakeBytes());
         surges = new Surges(settings.heapBytes());
         standbyBytes = settings.standbyBytes();
@@ -122,29 +118,24 @@ final class ShardStarter {
         }
     }
 
-    /** Starts nothing until a spent host's workers rest. A call that can't be paused holds its memory until it returns. */
-    void succeed(ShardStarter spent, Threads itsWorkers) {
-        Threads former = Objects.requireNonNullElse(spent.formerWorkers, itsWorkers);
-        formerWorkers = former.isResting() ? null : former;
+    /** Starts nothing while the node has {@link Stragglers}. */
+    void awaitStragglers() {
+        awaitsStragglers = stragglers.areAny();
     }
 
-    boolean awaitsFormerWorkers() {
-        return formerWorkers != null;
-    }
-
-    /** Launches a shard, now or when its turn comes. The run is {@code shortHanded} if some nodes are away. */
-    void start(Direction.Start start, ShardRunner runner, RunView next, boolean shortHanded) {
+    /** Launches a shard, now or when its turn comes. */
+    void start(Direction.Start start, ShardRunner runner, RunView next, Direction.Intake intake) {
         if (next.owners().get(start.shard()).wasHandedOver() && !stateFetcher.hasLastImage(start, next)) {
             withoutImage.put(start.shard(), runner.incarnation());
             network.toCoordinator(new Report.Handover(start.shard(), runner.incarnation(), Step.IMAGE_LOST).toPacket());
-        } else if (formerWorkers != null) {
+        } else if (awaitsStragglers) {
             postponed.add(() -> {
                 if (!runner.isDismissed()) {
-                    start(start, runner, next, shortHanded);
+                    start(start, runner, next, intake);
                 }
             });
-        } else if (shortHanded && runner.incarnation() > ExecutionState.FIRST_INCARNATION) {
-            launchIfItFits(start, runner, next);
+        } else if (intake != Direction.Intake.AT_ONCE && runner.incarnation() > ExecutionState.FIRST_INCARNATION) {
+            launchInTurn(start, runner, next, intake == Direction.Intake.SHELTERED);
         } else {
             launch(start, runner, next);
         }
@@ -161,8 +152,9 @@ final class ShardStarter {
 
     /** Launches the waiting shards that there is room to fetch by now. */
     void advance() {
-        if (formerWorkers != null && formerWorkers.isResting()) {
-            formerWorkers = null;
+        if (awaitsStragglers && !stragglers.areAny()) {
+            awaitsStragglers = false;
+            stragglers.clear();
             postponed.forEach(Runnable::run);
             postponed.clear();
         }
@@ -172,7 +164,8 @@ final class ShardStarter {
         restoreLimiter.advance();
     }
 
-    void cancel(int shard) {
+    void cancel(int shard, ShardRunner dismissed) {
+        stragglers.hearOfDismissal(dismissed);
         stateFetcher.cancel(shard);
         admission.remove(shard);
         withoutImage.remove(shard);
@@ -190,20 +183,22 @@ final class ShardStarter {
         return new Report.Handover(id.shard(), id.incarnation(), Step.HELD);
     }
 
-    private void launchIfItFits(Direction.Start start, ShardRunner runner, RunView next) {
+    private void launchInTurn(Direction.Start start, ShardRunner runner, RunView next, boolean onlyIfItFits) {
         admission.add(start.shard(), runner);
-        runner.send(_ -> {
-            if (admission.mustGiveWay()) {
-                outOfMemory.accept(NO_ROOM);
-            }
-        });
+        if (onlyIfItFits) {
+            runner.send(_ -> {
+                if (admission.mustGiveWay()) {
+                    giveWay.run();
+                }
+            });
+        }
+        Runnable launch = () -> launch(start, runner, next);
         if (stateFetcher.prefetches().has(start.shard())) {
-            launch(start, runner, next);
+            launch.run();
         } else {
             long bytes =
                     stateFetcher.bytesToFetch(start.checkpoint(), next.owners().size());
-            restoreLimiter.add(
-                    runner, bytes, () -> launchOnceWeighed(bytes, runner, () -> launch(start, runner, next)));
+            restoreLimiter.add(runner, bytes, onlyIfItFits ? () -> launchOnceWeighed(bytes, runner, launch) : launch);
         }
     }
 
@@ -214,7 +209,7 @@ final class ShardStarter {
         }
         workers.execute(() -> {
             if (!runner.isDismissed() && admission.mustGiveWayBefore(bytes)) {
-                outOfMemory.accept(NO_ROOM);
+                giveWay.run();
             } else {
                 weighed.add(() -> {
                     if (!runner.isDismissed()) {

@@ -197,6 +197,10 @@ final class StateFetcher {
     static String lost(String what, Throwable failure) {
         Throwable cause =
                 failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        if (MachineErrors.isLackOfMemory(cause)) {
+            return "a node ran out of memory while it loaded " + what
+                    + "; give the nodes larger heaps, or make that smaller";
+        }
         return cause instanceof BlobGoneException
                 ? "every copy of " + what + " is lost (" + cause.getMessage() + "); submit the run again"
                 : what + " could not be loaded: " + cause;

@@ -44,6 +44,9 @@ final class ViewAdopter {
     /** Those of them that have been stopped, and may have had objects. Parting them from the others would not help. */
     private final Set<Integer> peopledShards = new TreeSet<>();
 
+    /** Those whose checkpoints it has fetched since then, since they are about to come. */
+    private final Set<Integer> comingShards = new TreeSet<>();
+
     /** Makes the runner of a shard that has come to this node. */
     interface RunnerFactory {
         ShardRunner make(int incarnation, ShardOrigin birth);
@@ -102,6 +105,7 @@ final class ViewAdopter {
         if (next.standing().committed() >= known) {
             recentShards.clear();
             peopledShards.clear();
+            comingShards.removeIf(shard -> !stateFetcher.prefetches().isMovingHere(shard));
         }
         runners.all().forEach(runner -> runner.bystander().follow(next.owners()));
         ownership.see(next);
@@ -115,7 +119,7 @@ final class ViewAdopter {
             stateFetcher.see(view.packs());
         }
         for (Direction.Start start : mine) {
-            starter.start(start, Objects.requireNonNull(runners.get(start.shard())), next, view.shortHanded());
+            starter.start(start, Objects.requireNonNull(runners.get(start.shard())), next, view.intake());
         }
         changes.keySet().forEach(stateFetcher.prefetches()::forget);
         if (!changes.isEmpty()) {
@@ -136,6 +140,10 @@ final class ViewAdopter {
         stateFetcher.cancelAll();
     }
 
+    void hearOfMoveHere(int shard) {
+        comingShards.add(shard);
+    }
+
     boolean hasRecentShards() {
         return !recentShards.isEmpty();
     }
@@ -147,7 +155,11 @@ final class ViewAdopter {
         List<Integer> peopled = recentShards.stream()
                 .filter(shard -> peopledShards.contains(shard) || running.contains(shard))
                 .toList();
-        return peopled.isEmpty() ? List.copyOf(recentShards) : peopled;
+        Set<Integer> blamed = new TreeSet<>(peopled.isEmpty() ? recentShards : peopled);
+        if (hasRecentShards()) {
+            blamed.addAll(comingShards);
+        }
+        return List.copyOf(blamed);
     }
 
     /** Says whether a view that has not been adopted leaves none of the recent shards here in the incarnation that it had. */
@@ -187,7 +199,7 @@ final class ViewAdopter {
             if (!runner.status().isEmpty()) {
                 peopledShards.add(shard);
             }
-            starter.cancel(shard);
+            starter.cancel(shard, runner);
             followers.relay.dismiss(shard);
         }
     }

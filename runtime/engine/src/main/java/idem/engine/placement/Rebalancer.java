@@ -327,12 +327,13 @@ public final class Rebalancer {
         return !outgrewNode && !areMovesDear(willing);
     }
 
-    /**
-     * Hears that some shards have filled a node, and says whether {@link #deal} would part any of them. If not, the
-     * placer is not to blame. From now on it moves shards only to nodes that have none.
-     */
-    public boolean wouldPart(List<Integer> shards, List<Member> members) {
+    /** Hears that shards which had been brought together have filled a node. From now on it moves shards only to nodes that have none. */
+    public void hearOfFullNode() {
         outgrewNode = true;
+    }
+
+    /** Says whether {@link #deal} would part any of some shards. If not, the placer is not to blame for their being together. */
+    public boolean wouldPart(List<Integer> shards, List<Member> members) {
         Map<Integer, Integer> dealt = deal(members);
         return shards.stream().map(dealt::get).distinct().count() > 1;
     }
@@ -533,7 +534,8 @@ public final class Rebalancer {
         return (double) roomBytesByNode.getOrDefault(member.node(), Long.MAX_VALUE);
     }
 
-    static List<Member> willing(List<Member> live) {
+    /** Lists those that are given shards, in the order of their numbers. */
+    public static List<Member> willing(List<Member> live) {
         List<Member> willing = live.stream()
                 .filter(member -> !member.draining() && !(member.voter() && live.size() >= SPARE_VOTERS_FROM))
                 .toList();

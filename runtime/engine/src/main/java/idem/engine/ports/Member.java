@@ -25,12 +25,30 @@ public record Member(
         boolean slow,
         int stolenPermille,
         boolean preempted) {
+    /** No node or disk has this number, or a lower one. */
+    private static final int FIRST_VACANCY = -2;
+
     public Member(int node, int former, int disk, int cores, boolean voter, boolean draining, int speed, boolean slow) {
         this(node, former, disk, cores, voter, draining, speed, slow, 0, false);
     }
 
     public Member(int node, int former, int disk, int cores, boolean voter, boolean draining) {
         this(node, former, disk, cores, voter, draining, 0, false);
+    }
+
+    /** Makes the stand-in, one of several, for a worker that is gone for good, and in whose place another may be rented. */
+    public static Member vacancy(int index, int cores) {
+        int number = FIRST_VACANCY - index;
+        return new Member(number, number, number, cores, false, false);
+    }
+
+    public boolean isVacancy() {
+        return node <= FIRST_VACANCY;
+    }
+
+    /** Returns it as it would be once its drain was undone, or it had been started again. */
+    public Member undrained() {
+        return new Member(node, former, disk, cores, voter, false, speed, slow, stolenPermille, preempted);
     }
 
     /** The answer is {@link #preempted} only if that is its sole reason to drain. */

@@ -22,9 +22,9 @@ public interface Threads extends Executor {
         return false;
     }
 
-    /** Says whether none of the run's tasks is on a core. */
-    default boolean isResting() {
-        return true;
+    /** Says whether one of the node's threads is still at work for a host that has been closed, whichever run's that was. */
+    default boolean hasStragglers() {
+        return false;
     }
 
     /** Counts the bytes that the calling thread has allocated so far, if that is known. */

@@ -21,7 +21,7 @@ public sealed interface Direction {
      *
      * @param owners those that are new since then
      * @param starts those of them that are now this host's
-     * @param shortHanded whether some nodes are away, so that those may be more than the host has room for
+     * @param intake how to start those
      * @param packs the shards as the wiring left them; empty but in a host's first view
      * @param retention what the host's disk must keep
      * @param spared the nodes that are kept for the run's heaviest hubs, and those that are slow
@@ -31,11 +31,21 @@ public sealed interface Direction {
             Standing standing,
             NewOwners owners,
             List<Start> starts,
-            boolean shortHanded,
+            Intake intake,
             List<BlobRef> packs,
             Retention retention,
             List<Integer> spared)
             implements Direction {}
+
+    /** How a host starts the shards that come to it after their first placement. */
+    enum Intake {
+        /** No node is away. */
+        AT_ONCE,
+        /** A few at a time, since they may be more than it has room for. */
+        PACED,
+        /** Likewise, and only while they leave the heap room to spare, since the nodes that they belong on may soon be back. */
+        SHELTERED
+    }
 
     /**
      * A host's own view, and what sets apart those that it is to pass on.
@@ -52,7 +62,7 @@ public sealed interface Direction {
                     other.standing,
                     other.owners,
                     starts,
-                    other.shortHanded,
+                    other.intake,
                     other.packs,
                     retention,
                     other.spared);
@@ -64,6 +74,9 @@ public sealed interface Direction {
 
     /** The run has ended, and the coordinator lacks these shards' parts of the outcome. */
     record SendFindings(List<Integer> shards) implements Direction {}
+
+    /** The restarts that the host tells of came of other nodes' absence, and no longer count against the run. */
+    record RestartsForgiven() implements Direction {}
 
     /** Has all the host's shards remember how their latest turns ended, from now on. */
     record LogTurns() implements Direction {}

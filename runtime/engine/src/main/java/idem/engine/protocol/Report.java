@@ -163,16 +163,26 @@ public sealed interface Report {
      * The run has filled a node, whose host has stopped its shards and waits for them to get new owners.
      *
      * @param epoch the latest that the host knew of
-     * @param shards all that it has had since the last commit, which may still have taken up memory; empty ones only if all are
-     * @param sharedTasks whether it ran their tasks side by side, which the host after it won't
+     * @param shards all that it has had or fetched since the last commit, which may still have taken up memory; empty ones only if all are
      */
-    record OutOfMemory(int epoch, List<Integer> shards, String why, boolean sharedTasks) implements Report {}
+    record OutOfMemory(int epoch, List<Integer> shards, String why, Strain strain) implements Report {
+        /** What the node was coping with beside the run's own needs, and the host after this one can do without. */
+        public enum Strain {
+            NONE,
+            /** A thread whose work had been stopped still held memory. */
+            STOPPED_THREAD,
+            /** The host had spent memory to save time: on tasks side by side, longer logs, tapes or remembered replies. */
+            SPARE_ROOM,
+            /** The heap was not full, but the shards of absent nodes had reached the lower limit that they are held to. */
+            SHELTER
+        }
+    }
 
     /** The node has lately restarted so many {@code times} for a full heap while the run was at work there, before it could report that. */
     record NodeRestarted(int times, String why) implements Report {}
 
-    /** The run can't go on here. It is {@code forMemory} if it ran out of that where it had no shards. */
-    record Failed(String why, boolean forMemory) implements Report {}
+    /** The run can't go on here. */
+    record Failed(String why) implements Report {}
 
     /**
      * One shard's stored checkpoint, and what it shows.

@@ -55,6 +55,14 @@ public record Skipping(
         return ifSame != null;
     }
 
+    /** Returns what to propose for a command. A smaller plan has other loads and other ways to fail, so only the whole one can show that the run fails. */
+    public RunCommand inPlaceOf(RunCommand command) {
+        if (isSmaller() && command instanceof RunCommand.Fail(String why) && !RunState.disputesResults(why)) {
+            return isProbing() ? new RunCommand.Probed(false) : new RunCommand.RunWhole(why);
+        }
+        return command;
+    }
+
     /** Returns that of a run that skips nothing, or nothing any more. */
     public Skipping whole(SkipReport why) {
         return whole(fingerprints, null, why);

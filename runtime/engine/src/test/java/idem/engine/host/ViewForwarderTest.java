@@ -41,7 +41,7 @@ class ViewForwarderTest implements Network {
                 Direction.Standing.UNKNOWN,
                 NewOwners.since(1, List.of()),
                 List.of(),
-                false,
+                Direction.Intake.AT_ONCE,
                 List.of(),
                 Retention.EVERYTHING,
                 List.of());

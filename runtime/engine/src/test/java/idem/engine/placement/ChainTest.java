@@ -115,6 +115,7 @@ class ChainTest {
     void aRingThatHasFilledANodeIsNotGatheredAgain() {
         ModelRun run = ring(8, 48);
         assertThat(run.rebalancer.wouldPart(List.of(0, 1), run.members)).isTrue();
+        run.rebalancer.hearOfFullNode();
         run.run(15);
         assertThat(run.moves).isZero();
     }

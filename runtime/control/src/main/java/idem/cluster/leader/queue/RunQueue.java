@@ -17,10 +17,10 @@ import idem.cluster.protocol.RunShare;
 import idem.cluster.protocol.Scheduling;
 import idem.cluster.speed.Ratings;
 import idem.cluster.transport.Address;
+import idem.engine.coordinator.Rivals;
 import idem.engine.placement.Rebalancer;
 import idem.engine.run.ExecutionState;
 import idem.engine.run.Phase;
-import idem.engine.run.RunCommand;
 import idem.engine.run.RunUsage;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -119,8 +119,36 @@ public final class RunQueue {
         }
     }
 
-    /** Hears that an attempt at a run, or at its twin, can't go on for lack of memory. */
-    public void outOfMemory(RunRecord stopped, String why) {
+    /** Returns the other runs, for the coordinator of an attempt at a run or at its twin. Any thread may call it, and use them. */
+    public Rivals rivalsOf(RunRecord attempt) {
+        return new Rivals() {
+            @Override
+            public Company company() {
+                return companyOf(attempt, term.ledger());
+            }
+
+            @Override
+            public void makeRoom() {
+                term.loop().execute(() -> crowdOut(attempt));
+            }
+        };
+    }
+
+    /** An attempt that has ended is taken to be in company, since nothing must fail for it. */
+    private static Rivals.Company companyOf(RunRecord attempt, Ledger ledger) {
+        RunRecord run = ledger.run(attempt.id()).orElse(null);
+        if (run == null || run.tag() != attempt.tag()) {
+            return Rivals.Company.PRESENT;
+        } else if (!run.ticket().shared()) {
+            return Rivals.Company.NONE;
+        }
+        long admitted = ledger.running().stream()
+                .filter(other -> other.isAdmitted() && !other.isTwin())
+                .count();
+        return admitted > 1 ? Rivals.Company.PRESENT : Rivals.Company.GONE;
+    }
+
+    private void crowdOut(RunRecord stopped) {
         follow(term.ledger());
         RunRecord run = stopped.isTwin()
                 ? Twins.partnerOf(stopped, term.ledger().runs()).orElse(stopped)
@@ -129,7 +157,7 @@ public final class RunQueue {
         if (seen != null
                 && seen.run().isAdmitted()
                 && seen.run().ticket().attempt() == stopped.ticket().attempt()) {
-            seen.stoppedFor(why);
+            seen.crowdOut();
             dueMs = clock.millis();
         }
     }
@@ -177,9 +205,8 @@ public final class RunQueue {
     }
 
     private void decide() {
-        Optional<Claim> stopped = claims.stream()
-                .filter(run -> !watched(run.id()).lackOfMemory().isEmpty())
-                .min(Claim.ORDER);
+        Optional<Claim> stopped =
+                claims.stream().filter(run -> watched(run.id()).isCrowdedOut()).min(Claim.ORDER);
         if (stopped.isPresent()) {
             makeRoom(stopped.get());
             return;
@@ -215,13 +242,7 @@ public final class RunQueue {
         }
     }
 
-    /** A run fails only if it has filled a heap that it had to itself. */
     private void makeRoom(Claim stopped) {
-        if (!stopped.ticket().shared()) {
-            commit(new Entry.Advance(
-                    stopped.id(), new RunCommand.Fail(watched(stopped.id()).lackOfMemory())));
-            return;
-        }
         List<QueueTicket.Change> changes = Crowding.makeRoom(stopped, claims);
         changes.stream()
                 .filter(change -> change.to().attempt() > change.from().attempt())

@@ -50,8 +50,8 @@ final class WatchedRun {
 
     private boolean wasStarving;
 
-    /** Why a node stopped this attempt, or empty. */
-    private String lackOfMemory = "";
+    /** Whether a node has stopped this attempt for lack of memory, and other runs may be to blame. */
+    private boolean isCrowdedOut;
 
     /** The epoch that its latest recovery opened, and since when it has been recovering without a commit. */
     private int recoveredIn;
@@ -79,12 +79,12 @@ final class WatchedRun {
         return peakCores;
     }
 
-    String lackOfMemory() {
-        return lackOfMemory;
+    boolean isCrowdedOut() {
+        return isCrowdedOut;
     }
 
-    void stoppedFor(String why) {
-        lackOfMemory = why;
+    void crowdOut() {
+        isCrowdedOut = true;
     }
 
     void see(RunRecord next, long nowMs) {
@@ -95,7 +95,7 @@ final class WatchedRun {
             sinceMs = nowMs;
             atStart = next.state().execution();
             usage = RunUsage.NONE;
-            lackOfMemory = "";
+            isCrowdedOut = false;
         }
         run = next;
     }

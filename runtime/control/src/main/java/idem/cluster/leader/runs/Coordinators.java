@@ -67,9 +67,6 @@ public final class Coordinators {
     /** So often may a coordinator run out of memory while it gathers an outcome. Once may be another run's fault. */
     private static final int MOST_STARVATIONS = 3;
 
-    /** No node or disk has this number, or a lower one. */
-    private static final int FIRST_VACANCY = -2;
-
     private static final int MOST_NAMED = 12;
 
     private static final Logger LOG = LoggerFactory.getLogger(Coordinators.class);
@@ -173,7 +170,7 @@ public final class Coordinators {
         execute(() -> {
             Tagged tagged = byRun.get(run);
             if (tagged != null && tagged.tag() == runTag) {
-                var _ = advance(run, new RunCommand.Fail(why));
+                var _ = failPlan(run, why);
             }
         });
     }
@@ -356,9 +353,8 @@ public final class Coordinators {
         Stream<Member> vacancies =
                 members(facts, node -> node.standing() == NodeState.FORGOTTEN && !node.isServer()).stream()
                         .limit(1)
-                        .flatMap(like -> IntStream.iterate(FIRST_VACANCY, number -> number - 1)
-                                .limit(lacking - suspected.size())
-                                .mapToObj(number -> new Member(number, number, number, like.cores(), false, false)));
+                        .flatMap(like -> IntStream.range(0, lacking - suspected.size())
+                                .mapToObj(index -> Member.vacancy(index, like.cores())));
         return Stream.concat(suspected.stream(), vacancies).toList();
     }
 
@@ -407,7 +403,11 @@ public final class Coordinators {
                         + ", and will go back to an earlier one, or to its beginning, if that should be quicker; "
                         + advice;
             case ROOM ->
-                "it has filled the nodes that are up, and waits for the others" + nodes + "; add nodes, " + advice;
+                blockedReason.disks().stream()
+                                .allMatch(disk -> roster.disk(disk).isEmpty())
+                        ? "it has filled the nodes that are left, and waits for workers in place of those that are gone; add nodes, or cancel it"
+                        : "it has filled the nodes that it may use, and waits for the others" + nodes
+                                + "; add nodes, undo their drains, " + advice;
             case AGREEMENT ->
                 "its new results are withheld until the shards that moved or were recovered have caught up, and the"
                         + " others have compared what they sent; an object that can't be paused may hold that up";
@@ -424,7 +424,7 @@ public final class Coordinators {
             failIfOutcomeIsTooLarge(run);
         } catch (RuntimeException e) {
             LOG.error("the coordinator of run {} broke", run, e);
-            var _ = advance(run, new RunCommand.Fail("its coordinator broke, which is a bug in Idem: " + e));
+            var _ = failPlan(run, "its coordinator broke, which is a bug in Idem: " + e);
         }
     }
 
@@ -434,12 +434,22 @@ public final class Coordinators {
                 .filter(record -> record.state().execution().ended())
                 .isPresent();
         if (ended && starvations.merge(run, 1, Integer::sum) >= MOST_STARVATIONS) {
-            var _ = advance(
+            var _ = failPlan(
                     run,
-                    new RunCommand.Fail(
-                            "the report of the objects that halted or were left waiting is too large for the leader's"
-                                    + " heap; its saved results stand, and `idem reference` gives the report"));
+                    "the report of the objects that halted or were left waiting is too large for the leader's"
+                            + " heap; its saved results stand, and `idem reference` gives the report");
         }
+    }
+
+    /** Fails a run, unless another plan is left to try. */
+    private CompletableFuture<?> failPlan(long run, String why) {
+        var failure = new RunCommand.Fail(why);
+        return advance(
+                run,
+                term.ledger()
+                        .run(run)
+                        .map(record -> record.state().skipping().inPlaceOf(failure))
+                        .orElse(failure));
     }
 
     private void stop(RunRecord run, String why) {
@@ -467,8 +477,7 @@ public final class Coordinators {
                     } else if (record.origin().checks().spot()) {
                         coordinator.spotCheck(new RosterMachines(term), SpotChecks.Budget.USUAL);
                     }
-                    coordinator.whenOutOfMemory(
-                            why -> CompletableFuture.runAsync(() -> queue.outOfMemory(record, why), term.loop()));
+                    coordinator.setRivals(queue.rivalsOf(record));
                     return new Tagged(tag, coordinator, confirmation);
                 })
                 .orElse(null);
@@ -528,7 +537,7 @@ public final class Coordinators {
     /** Proposing such a command again could not help. */
     private void failIfOversized(long run, @Nullable Throwable failure) {
         if (failure != null && failure.getCause() instanceof OversizedEntryException oversized) {
-            var _ = advance(run, new RunCommand.Fail("a record of the run " + oversized.getMessage()));
+            var _ = failPlan(run, "a record of the run " + oversized.getMessage());
         }
     }
 }

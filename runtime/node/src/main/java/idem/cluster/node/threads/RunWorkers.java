@@ -5,13 +5,13 @@ import idem.cluster.protocol.RunShare;
 import idem.engine.ports.Threads;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 
 /** One run's share of the node's pool. It counts what the run allocates, and can keep the run off the cores. */
 public final class RunWorkers implements Threads {
@@ -19,6 +19,8 @@ public final class RunWorkers implements Threads {
 
     private final FairPool pool;
     private final Executor account;
+    private final BooleanSupplier hasStragglers;
+
     /** For each thread that is running a task, how much it had allocated when it began. */
     private final Map<Thread, Long> running = new ConcurrentHashMap<>();
 
@@ -31,6 +33,11 @@ public final class RunWorkers implements Threads {
     private volatile boolean starved;
 
     public RunWorkers(FairPool pool) {
+        this(pool, () -> false);
+    }
+
+    RunWorkers(FairPool pool, BooleanSupplier hasStragglers) {
+        this.hasStragglers = hasStragglers;
         this.pool = pool;
         account = pool.newAccount(() -> weight);
     }
@@ -77,6 +84,11 @@ public final class RunWorkers implements Threads {
     }
 
     @Override
+    public boolean hasStragglers() {
+        return hasStragglers.getAsBoolean();
+    }
+
+    /** Says whether none of the run's tasks is on a core. */
     public boolean isResting() {
         return running.isEmpty();
     }
@@ -143,7 +155,7 @@ public final class RunWorkers implements Threads {
 
     /** The threads that were running the run's tasks when this was made, and have not been seen to leave them. */
     final class Stragglers {
-        private final Map<Thread, Long> cpuNsThen = new HashMap<>();
+        private final Map<Thread, Long> cpuNsThen = new ConcurrentHashMap<>();
 
         Stragglers() {
             running.keySet().forEach(thread -> cpuNsThen.put(thread, cpuNs(thread)));

@@ -110,7 +110,7 @@ public final class Workers implements AutoCloseable {
     }
 
     public synchronized RunWorkers share(long id) {
-        var run = new RunWorkers(pool);
+        var run = new RunWorkers(pool, this::hasStragglers);
         run.setWeight(shares.getOrDefault(id, RunShare.ALL).weight());
         ids.put(run, id);
         return run;
@@ -156,8 +156,7 @@ public final class Workers implements AutoCloseable {
 
     /** Says which run has stopped and still holds a thread, as it does inside a method of the JDK that takes for ever. */
     public Optional<String> lostCore() {
-        stopping.keySet().removeIf(RunWorkers.Stragglers::haveLeft);
-        if (!stopping.isEmpty()) {
+        if (hasStragglers()) {
             nudge();
         }
         return stopping.entrySet().stream()
@@ -171,6 +170,11 @@ public final class Workers implements AutoCloseable {
         guard.close();
         ticker.shutdownNow();
         pool.close();
+    }
+
+    private boolean hasStragglers() {
+        stopping.keySet().removeIf(RunWorkers.Stragglers::haveLeft);
+        return !stopping.isEmpty();
     }
 
     private void nudge() {
