@@ -63,7 +63,6 @@ public final class RunHost implements AutoCloseable {
     private final int node;
     private final BlobRef plan;
     private final Network network;
-    private final Threads workers;
     private final int cores;
     private final long heapBytes;
     private final boolean isRoomy;
@@ -141,7 +140,6 @@ public final class RunHost implements AutoCloseable {
         this.node = node;
         this.plan = plan;
         this.network = network;
-        this.workers = workers;
         var pages = new Pages();
         var runClock = new RunClock(traceClock);
         timeline = Timeline.ifLogged(settings.cores(), traceClock);
@@ -428,8 +426,11 @@ public final class RunHost implements AutoCloseable {
         Consumer<String> action = restart;
         if (MachineErrors.isLackOfMemory(cause)) {
             outOfMemory(why);
-        } else if (action != null && MachineErrors.disabledClass(cause).orElse(null) instanceof String name) {
-            action.accept(MachineErrors.whyDisabled(name));
+            return;
+        }
+        Optional<String> disabled = MachineErrors.disabledClass(cause);
+        if (action != null && disabled.isPresent()) {
+            action.accept(MachineErrors.whyDisabled(disabled.get()));
         } else {
             fail(why);
         }
