@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The leader is a process of its own here, so that its heap is small. */
+/** The leader is a process of its own here, so that its heap is small. Three nodes share the objects. */
 @Timeout(300)
 class LargeReuseTest {
     @TempDir
@@ -16,7 +16,7 @@ class LargeReuseTest {
 
     @Test
     void aGraphThatIsTooLargeToCompareInTheLeadersHeapRunsWholeAndSaysWhy() {
-        ask("cluster", "init", "--nodes", 1);
+        ask("cluster", "init", "--nodes", 3);
         try {
             ask("cluster", "up", "--heap", "256m", "--cores", 1, "--warm-up", 0);
             ask("submit", "stencil", "--set=width=9", "--set=height=9", "--set=steps=1");
