@@ -184,7 +184,8 @@ final class CsvHeaderSearch {
                 file.name(),
                 row.line(),
                 "the header must be " + String.join(",", required) + " in any order, but has no column "
-                        + lacking(row).getFirst() + Table.doubtAbout(row.columns(), lacking(row).getFirst()));
+                        + lacking(row).getFirst()
+                        + Table.doubtAbout(row.columns(), lacking(row).getFirst()));
     }
 
     private List<String> lacking(CsvHeader row) {

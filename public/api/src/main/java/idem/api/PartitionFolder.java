@@ -1,8 +1,8 @@
 package idem.api;
 
 import idem.api.spi.Field;
-import idem.api.spi.Values;
 import idem.api.spi.Spellings;
+import idem.api.spi.Values;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

@@ -389,6 +389,11 @@ final class ActiveObject extends WiredActivity {
     }
 
     @Override
+    public void restartIdentities() {
+        identitiesGiven = 0;
+    }
+
+    @Override
     public @Nullable Object[] statics(int groups) {
         if (statics == null) {
             statics = new Object[groups];

@@ -60,6 +60,7 @@ public final class Corpus {
                 Tasks.class,
                 TaskHelpers.class,
                 Datasets.class,
+                DatasetChanges.class,
                 UnseenStatics.class,
                 JdkInsides.class,
                 EqualTwins.class,

@@ -10,11 +10,14 @@ import idem.api.data.Fn;
 import idem.api.data.Pipeline;
 import idem.api.spi.Columns;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Programs that try to get past the check by way of the parallel collections. */
 final class Datasets {
@@ -62,6 +65,58 @@ final class Datasets {
         }
     }
 
+    @Ends("result.txt = [1 c, 1 c, 2 c]")
+    public static final class CapturesTreesAsTrees extends OnNumbers {
+        @Override
+        Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
+            TreeMap<Long, Long> curve = new TreeMap<>(Map.of(0L, 1L, 2L, 2L));
+            NavigableSet<String> names = new TreeSet<>(List.of("a", "c", "b")).descendingSet();
+            return numbers.map(at -> curve.floorEntry(at).getValue() + " " + names.first());
+        }
+    }
+
+    @Ends("result.txt = [[a, b] [b, a]]")
+    public static final class CapturesEqualDeferreds extends OnNumbers {
+        @Override
+        Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
+            Deferred<Set<String>> one = Deferred.of(Future.of(new LinkedHashSet<>(List.of("a", "b"))));
+            Deferred<Set<String>> other = Deferred.of(Future.of(new LinkedHashSet<>(List.of("b", "a"))));
+            return numbers.filter(number -> number == 0).map(_ -> one.get() + " " + other.get());
+        }
+    }
+
+    @Ends("the keys of a join are java.lang.Long on the left and java.lang.Integer on the right")
+    public static final class JoinsALongWithAnInt extends OnNumbers {
+        @Override
+        Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
+            return numbers.leftJoin(numbers, number -> number, Long::intValue, (_, match) -> match);
+        }
+    }
+
+    @Ends("the keys of a coGroup hold java.lang.Long on the left and java.lang.String on the right")
+    public static final class CoGroupsListsOfOtherTypes extends OnNumbers {
+        @Override
+        Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
+            return numbers.coGroup(numbers, number -> List.of(1, number), number -> List.of(1, "" + number));
+        }
+    }
+
+    @Ends("result.txt = [0, 1, 2]")
+    public static final class JoinsOtherCasesOfOneInterface extends OnNumbers {
+        sealed interface Party {}
+
+        record Person(long id) implements Party {}
+
+        record Firm(String name) implements Party {}
+
+        @Override
+        Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
+            return numbers.<Party, Long, Long>leftJoin(
+                            numbers, Person::new, number -> new Firm("" + number), (left, right) -> right.orElse(left))
+                    .sortBy(number -> number);
+        }
+    }
+
     @Ends("a function captures a Deferred in a set")
     public static final class CapturesASetOfDeferreds extends OnNumbers {
         @Override
@@ -106,16 +161,6 @@ final class Datasets {
             return numbers.flatMap(_ -> List.of(0, 1, 0, 1, 0, 1))
                     .reduceByKey(key -> key, _ -> one, ReducesOneArrayInPlace::add)
                     .map(total -> total.value()[0] + " " + all.get()[0]);
-        }
-    }
-
-    /** Each task has its own copy, and here its own number. */
-    @Ends("result.txt = [1, 1, 1]")
-    public static final class ChangesWhatItCaptures extends OnNumbers {
-        @Override
-        Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
-            Deferred<int[]> shared = Pipeline.of(wiring).broadcast(() -> new int[1]);
-            return numbers.map(_ -> ++shared.get()[0]);
         }
     }
 

@@ -17,12 +17,14 @@ final class Action {
     private final int mostWorkers;
     private final Sender driver;
     private final List<Job.Work> works = new ArrayList<>();
+    private final List<Object> functions = new ArrayList<>();
 
     /** The collector is then to be asked for the outcome. It writes to {@code table}, if there is one. */
     Action(Pipeline pipeline, String kind, Stage.Input last, @Nullable TableWriter table) {
         wiring = pipeline.wiring;
         name = Pipeline.uniqueName(kind);
         mostWorkers = pipeline.workers;
+        noteAllIn(last, pipeline.errands);
         Driver reference = wiring.declare(name + "-driver", Driver.class);
         driver = wiring.sender(reference);
         collector = wiring.declare(name, Collector.class);
@@ -30,6 +32,16 @@ final class Action {
         wiring.define(collector, new RowCollector(feedOf(stage), table));
         wiring.define(reference, new PassDriver(stage, pipeline.memoryBytes));
         reference.start(works);
+    }
+
+    private void noteAllIn(Stage.Input input, Errands errands) {
+        Stage stage = input.stage();
+        functions.add(input.tail());
+        functions.addAll(stage.steps());
+        errands.noteHeld(List.of(input.tail(), stage.steps(), stage.sources()));
+        for (Stage.Input before : stage.inputs()) {
+            noteAllIn(before, errands);
+        }
     }
 
     private PassDriver.Stage wire(Stage.Input input, List<Inlet> receivers) {
@@ -48,10 +60,11 @@ final class Action {
             inputs.add(wire(before, new ArrayList<>(workers)));
             feeds.add(feedOf(inputs.getLast()));
         }
+        List<Source> blocks = Source.Listed.marked(stage.sources(), functions);
         for (int index = 0; index < workers.size(); index++) {
             List<Source> sources = new ArrayList<>();
-            for (int block = index; block < stage.sources().size(); block += workers.size()) {
-                sources.add(stage.sources().get(block));
+            for (int block = index; block < blocks.size(); block += workers.size()) {
+                sources.add(blocks.get(block));
             }
             wiring.define(workers.get(index), new StageWorker(shape, index, driver, sources, feeds, receivers));
         }

@@ -33,6 +33,7 @@ final class BlockRun {
     private final List<Rows> pending = new ArrayList<>();
     private final Deque<Future<Rows>> running = new ArrayDeque<>();
     private long pendingRows;
+    private boolean hasSegments;
     private Pile output;
 
     /** Of its tasks, once all its rows have come; until then 0. */
@@ -54,13 +55,14 @@ final class BlockRun {
     /** Takes the block's next rows. How they are divided among calls makes no difference. */
     void add(Rows rows) {
         for (int from = 0; from < rows.count(); ) {
+            if (pendingRows == segmentRows) {
+                hasSegments = true;
+                compute(takePending(), false);
+            }
             int to = (int) Math.min(rows.count(), from + segmentRows - pendingRows);
             pending.add(rows.slice(from, to));
             pendingRows += to - from;
             from = to;
-            if (pendingRows == segmentRows) {
-                compute(takePending(), false);
-            }
         }
     }
 
@@ -95,7 +97,8 @@ final class BlockRun {
                     Job.of(
                             orders.work(),
                             left.slice(cut.from(), cut.to()),
-                            right.slice(cut.rightFrom(), cut.rightTo()))));
+                            right.slice(cut.rightFrom(), cut.rightTo()),
+                            hasSegments || cut.repeatsRight())));
         }
     }
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Buckets {
     /** What a worker has found in a pass. */
-    record Census(List<Size> sizes, int firstDropped, List<Ranges.Sample> samples) {}
+    record Census(List<Size> sizes, int firstDropped, List<Ranges.Sample> samples, MetKeys keys) {}
 
     record Size(int bucket, long bytes) {}
 
@@ -64,12 +64,12 @@ final class Buckets {
         return bucket == null ? List.of() : bucket.sides.get(side).batches();
     }
 
-    Census census(List<Ranges.Sample> samples) {
+    Census census(List<Ranges.Sample> samples, MetKeys keys) {
         List<Size> sizes = new ArrayList<>();
         for (var bucket : buckets.entrySet()) {
             sizes.add(new Size(bucket.getKey(), bucket.getValue().bytes));
         }
-        return new Census(sizes, firstDropped, samples);
+        return new Census(sizes, firstDropped, samples, keys);
     }
 
     private void add(int side, int number, Rows rows) {

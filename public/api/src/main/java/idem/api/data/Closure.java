@@ -42,12 +42,31 @@ record Closure(Object code, List<Future<?>> futures) {
         List<Future<?>> futures = new ArrayList<>();
         return new Closure(
                 replaceIn(code, captured -> {
-                    if (!futures.contains(captured.future())) {
-                        futures.add(captured.future());
+                    // Two ready futures are equal if their values are, though those may differ in order or otherwise.
+                    Future<?> future = captured.future();
+                    int slot = isReady(future) ? -1 : futures.indexOf(future);
+                    if (slot < 0) {
+                        slot = futures.size();
+                        futures.add(future);
                     }
-                    return new Slot<>(futures.indexOf(captured.future()));
+                    return new Slot<>(slot);
                 }),
                 futures);
+    }
+
+    /** Returns the weight of the ready futures' values that equal an earlier one. They don't count when a stage is cut into tasks. */
+    long repeatedBytes() {
+        long bytes = 0;
+        for (int slot = 0; slot < futures.size(); slot++) {
+            if (isReady(futures.get(slot)) && futures.indexOf(futures.get(slot)) < slot) {
+                bytes += Columns.weight(futures.get(slot).get());
+            }
+        }
+        return bytes;
+    }
+
+    private static boolean isReady(Future<?> future) {
+        return future instanceof Record;
     }
 
     /** Returns the closure of a part of the code, which needs no other part's values. */

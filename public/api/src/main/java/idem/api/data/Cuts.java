@@ -8,8 +8,12 @@ import java.util.List;
  * only that key's task. The cuts decide how a reduction is bracketed, so they may depend on nothing but the rows and the program.
  */
 final class Cuts {
-    /** A task's rows on each side. */
-    record Cut(int from, int to, int rightFrom, int rightTo) {}
+    /** A task's rows on each side, and whether another task has the same right ones. */
+    record Cut(int from, int to, int rightFrom, int rightTo, boolean repeatsRight) {
+        Cut(int from, int to, int rightFrom, int rightTo) {
+            this(from, to, rightFrom, rightTo, false);
+        }
+    }
 
     /** The most rows that a task has as a rule, and the length of a join's segments. */
     static final int MANY_ROWS = 1 << 16;
@@ -95,7 +99,12 @@ final class Cuts {
 
     private void chop(Cut cut, int rows) {
         for (int from = cut.from; from < cut.to; from += rows) {
-            cuts.add(new Cut(from, Math.min(cut.to, from + rows), cut.rightFrom, cut.rightTo));
+            cuts.add(new Cut(
+                    from,
+                    Math.min(cut.to, from + rows),
+                    cut.rightFrom,
+                    cut.rightTo,
+                    head.isJoin() && rows < cut.to - cut.from));
         }
     }
 }

@@ -108,7 +108,7 @@ public final class Dataset<T> {
         return act(
                 "reduce",
                 new Tail.Fold(null, erased(reducer), erased(reducer)),
-                (List<T> total) -> total.isEmpty() ? start : reducer.apply(start, total.getFirst()));
+                (List<T> total) -> total.isEmpty() ? start : Reductions.last(reducer, start, total.getFirst()));
     }
 
     /**

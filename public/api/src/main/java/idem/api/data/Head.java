@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** How a stage's tasks make elements out of the rows that they are given. */
 enum Head {
@@ -28,6 +29,11 @@ enum Head {
     SORT,
     SORT_DESCENDING;
 
+    /** Hears of a key's right elements in a join, and how many left ones they match, before any pair is made of them. */
+    interface Matching {
+        void begins(List<Object> matches, int lefts);
+    }
+
     /** Rows become objects about so many at a time. Those die young, and are in no checkpoint. */
     private static final int WINDOW_ROWS = 1 << 10;
 
@@ -44,7 +50,7 @@ enum Head {
     }
 
     /** Takes rows that are sorted by place, if they are hashed. Only two datasets that meet have any on the {@code right}. */
-    void feed(Rows left, Rows right, Sink sink) {
+    void feed(Rows left, Rows right, Sink sink, @Nullable Matching matching) {
         for (int from = 0, rightFrom = 0; from < left.count() || rightFrom < right.count(); ) {
             int to = isSort() ? left.count() : Math.min(left.count(), from + WINDOW_ROWS);
             int rightTo = 0;
@@ -53,17 +59,17 @@ enum Head {
                 to = left.after(from, left.count(), last);
                 rightTo = right.after(rightFrom, right.count(), last);
             }
-            feedWindow(left.slice(from, to), right.slice(rightFrom, rightTo), sink);
+            feedWindow(left.slice(from, to), right.slice(rightFrom, rightTo), sink, matching);
             from = to;
             rightFrom = rightTo;
         }
     }
 
-    private void feedWindow(Rows left, Rows right, Sink sink) {
+    private void feedWindow(Rows left, Rows right, Sink sink, @Nullable Matching matching) {
         Object[] values = this == TABLE ? Columns.construct(left.values()) : Columns.values(left.values());
         Object[] keys = Columns.values(left.keys());
         if (this == GROUP || isJoin()) {
-            feedGroups(new Side(left.places(), keys, values), Side.of(right), sink);
+            feedGroups(new Side(left.places(), keys, values), Side.of(right), sink, matching);
         } else if (isSort()) {
             feedSorted(keys, values, sink);
         } else {
@@ -89,13 +95,13 @@ enum Head {
     }
 
     /** Goes from hash to hash. Keys that share one come in the order of their first rows. */
-    private void feedGroups(Side left, Side right, Sink sink) {
+    private void feedGroups(Side left, Side right, Sink sink, @Nullable Matching matching) {
         while (left.hasMore() || right.hasMore()) {
             int place = !right.hasMore()
                     ? left.place()
                     : !left.hasMore() ? right.place() : Math.min(left.place(), right.place());
             if (isJoin() && right.hasOneKeyAt(place)) {
-                feedMatches(left, right, place, sink);
+                feedMatches(left, right, place, sink, matching);
                 continue;
             }
             Map<Object, CoGroup<Object, Object, Object>> groups = new LinkedHashMap<>(2);
@@ -103,6 +109,11 @@ enum Head {
             left.moveInto(groups, place, true);
             right.moveInto(groups, place, false);
             if (isJoin()) {
+                if (matching != null) {
+                    for (CoGroup<Object, Object, Object> group : groups.values()) {
+                        matching.begins(group.right(), group.left().size());
+                    }
+                }
                 for (int row = firstLeft; row < left.next; row++) {
                     feedPairs(
                             left.values[row],
@@ -118,11 +129,14 @@ enum Head {
     }
 
     /** Nearly every hash has one key at most, and then needs no map. */
-    private void feedMatches(Side left, Side right, int place, Sink sink) {
+    private void feedMatches(Side left, Side right, int place, Sink sink, @Nullable Matching matching) {
         int first = right.next;
         right.skip(place);
         if (left.isAt(place)) {
             List<Object> matches = Arrays.asList(right.values).subList(first, right.next);
+            if (matching != null && !matches.isEmpty()) {
+                matching.begins(matches, left.countAt(place, right.keys[first]));
+            }
             for (; left.isAt(place); left.next++) {
                 boolean isMatch = !matches.isEmpty() && Objects.equals(left.keys[left.next], right.keys[first]);
                 feedPairs(left.values[left.next], isMatch ? matches : List.of(), sink);
@@ -172,6 +186,14 @@ enum Head {
             while (isAt(place)) {
                 next++;
             }
+        }
+
+        int countAt(int place, Object key) {
+            int count = 0;
+            for (int row = next; row < places.length && places[row] == place; row++) {
+                count += Objects.equals(keys[row], key) ? 1 : 0;
+            }
+            return count;
         }
 
         /** Also holds if it has none. */

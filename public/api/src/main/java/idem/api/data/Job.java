@@ -1,6 +1,7 @@
 package idem.api.data;
 
 import idem.api.Future;
+import idem.api.spi.Aliases;
 import idem.api.spi.Columns;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,18 +11,28 @@ import java.util.List;
  *
  * @param code that of the {@link Closure} of a {@link Work}
  * @param captured the values for its slots
+ * @param repeatsRight whether other tasks of a join have the same right rows
  */
-record Job(Object code, List<Object> captured, Rows left, Rows right) {
+record Job(Object code, List<Object> captured, Rows left, Rows right, boolean repeatsRight) {
     /** All that a stage's tasks do. */
-    record Work(Head head, List<Step> steps, Tail tail) {}
+    record Work(Head head, List<Step> steps, Tail tail) {
+        List<Watch.Function> functions() {
+            List<Watch.Function> functions = new ArrayList<>();
+            for (Step step : steps) {
+                functions.add(step.named());
+            }
+            functions.addAll(tail.functions());
+            return functions;
+        }
+    }
 
     /** The values go nowhere but into a task's argument, so the check lets a node's workers share one copy of each. */
-    static Job of(Closure work, Rows left, Rows right) {
+    static Job of(Closure work, Rows left, Rows right, boolean repeatsRight) {
         List<Object> captured = new ArrayList<>();
         for (Future<?> future : work.futures()) {
             captured.add(future.get());
         }
-        return new Job(work.code(), captured, left, right);
+        return new Job(work.code(), captured, left, right, repeatsRight);
     }
 
     /** Returns about how many bytes a task is given and returns, whatever its rows. */
@@ -39,7 +50,21 @@ record Job(Object code, List<Object> captured, Rows left, Rows right) {
         for (Step step : work.steps.reversed()) {
             sink = step.before(sink);
         }
-        work.head.feed(left, right, sink);
-        return output.finish();
+        Watch watch = Watch.ofCaptures(work.functions());
+        sink = watch.before(sink);
+        watch.addMarked(left, work.head.isHashed());
+        watch.addMarked(right, true);
+        if (work.head.isJoin() && Aliases.hasParts(right.values())) {
+            work.head.feed(left, right, sink, (matches, lefts) -> {
+                if (repeatsRight || lefts > 1) {
+                    watch.addMatches(matches);
+                }
+            });
+        } else {
+            work.head.feed(left, right, sink, null);
+        }
+        Rows rows = output.finish(watch);
+        watch.check();
+        return rows;
     }
 }

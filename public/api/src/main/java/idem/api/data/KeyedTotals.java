@@ -32,7 +32,7 @@ final class KeyedTotals {
             keys.add(key);
             totals.add(Columns.copy(value));
         } else {
-            totals.set(entry, reducer.apply(totals.get(entry), value));
+            totals.set(entry, Reductions.next(reducer, totals.get(entry), value));
         }
     }
 
@@ -68,7 +68,8 @@ final class KeyedTotals {
                 kept.length,
                 (int[]) Columns.gather(places, kept),
                 Columns.gather(rows.keys(), kept),
-                Columns.of(Arrays.copyOf(totals, kept.length)));
+                Columns.of(Arrays.copyOf(totals, kept.length)),
+                rows.marksOf(kept));
     }
 
     /** Compares whole numbers without boxing them. */

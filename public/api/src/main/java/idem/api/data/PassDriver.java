@@ -71,8 +71,10 @@ final class PassDriver implements Driver {
     /** Has a stage send on some of its blocks, in as many passes as that takes. */
     private void emit(Stage stage, int from, int to, @Nullable Route route) {
         if (stage.copiedBytes < 0) {
-            stage.copiedBytes = Idem.task(Job::weigh, Job.of(works.get(stage.number), Rows.none(), Rows.none()))
-                    .get();
+            Closure work = works.get(stage.number);
+            stage.copiedBytes = Idem.task(Job::weigh, Job.of(work, Rows.none(), Rows.none(), false))
+                            .get()
+                    - work.repeatedBytes();
         }
         for (int next = from; next < to; ) {
             if (stage.inputs.isEmpty() || (next >= stage.firstHeld && next < stage.endHeld)) {
@@ -112,14 +114,17 @@ final class PassDriver implements Driver {
         }
         feed(stage, from, to);
         long[] bytes = known == null ? new long[to] : known;
+        var keys = new MetKeys();
         for (Future<Buckets.Census> reply : censuses) {
             Buckets.Census census = reply.get();
+            keys.addAll(census.keys());
             to = Math.min(to, census.firstDropped());
             stage.samples.addAll(census.samples());
             for (Buckets.Size size : census.sizes()) {
                 bytes[size.bucket()] = size.bytes();
             }
         }
+        keys.requireAlike(stage.shape.head());
         stage.bucketBytes = bytes;
         stage.firstHeld = from;
         stage.endHeld = to;

@@ -1,13 +1,14 @@
 package idem.api.data;
 
+import idem.api.spi.Columns;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Batches in the order in which they came. With a reducer it keeps about one row for each key. Each key's values are reduced from
- * left to right, so the outcome does not depend on when that is done. Each time takes a new copy of the reducer, so that not even one with
- * state can tell which piles share a worker.
+ * left to right, so the outcome does not depend on when that is done. Each time takes a new copy of the reducer, and counts identity
+ * hashes afresh, so that no reducer can tell which piles share a worker.
  */
 final class Pile {
     private static final long LEAST_REDUCED_BYTES = 1 << 16;
@@ -63,12 +64,20 @@ final class Pile {
             packedBytes += looseBytes;
         } else {
             packed.addAll(loose);
-            Rows totals = KeyedTotals.of(Rows.concat(packed), reducer.newReducer());
+            Rows totals = reduce(Rows.concat(packed), reducer.newReducer());
             packed.clear();
             packed.add(totals);
             packedBytes = packed.getFirst().bytes();
         }
         loose.clear();
         looseBytes = 0;
+    }
+
+    private static Rows reduce(Rows rows, Fn.Binary<Object, Object, Object> reducer) {
+        Columns.restartIdentities();
+        Watch watch = Watch.ofCaptures(List.of(new Watch.Function("a reducer or the addAll of a collect", reducer)));
+        Rows totals = KeyedTotals.of(rows, reducer);
+        watch.check();
+        return totals;
     }
 }

@@ -1,11 +1,9 @@
 package idem.api.data;
 
 import idem.api.Future;
-import idem.api.Publisher;
 import idem.api.Split;
 import idem.api.Table;
 import idem.api.Wiring;
-import idem.api.spi.Columns;
 import idem.api.spi.RecordTables;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -33,24 +31,18 @@ public final class Pipeline {
     final Wiring wiring;
     final int workers;
     final long memoryBytes;
+    final Errands errands;
 
-    interface Computation {
-        Future<Object> compute(Fn.Source<?> source);
-    }
-
-    interface Reporter {
-        void report(Fn.Report report);
-    }
-
-    private Pipeline(Wiring wiring, int workers, long memoryBytes) {
+    private Pipeline(Wiring wiring, int workers, long memoryBytes, Errands errands) {
         this.wiring = wiring;
+        this.errands = errands;
         this.workers = workers;
         this.memoryBytes = memoryBytes;
     }
 
     /** {@return a pipeline with 32 workers and 512 MiB of memory} */
     public static Pipeline of(Wiring wiring) {
-        return new Pipeline(wiring, DEFAULT_WORKERS, DEFAULT_MEMORY_BYTES);
+        return new Pipeline(wiring, DEFAULT_WORKERS, DEFAULT_MEMORY_BYTES, new Errands(wiring));
     }
 
     /** {@return a pipeline that shares each stage out among up to so many objects} That changes no result. */
@@ -58,7 +50,7 @@ public final class Pipeline {
         if (count < 1) {
             throw new IllegalArgumentException("a pipeline needs at least 1 worker, not " + count);
         }
-        return new Pipeline(wiring, count, memoryBytes);
+        return new Pipeline(wiring, count, memoryBytes, errands);
     }
 
     /**
@@ -69,7 +61,7 @@ public final class Pipeline {
         if (bytes < 1) {
             throw new IllegalArgumentException("a pipeline needs at least 1 byte of memory, not " + bytes);
         }
-        return new Pipeline(wiring, workers, bytes);
+        return new Pipeline(wiring, workers, bytes, errands);
     }
 
     /**
@@ -98,7 +90,8 @@ public final class Pipeline {
         int each = Source.rowsInABlock(all.size(), 1);
         List<Source> blocks = new ArrayList<>();
         for (int from = 0; from < all.size(); from += each) {
-            blocks.add(new Source.Listed(new ArrayList<>(all.subList(from, Math.min(all.size(), from + each)))));
+            blocks.add(new Source.Listed(
+                    new ArrayList<>(all.subList(from, Math.min(all.size(), from + each))), new long[0]));
         }
         return new Dataset<>(this, Stage.first(Head.LIST, blocks, all.size()));
     }
@@ -117,30 +110,12 @@ public final class Pipeline {
     /** {@return a value that is computed once, on the cluster, for any function to capture} */
     @SuppressWarnings("unchecked") // The future is filled with what the source returns.
     public <T> Deferred<T> broadcast(Fn.Source<T> source) {
-        Computation computation = wiring.create(uniqueName("broadcast"), Computation.class, Pipeline::compute);
-        return Deferred.of((Future<T>) computation.compute(source));
+        return Deferred.of((Future<T>) errands.broadcast(source));
     }
 
     /** Has {@code report} publish results under the {@linkplain Wiring#publisher patterns}, once all that it captures is there. */
     public void publish(Fn.Report report, String... patterns) {
-        Publisher results = wiring.publisher(patterns);
-        wiring.create(
-                        uniqueName("publish"),
-                        Reporter.class,
-                        code -> ((Fn.Report) Closure.of(code).open()).publishTo(results))
-                .report(report);
-    }
-
-    /** Copies the value itself, to say which it was if it can't travel. */
-    private static Future<Object> compute(Fn.Source<?> source) {
-        Object value = ((Fn.Source<?>) Closure.of(source).open()).get();
-        try {
-            return Future.of(Columns.copy(value));
-        } catch (IllegalArgumentException e) {
-            throw new IllegalArgumentException(
-                    "a " + value.getClass().getTypeName() + " can't be broadcast: " + e.getMessage()
-                            + "; broadcast numbers, strings, or records, arrays and collections of them, and make the rest in the function");
-        }
+        errands.report(report, patterns);
     }
 
     /** Idem numbers identity hashes from 1 in each wiring, so names differ even among several pipelines. */

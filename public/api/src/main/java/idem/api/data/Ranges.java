@@ -61,7 +61,7 @@ record Ranges(List<Sample> bounds, boolean descending) {
             }
             places[row] = low;
         }
-        return new Rows(rows.count(), places, rows.keys(), rows.values());
+        return new Rows(rows.count(), places, rows.keys(), rows.values(), rows.marks());
     }
 
     private int compare(Object key, int block, Sample other) {

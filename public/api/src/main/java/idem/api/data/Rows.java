@@ -1,5 +1,6 @@
 package idem.api.data;
 
+import idem.api.spi.Aliases;
 import idem.api.spi.Columns;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param places where each belongs in a shuffle: its key's hash, of 31 bits, or the number of its bucket; or none
  * @param keys none if there are no places
+ * @param marks which parts of each row were shared before it was copied, as {@link Aliases} has them
  */
-record Rows(int count, int[] places, Object keys, Object values) {
+record Rows(int count, int[] places, Object keys, Object values, long[] marks) {
     /** Two such digits cover all the bits in which the places of one bucket can differ. */
     private static final int DIGIT_BITS = 13;
 
@@ -21,11 +23,15 @@ record Rows(int count, int[] places, Object keys, Object values) {
     }
 
     static Rows unkeyed(int count, Object values) {
-        return new Rows(count, new int[0], List.of(), values);
+        return new Rows(count, new int[0], List.of(), values, new long[0]);
     }
 
     static Rows keyed(int[] places, @Nullable Object[] keys, @Nullable Object[] values) {
-        return new Rows(places.length, places, Columns.of(keys), Columns.of(values));
+        return new Rows(places.length, places, Columns.of(keys), Columns.of(values), new long[0]);
+    }
+
+    Rows withMarks(long[] found) {
+        return new Rows(count, places, keys, values, found);
     }
 
     /** Takes batches that are not empty. */
@@ -43,7 +49,25 @@ record Rows(int count, int[] places, Object keys, Object values) {
             keys.add(batch.keys);
             values.add(batch.values);
         }
-        return new Rows(count, (int[]) Columns.concat(places), Columns.concat(keys), Columns.concat(values));
+        return new Rows(
+                count,
+                (int[]) Columns.concat(places),
+                Columns.concat(keys),
+                Columns.concat(values),
+                marksOf(batches, count));
+    }
+
+    private static long[] marksOf(List<Rows> batches, int count) {
+        long[] marks = new long[0];
+        int filled = 0;
+        for (Rows batch : batches) {
+            if (batch.marks.length > 0) {
+                marks = marks.length == 0 ? new long[count] : marks;
+                System.arraycopy(batch.marks, 0, marks, filled, batch.count);
+            }
+            filled += batch.count;
+        }
+        return marks;
     }
 
     Rows slice(int from, int to) {
@@ -53,9 +77,15 @@ record Rows(int count, int[] places, Object keys, Object values) {
             return this;
         }
         Object sliced = Columns.slice(values, from, to);
+        long[] theirMarks = marks.length == 0 ? marks : Arrays.copyOfRange(marks, from, to);
         return places.length == 0
-                ? unkeyed(to - from, sliced)
-                : new Rows(to - from, Arrays.copyOfRange(places, from, to), Columns.slice(keys, from, to), sliced);
+                ? unkeyed(to - from, sliced).withMarks(theirMarks)
+                : new Rows(
+                        to - from,
+                        Arrays.copyOfRange(places, from, to),
+                        Columns.slice(keys, from, to),
+                        sliced,
+                        theirMarks);
     }
 
     Rows gather(int[] rows) {
@@ -65,7 +95,12 @@ record Rows(int count, int[] places, Object keys, Object values) {
                         rows.length,
                         (int[]) Columns.gather(places, rows),
                         Columns.gather(keys, rows),
-                        Columns.gather(values, rows));
+                        Columns.gather(values, rows),
+                        marksOf(rows));
+    }
+
+    long[] marksOf(int[] rows) {
+        return marks.length == 0 ? marks : (long[]) Columns.gather(marks, rows);
     }
 
     /** Rows of one place keep their order. */

@@ -3,9 +3,11 @@ package idem.api.data;
 import idem.api.RequestFailedException;
 import idem.api.Split;
 import idem.api.Table;
+import idem.api.spi.Aliases;
 import idem.api.spi.Columns;
 import idem.api.spi.RecordTables;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Where the rows of one block of a first stage are. */
@@ -29,10 +31,33 @@ sealed interface Source {
         return Integer.highestOneBit(Math.clamp(rows / WANTED_BLOCKS, 1, Math.min(MOST_ROWS, MOST_FIELDS / columns)));
     }
 
-    record Listed(List<Object> elements) implements Source {
+    /** Has the {@link Rows#marks} of its elements once an action has found them. */
+    record Listed(List<Object> elements, long[] marks) implements Source {
         @Override
         public Rows read() {
-            return Rows.unkeyed(elements.size(), Columns.of(elements.toArray()));
+            return Rows.unkeyed(elements.size(), Columns.of(elements.toArray())).withMarks(marks);
+        }
+
+        /** Marks what the elements of some blocks share with each other or with {@code functions}, if they are of a list. */
+        static List<Source> marked(List<Source> blocks, List<Object> functions) {
+            List<Object> all = new ArrayList<>();
+            for (Source block : blocks) {
+                if (block instanceof Listed listed) {
+                    all.addAll(listed.elements);
+                }
+            }
+            long[] marks = Aliases.find(List.of(all), functions);
+            if (marks.length == 0) {
+                return blocks;
+            }
+            List<Source> marked = new ArrayList<>();
+            int from = 0;
+            for (Source block : blocks) {
+                List<Object> elements = ((Listed) block).elements;
+                marked.add(new Listed(elements, Arrays.copyOfRange(marks, from, from + elements.size())));
+                from += elements.size();
+            }
+            return marked;
         }
     }
 

@@ -22,12 +22,13 @@ final class StageWorker implements Worker, Selective {
     private final List<Inlet> receivers;
     private final Headway headway;
     private final List<Ranges.Sample> samples = new ArrayList<>();
+    private final MetKeys keys = new MetKeys();
     private @Nullable Buckets buckets;
 
     /** Null unless left rows are being joined as they come. */
     private @Nullable BlockRun streamed;
 
-    private boolean isSampling;
+    private boolean isFirstPass;
     private int side;
 
     /** Has {@code sources} for its own blocks if the stage is a first one, and otherwise one or two {@code feeds}. */
@@ -49,10 +50,11 @@ final class StageWorker implements Worker, Selective {
     @Override
     public void load(@Nullable Closure reducer, int from, int to, boolean isFirst, long roomBytes) {
         buckets = new Buckets(stage, reducer, isFirst ? roomBytes : Long.MAX_VALUE);
-        isSampling = isFirst && stage.head() == Head.SAMPLE;
+        isFirstPass = isFirst;
         for (int each = feeds.size() - 1; each >= LEFT; each--) {
             serve(each, from, to);
         }
+        isFirstPass = false;
     }
 
     @Override
@@ -74,8 +76,10 @@ final class StageWorker implements Worker, Selective {
     @Override
     public void take(Rows rows, long batchBytes, boolean endsBlock) {
         Feed feed = feeds.get(side);
-        if (isSampling) {
+        if (isFirstPass && stage.head() == Head.SAMPLE) {
             Ranges.sample(rows, feed.block(), samples);
+        } else if (isFirstPass && feeds.size() > 1) {
+            keys.add(side == LEFT, rows);
         }
         if (streamed == null) {
             Objects.requireNonNull(buckets).add(side, rows, batchBytes);
@@ -87,7 +91,7 @@ final class StageWorker implements Worker, Selective {
 
     @Override
     public Future<Buckets.Census> census() {
-        var census = Objects.requireNonNull(buckets).census(new ArrayList<>(samples));
+        var census = Objects.requireNonNull(buckets).census(new ArrayList<>(samples), keys);
         samples.clear();
         return Future.of(census);
     }

@@ -4,10 +4,17 @@ package idem.api.data;
 sealed interface Step {
     Sink before(Sink next);
 
+    Watch.Function named();
+
     record Map(Fn<Object, Object> function) implements Step {
         @Override
         public Sink before(Sink next) {
             return element -> next.accept(function.apply(element));
+        }
+
+        @Override
+        public Watch.Function named() {
+            return new Watch.Function("the function of a map or a join", function);
         }
     }
 
@@ -20,6 +27,11 @@ sealed interface Step {
                 }
             };
         }
+
+        @Override
+        public Watch.Function named() {
+            return new Watch.Function("the function of a filter", test);
+        }
     }
 
     record FlatMap(Fn<Object, Iterable<Object>> function) implements Step {
@@ -30,6 +42,11 @@ sealed interface Step {
                     next.accept(part);
                 }
             };
+        }
+
+        @Override
+        public Watch.Function named() {
+            return new Watch.Function("the function of a flatMap", function);
         }
     }
 }

@@ -7,11 +7,20 @@ import org.jspecify.annotations.Nullable;
 
 /** How a stage's tasks make the rows that they return out of their elements. */
 sealed interface Tail {
+    String REDUCER = "a reducer";
+    String COLLECTOR = "a function of collect";
+    String KEY = "a function for keys";
+
     interface Output extends Sink {
-        Rows finish();
+        /** Returns the rows, with marks on what they share. */
+        Rows finish(Watch watch);
     }
 
     Output open();
+
+    default List<Watch.Function> functions() {
+        return List.of();
+    }
 
     /** Returns what combines the values that two tasks have for one key, or null if they are only appended. */
     default Fn.@Nullable Binary<Object, Object, Object> reducer() {
@@ -30,8 +39,8 @@ sealed interface Tail {
                 }
 
                 @Override
-                public Rows finish() {
-                    return Rows.unkeyed(elements.size(), Columns.of(elements.toArray()));
+                public Rows finish(Watch watch) {
+                    return watch.mark(Rows.unkeyed(elements.size(), Columns.of(elements.toArray())), false, true);
                 }
             };
         }
@@ -55,16 +64,23 @@ sealed interface Tail {
                 public void accept(Object element) {
                     if (total.isEmpty()) {
                         total.add(empty == null ? Columns.copy(element) : next.apply(empty.get(), element));
+                    } else if (empty == null) {
+                        total.set(0, Reductions.next(next, total.getFirst(), element));
                     } else {
                         total.set(0, next.apply(total.getFirst(), element));
                     }
                 }
 
                 @Override
-                public Rows finish() {
+                public Rows finish(Watch watch) {
                     return total.isEmpty() ? Rows.none() : Keys.hashed(new Object[] {0}, total.toArray());
                 }
             };
+        }
+
+        @Override
+        public List<Watch.Function> functions() {
+            return List.of(new Watch.Function(empty == null ? REDUCER : COLLECTOR, this));
         }
     }
 
@@ -81,10 +97,18 @@ sealed interface Tail {
                 }
 
                 @Override
-                public Rows finish() {
-                    return totals.toRows();
+                public Rows finish(Watch watch) {
+                    return watch.mark(totals.toRows(), true, false);
                 }
             };
+        }
+
+        @Override
+        public List<Watch.Function> functions() {
+            return List.of(
+                    new Watch.Function(KEY, key),
+                    new Watch.Function("the function for the values of a reduceByKey", value),
+                    new Watch.Function(REDUCER, reducer));
         }
     }
 
@@ -102,12 +126,18 @@ sealed interface Tail {
                 }
 
                 @Override
-                public Rows finish() {
-                    return isHashed
+                public Rows finish(Watch watch) {
+                    Rows rows = isHashed
                             ? Keys.hashed(keys.toArray(), elements.toArray())
                             : Rows.keyed(new int[keys.size()], keys.toArray(), elements.toArray());
+                    return watch.mark(rows, isHashed, true);
                 }
             };
+        }
+
+        @Override
+        public List<Watch.Function> functions() {
+            return List.of(new Watch.Function(KEY, key));
         }
     }
 }

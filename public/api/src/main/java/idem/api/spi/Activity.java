@@ -87,6 +87,11 @@ public abstract class Activity {
      */
     public abstract int nextIdentity();
 
+    /** Makes the next of those numbers 1 again. Only the parallel collections ask, and only in an object. */
+    public void restartIdentities() {
+        throw new IllegalStateException("only an object can count its identity hashes afresh");
+    }
+
     /**
      * Returns the array in which this object keeps its own copies of static state, one for each of the program's {@code
      * groups}. It is all null at first, the rewrites fill it, and it is part of the object's state.

@@ -153,15 +153,23 @@ public final class Columns {
             return value;
         }
         RecordLayout layout = RecordLayout.of(value.getClass());
-        return layout != null && layout.isFlat ? value : Activity.current().copy(value);
+        return layout != null && layout.withParts.length == 0
+                ? value
+                : Activity.current().copy(value);
+    }
+
+    /** Has the calling object count its identity hashes from the start again, as a new task would. */
+    public static void restartIdentities() {
+        Activity.current().restartIdentities();
     }
 
     /** {@return the fields of one of the program's records, and none of any other} */
     public static @Nullable Object[] components(Record record) {
         RecordLayout layout = RecordLayout.of(record.getClass());
-        Object[] arrays = layout == null ? new Object[0] : layout.takeApart(new Object[] {record});
-        @Nullable Object[] components = new Object[arrays.length];
-        Arrays.setAll(components, at -> Array.get(arrays[at], 0));
+        @Nullable Object[] components = new Object[layout == null ? 0 : layout.components.length];
+        for (int at = 0; layout != null && at < components.length; at++) {
+            components[at] = layout.get(record, at);
+        }
         return components;
     }
 

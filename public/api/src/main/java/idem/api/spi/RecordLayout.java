@@ -6,10 +6,16 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +25,17 @@ import org.jspecify.annotations.Nullable;
 final class RecordLayout {
     /** Ends the parameters of the constructor that the check adds to a program's records, which only sets the fields. */
     private static final String RAW_MARKER = "idem.verifier.runtime.Records$Raw";
+
+    private static final Set<Class<?>> WHOLE_TYPES = Set.of(
+            String.class,
+            Integer.class,
+            Long.class,
+            Float.class,
+            Double.class,
+            Boolean.class,
+            BigDecimal.class,
+            LocalDate.class,
+            Instant.class);
 
     private static final ClassValue<Optional<RecordLayout>> LAYOUTS = new ClassValue<>() {
         @Override
@@ -33,9 +50,10 @@ final class RecordLayout {
 
     final RecordComponent[] components;
 
-    /** Whether it has only primitives and strings, and so can't change. */
-    final boolean isFlat;
+    /** The numbers of the components whose types allow for {@link Parts}. Without any, a record can't change. */
+    final int[] withParts;
 
+    private final Field[] fields;
     private final Class<?>[] elements;
     private final MethodHandle store;
     private final MethodHandle copy;
@@ -45,12 +63,19 @@ final class RecordLayout {
         components = type.getRecordComponents();
         Class<?>[] types =
                 Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
-        isFlat = Arrays.stream(types).allMatch(each -> each.isPrimitive() || each == String.class);
+        withParts = IntStream.range(0, types.length)
+                .filter(at -> !types[at].isPrimitive() && !types[at].isEnum() && !WHOLE_TYPES.contains(types[at]))
+                .toArray();
+        fields = new Field[types.length];
         elements = Arrays.stream(types)
                 .map(each -> each.isPrimitive() ? each : Object.class)
                 .toArray(Class<?>[]::new);
         try {
-            store = storer(type);
+            for (int at = 0; at < fields.length; at++) {
+                fields[at] = type.getDeclaredField(components[at].getName());
+                fields[at].setAccessible(true);
+            }
+            store = storer();
             copy = builder(MethodHandles.insertArguments(handle(raw), types.length, (Object) null));
             construct = builder(handle(type.getDeclaredConstructor(types)));
         } catch (ReflectiveOperationException e) {
@@ -67,6 +92,17 @@ final class RecordLayout {
         Object[] arrays = new Object[elements.length];
         Arrays.setAll(arrays, at -> Array.newInstance(elements[at], rows));
         return arrays;
+    }
+
+    /** Reads one field of a record, and boxes it. */
+    @Nullable
+    Object get(Object record, int component) {
+        try {
+            return fields[component].get(record);
+        } catch (IllegalAccessException e) {
+            throw new LinkageError(
+                    "can't take apart the record " + record.getClass().getName(), e);
+        }
     }
 
     /** Reads the records' fields, and calls none of their accessors. */
@@ -107,13 +143,11 @@ final class RecordLayout {
     }
 
     /** Returns a handle of {@code (arrays, row, record)}. */
-    private MethodHandle storer(Class<?> type) throws ReflectiveOperationException {
+    private MethodHandle storer() throws ReflectiveOperationException {
         MethodHandle all = MethodHandles.empty(methodType(void.class, Object[].class, int.class, Object.class));
         for (int at = 0; at < components.length; at++) {
-            var field = type.getDeclaredField(components[at].getName());
-            field.setAccessible(true);
             MethodHandle getter =
-                    MethodHandles.lookup().unreflectGetter(field).asType(methodType(elements[at], Object.class));
+                    MethodHandles.lookup().unreflectGetter(fields[at]).asType(methodType(elements[at], Object.class));
             MethodHandle setter = MethodHandles.arrayElementSetter(elements[at].arrayType());
             all = MethodHandles.foldArguments(all, MethodHandles.filterArguments(setter, 0, array(at), null, getter));
         }

@@ -160,13 +160,12 @@ final class Claims {
         void describe(Pipeline data, Dataset<Claim> claims, Dataset<Policy> policies) {
             publish(data, "sum", claims.map(Claim::loss).reduce(0.0, Double::sum));
             publish(data, "tree", claims.map(claim -> (long) claim.id).reduce(0L, Claims::bracket));
-            int[] seen = {0};
             publish(
                     data,
                     "countedByKey",
-                    claims.reduceByKey(Claim::policy, _ -> 1, (first, second) -> first + second + seen[0]++)
+                    claims.reduceByKey(Claim::policy, _ -> 1, (first, second) -> first + second + nextNumber())
                             .toList());
-            publish(data, "counted", claims.map(_ -> seen[0]++).toList());
+            publish(data, "counted", claims.map(_ -> nextNumber()).toList());
             publish(
                     data,
                     "byKey",
@@ -253,6 +252,12 @@ final class Claims {
                     "fewer",
                     data.range(0, 512).map(n -> n + large.get()[0]).reduce(0L, Claims::bracket));
         }
+    }
+
+    /** Identity hashes are the only state that a function may have. Idem counts them from 1. */
+    static int nextNumber() {
+        final class Counted {}
+        return new Counted().hashCode();
     }
 
     static long bracket(long first, long second) {

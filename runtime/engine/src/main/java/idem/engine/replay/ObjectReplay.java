@@ -335,6 +335,11 @@ final class ObjectReplay extends WiredActivity implements Externals {
     }
 
     @Override
+    public void restartIdentities() {
+        identities = 0;
+    }
+
+    @Override
     public @Nullable Object[] statics(int groups) {
         if (statics == null) {
             statics = new Object[groups];

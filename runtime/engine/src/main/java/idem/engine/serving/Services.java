@@ -201,6 +201,11 @@ public final class Services extends Activity {
     }
 
     @Override
+    public void restartIdentities() {
+        running().identities = 0;
+    }
+
+    @Override
     public @Nullable Object[] statics(int groups) {
         ActiveObject object = running();
         if (object.statics == null) {

@@ -19,10 +19,19 @@ public final class ApiLibrary {
     /** The interface of the collections' functions, in which those for other numbers of arguments are nested. */
     private static final String FUNCTION = "idem/api/data/Fn";
 
+    private static final String COLUMNS = "idem/api/spi/Columns";
     private static final String RECORD_TABLES = "idem/api/spi/RecordTables";
     private static final String RECORD_TYPES = "idem/api/spi/RecordTypes";
-    private static final Set<String> INTERNALS =
-            Set.of(RECORD_TABLES, RECORD_TYPES, "idem/api/spi/Columns", "idem/api/spi/Misuse");
+    private static final Set<String> INTERNALS = Set.of(
+            RECORD_TABLES,
+            RECORD_TYPES,
+            "idem/api/spi/Aliases",
+            COLUMNS,
+            "idem/api/spi/Fingerprints",
+            "idem/api/spi/Holdings",
+            "idem/api/spi/KeyClasses",
+            "idem/api/spi/Misuse",
+            "idem/api/spi/Parts");
     private static final Set<String> NAMES = Set.of(Group.class.getName(), Replies.class.getName());
 
     private ApiLibrary() {}
@@ -53,6 +62,11 @@ public final class ApiLibrary {
     public static boolean readsRecords(String owner, String method) {
         return (owner.equals(RECORD_TABLES) && method.equals("names"))
                 || (owner.equals(RECORD_TYPES) && method.equals("construct"));
+    }
+
+    /** {@return whether a method calls the constructor of any such record} */
+    public static boolean constructsRecords(String owner, String method) {
+        return (owner.equals(COLUMNS) || owner.equals(RECORD_TYPES)) && method.equals("construct");
     }
 
     /** {@return whether lambdas of an interface are values, if all that they capture is} */

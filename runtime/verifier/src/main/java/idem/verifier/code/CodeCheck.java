@@ -106,6 +106,7 @@ public final class CodeCheck {
                 constructor,
                 reachability.methods(),
                 reachability.instantiated().keySet(),
+                reachability.recordConstructors(),
                 findings);
         var methods = new Methods(hierarchy, reachability.instantiated().keySet());
         List<LanesCall> lanesCalls = LanesCall.in(reachability.methods(), methods, hierarchy, findings);

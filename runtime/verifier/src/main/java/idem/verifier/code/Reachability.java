@@ -54,6 +54,7 @@ final class Reachability {
     /** The records whose class literals the code has. Any of them, or of those in them, may be what a table or JSON is read as. */
     private final Map<ClassNode, Site> namedRecords = new LinkedHashMap<>();
 
+    private final Set<Method> recordConstructors = new LinkedHashSet<>();
     private boolean readsRecords;
 
     Reachability(Hierarchy hierarchy, Traps traps, Findings findings) {
@@ -65,6 +66,11 @@ final class Reachability {
 
     Set<Method> methods() {
         return methods;
+    }
+
+    /** {@return the constructors that Idem may call for a table's row or for JSON} */
+    Set<Method> recordConstructors() {
+        return recordConstructors;
     }
 
     /** {@return each instantiated class of the program, with a place that instantiates it} */
@@ -176,7 +182,11 @@ final class Reachability {
         String parameters = record.recordComponents.stream()
                 .map(component -> component.descriptor)
                 .collect(Collectors.joining("", "(", ")V"));
-        reach(hierarchy.resolve(record.name, "<init>", parameters), literal);
+        Method constructor = hierarchy.resolve(record.name, "<init>", parameters);
+        reach(constructor, literal);
+        if (constructor != null) {
+            recordConstructors.add(constructor);
+        }
         instantiate(record, literal, literal);
         record.recordComponents.forEach(component ->
                 nameRecordsIn(Objects.requireNonNullElse(component.signature, component.descriptor), literal));

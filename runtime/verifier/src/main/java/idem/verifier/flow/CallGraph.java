@@ -1,5 +1,6 @@
 package idem.verifier.flow;
 
+import idem.verifier.classes.ApiLibrary;
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.Method;
 import idem.verifier.classes.Site;
@@ -46,10 +47,16 @@ final class CallGraph {
 
     private final Set<String> valueClasses = new LinkedHashSet<>();
     private final Set<String> interfaces = new LinkedHashSet<>();
+    private final Collection<Method> recordConstructors;
     private final Flow<String> flow;
 
-    CallGraph(Hierarchy hierarchy, Collection<Method> methods, Collection<ClassNode> instantiated) {
+    CallGraph(
+            Hierarchy hierarchy,
+            Collection<Method> methods,
+            Collection<ClassNode> instantiated,
+            Collection<Method> recordConstructors) {
         this.hierarchy = hierarchy;
+        this.recordConstructors = recordConstructors;
         for (Method method : methods) {
             if (!method.is(Opcodes.ACC_NATIVE)) {
                 bodies.put(method, new Body(method));
@@ -189,6 +196,9 @@ final class CallGraph {
         } else {
             flow.link(Body.HEAP, call);
         }
+        if (ApiLibrary.constructsRecords(callee.owner().name, call.name)) {
+            recordConstructors.forEach(constructor -> construct(constructor, site));
+        }
         if (JdkEffects.activatesItsLastArgument(callee)) {
             flow.watchOperand(site, 0, activeClasses::add);
         } else if (member.equals("idem/api/Idem.spawn")) {
@@ -235,6 +245,14 @@ final class CallGraph {
             flow.body(method).parameters().stream().skip(1).forEach(parameter -> flow.link(Body.HEAP, parameter));
             String result = Type.getReturnType(overridden.node().desc).getInternalName();
             flow.watch(method, value -> hand(value, result, site));
+        }
+    }
+
+    private void construct(Method constructor, Site site) {
+        if (bodies.containsKey(constructor) && callbacks.add(new Callback(constructor, site))) {
+            List<AbstractInsnNode> parameters = flow.body(constructor).parameters();
+            flow.add(parameters.getFirst(), constructor.owner().name);
+            parameters.stream().skip(1).forEach(parameter -> flow.link(Body.HEAP, parameter));
         }
     }
 

@@ -18,8 +18,9 @@ public final class FlowCheck {
             Method entry,
             Collection<Method> methods,
             Collection<ClassNode> instantiated,
+            Collection<Method> recordConstructors,
             Findings findings) {
-        CallGraph graph = new CallGraph(hierarchy, methods, instantiated);
+        CallGraph graph = new CallGraph(hierarchy, methods, instantiated, recordConstructors);
         new StaticState(graph, new Phases(graph, entry), libraries, findings).check();
         new Waits(graph, findings).check();
     }

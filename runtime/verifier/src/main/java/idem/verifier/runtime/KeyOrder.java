@@ -149,9 +149,14 @@ public final class KeyOrder {
         };
     }
 
+    /** {@return whether a described order is a tree's} */
+    public static boolean isSorted(List<?> order) {
+        return !order.isEmpty() && order.getFirst().equals(SORTED);
+    }
+
     /** Makes a map of a described order from its entries, as they iterate. A sorted one compares none of them. */
     public static Map<Object, Object> newMap(List<?> order, List<? extends Map.Entry<?, ?>> entries) {
-        if (order.getFirst().equals(SORTED)) {
+        if (isSorted(order)) {
             return StableTreeMap.ofSorted(comparator(rest(order)), entries);
         } else if (order.getFirst().equals(REVERSED)) {
             var map = new StableMap<>(Buckets.lengthFor(entries.size()), 1, order.contains(ACCESS));
@@ -166,7 +171,7 @@ public final class KeyOrder {
 
     /** Does the same for a set. */
     public static Set<Object> newSet(List<?> order, List<?> elements) {
-        if (order.getFirst().equals(SORTED)) {
+        if (isSorted(order)) {
             return StableTreeSet.ofSorted(comparator(rest(order)), elements);
         }
         Set<Object> set;

@@ -92,14 +92,30 @@ final class ValueCopy {
             case EnumSet<?> set -> set.clone();
             case EnumMap<?, ?> map -> copyEnumMap(map, part);
             case List<?> list -> copyEach(list.size(), list, part);
-            case Set<?> set -> new ListedSet(copyOrder(set, part), copyEach(set.size(), set, part));
-            case Map<?, ?> map ->
-                new ListedMap(
-                        copyOrder(map, part),
-                        copyEach(map.size(), map.entrySet(), entry -> copyEntry((Map.Entry<?, ?>) entry, part)));
+            case Set<?> set -> copySet(set, part);
+            case Map<?, ?> map -> copyMap(map, part);
             case Optional<?> optional -> optional.map(part);
             default -> reject(value);
         };
+    }
+
+    /** A sorted one becomes a tree, which a field may be declared as. That is built in order, and compares nothing. */
+    private Object copySet(Set<?> set, UnaryOperator<@Nullable Object> part) {
+        List<?> order = copyOrder(set, part);
+        List<@Nullable Object> elements = copyEach(set.size(), set, part);
+        return stranger == null && KeyOrder.isSorted(order)
+                ? KeyOrder.newSet(order, elements)
+                : new ListedSet(order, elements);
+    }
+
+    @SuppressWarnings("unchecked") // The copies are of entries.
+    private Object copyMap(Map<?, ?> map, UnaryOperator<@Nullable Object> part) {
+        List<?> order = copyOrder(map, part);
+        List<@Nullable Object> entries =
+                copyEach(map.size(), map.entrySet(), entry -> copyEntry((Map.Entry<?, ?>) entry, part));
+        return stranger == null && KeyOrder.isSorted(order)
+                ? KeyOrder.newMap(order, (List<Map.Entry<?, ?>>) (List<?>) entries)
+                : new ListedMap(order, entries);
     }
 
     @SuppressWarnings({"unchecked", "NullAway"}) // A part's copy stands for it, and may be null.
@@ -135,7 +151,7 @@ final class ValueCopy {
         return null;
     }
 
-    /** Copies a part for an array or a field of {@code type}, which may be one that no copy is, such as a tree. */
+    /** Copies a part for an array or a field of {@code type}, which may be one that no copy is, such as a {@code LinkedList}. */
     private @Nullable Object copyAs(Class<?> type, @Nullable Object value, int depth) {
         Object copy = copy(value, depth);
         return copy == null || type.isInstance(copy) ? copy : reject(value);

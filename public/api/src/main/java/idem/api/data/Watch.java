@@ -1,0 +1,137 @@
+package idem.api.data;
+
+import idem.api.spi.Aliases;
+import idem.api.spi.Columns;
+import idem.api.spi.Fingerprints;
+import idem.api.spi.Parts;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Fails a computation that has changed its copy of something shared. In plain Java, all who hold a value would see such a change, and
+ * here only the rest of one task would. It takes a fingerprint of each shared {@linkplain Parts part} before any function sees that.
+ */
+final class Watch {
+    /** One of the program's functions, with what a message calls it. */
+    record Function(String name, Object code) {}
+
+    private enum Holder {
+        CAPTURES,
+        ELEMENTS,
+        MATCHES
+    }
+
+    private record Watched(Object part, long fingerprint, Holder holder) {}
+
+    /** Captures that are no larger are also looked at in the course of a task. */
+    private static final long SMALL_BYTES = 4 << 10;
+
+    private final List<Function> functions;
+    private final List<Watched> watched = new ArrayList<>();
+    private final List<Object> parts = new ArrayList<>();
+
+    private Watch(List<Function> functions) {
+        this.functions = functions;
+    }
+
+    static Watch ofCaptures(List<Function> functions) {
+        var watch = new Watch(functions);
+        List<Object> codes = new ArrayList<>();
+        for (Function function : functions) {
+            codes.add(function.code);
+        }
+        watch.add(Parts.outermost(codes), Holder.CAPTURES);
+        return watch;
+    }
+
+    /** Adds what was shared when the stage before gave up some rows. */
+    void addMarked(Rows rows, boolean keysAreSeen) {
+        add(Aliases.marked(columnsOf(rows, keysAreSeen, true), rows.marks()), Holder.ELEMENTS);
+    }
+
+    /** Adds the right elements of a join that several left ones match. */
+    void addMatches(List<Object> matches) {
+        add(Parts.outermost(matches), Holder.MATCHES);
+    }
+
+    /** Marks what some rows share with each other or with anything watched, for the next stage. */
+    Rows mark(Rows rows, boolean keysAreSeen, boolean valuesMayBeShared) {
+        return rows.withMarks(Aliases.find(columnsOf(rows, keysAreSeen, valuesMayBeShared), parts));
+    }
+
+    /**
+     * Returns a sink that also checks the captures after the 1st, 2nd, 3rd, 5th and 8th element, and so on. That finds a flag that one
+     * function sets for another, and that happens to be as it was at the end of each task.
+     */
+    Sink before(Sink next) {
+        int captures = watched.size();
+        if (captures == 0 || !Parts.areFew(parts) || Columns.weight(parts) > SMALL_BYTES) {
+            return next;
+        }
+        return new Sink() {
+            private long count;
+            private long lastChecked = 1;
+            private long nextChecked = 1;
+
+            @Override
+            public void accept(Object element) {
+                next.accept(element);
+                if (++count == nextChecked) {
+                    nextChecked += lastChecked;
+                    lastChecked = count;
+                    checkFirst(captures);
+                }
+            }
+        };
+    }
+
+    void check() {
+        checkFirst(watched.size());
+    }
+
+    private static List<Object> columnsOf(Rows rows, boolean withKeys, boolean withValues) {
+        return List.of(withKeys ? rows.keys() : List.of(), withValues ? rows.values() : List.of());
+    }
+
+    private void add(List<Object> more, Holder holder) {
+        for (Object part : more) {
+            parts.add(part);
+            watched.add(new Watched(part, Fingerprints.of(part), holder));
+        }
+    }
+
+    private void checkFirst(int count) {
+        for (int at = 0; at < count; at++) {
+            Watched each = watched.get(at);
+            if (Fingerprints.of(each.part) != each.fingerprint) {
+                throw new IllegalStateException(complaintAbout(each));
+            }
+        }
+    }
+
+    private String complaintAbout(Watched changed) {
+        String what = "a shared " + changed.part.getClass().getSimpleName() + " was changed, or something in it: ";
+        return what
+                + switch (changed.holder) {
+                    case CAPTURES ->
+                        holderOf(changed.part)
+                                + " captures it, or a Deferred with it, and works on a copy that no other task"
+                                + " sees; change a copy of your own, and count or collect with distinct, reduceByKey or an action";
+                    case ELEMENTS ->
+                        "an element held it together with another element or a function's captures, before each got its own"
+                                + " copy; give each element its own, or change a copy";
+                    case MATCHES ->
+                        "it is in a right element of a join, of which each task has its own copy; change a copy, or use"
+                                + " coGroup to go through all of a key's elements in one call";
+                };
+    }
+
+    private String holderOf(Object part) {
+        for (Function function : functions) {
+            if (Parts.overlap(part, function.code)) {
+                return function.name;
+            }
+        }
+        return "a function";
+    }
+}

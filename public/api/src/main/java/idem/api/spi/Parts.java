@@ -1,0 +1,217 @@
+package idem.api.spi;
+
+import idem.api.Future;
+import java.lang.reflect.Array;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the <em>parts</em> of a value: the arrays, lists, sets, maps and bit sets in it, which are all that can change. Only {@link
+ * idem.api.data} may call it. Whatever it returns follows from what {@code ==} tells a program, so a checkpoint makes no difference.
+ */
+public final class Parts {
+    /** What a walk does with the instances of a class. */
+    enum Kind {
+        /** It can't change, or is no value and so can't travel. */
+        WHOLE,
+        /** One of the program's that has only primitives, strings and the like. */
+        FLAT_RECORD,
+        RECORD,
+        OPTIONAL,
+        READY,
+        /** It stands for a value that is yet to come, and so counts as a part. */
+        FUTURE,
+        PRIMITIVES,
+        BITS,
+        OBJECTS,
+        COLLECTION,
+        MAP
+    }
+
+    private static final String PROGRAMS_MARKER = "idem.verifier.runtime.Identified";
+
+    /** A value with more members than this takes longer to search than a small one takes to copy. */
+    private static final int FEW_MEMBERS = 64;
+
+    private static final ClassValue<Kind> KINDS = new ClassValue<>() {
+        @Override
+        protected Kind computeValue(Class<?> type) {
+            return classify(type);
+        }
+    };
+
+    private Parts() {}
+
+    /** {@return whether a value has no part, as far as its class tells} */
+    public static boolean haveNone(@Nullable Object value) {
+        Kind kind = kindOf(value);
+        return kind == Kind.WHOLE || kind == Kind.FLAT_RECORD;
+    }
+
+    /** {@return the parts of some values that lie in no other part, each once} */
+    public static List<Object> outermost(List<?> values) {
+        List<Object> parts = new ArrayList<>();
+        Set<Object> seen = newSet();
+        for (Object value : values) {
+            visit(value, part -> {
+                if (seen.add(part)) {
+                    parts.add(part);
+                }
+                return false;
+            });
+        }
+        return parts;
+    }
+
+    /** {@return whether {@link #overlap} would soon be done with a value} */
+    public static boolean areFew(@Nullable Object value) {
+        int[] members = {0};
+        visit(value, part -> {
+            members[0] += switch (kindOf(part)) {
+                case OBJECTS -> Math.min(FEW_MEMBERS, Array.getLength(part));
+                case COLLECTION -> Math.min(FEW_MEMBERS, ((Collection<?>) part).size());
+                case MAP -> Math.min(FEW_MEMBERS, ((Map<?, ?>) part).size());
+                default -> 1;
+            };
+            members[0] = Math.min(members[0], FEW_MEMBERS);
+            return members[0] < FEW_MEMBERS;
+        });
+        return members[0] < FEW_MEMBERS;
+    }
+
+    /** {@return whether two values have a part in common} */
+    @SuppressWarnings("ReferenceEquality")
+    public static boolean overlap(@Nullable Object one, @Nullable Object other) {
+        if (kindOf(one) == Kind.PRIMITIVES && kindOf(other) == Kind.PRIMITIVES) {
+            return one == other;
+        }
+        List<Object> parts = new ArrayList<>();
+        visit(one, part -> !canChange(part) || parts.add(part));
+        Predicate<Object> isAmong = parts.size() <= FEW_MEMBERS ? part -> holds(parts, part) : setOf(parts)::contains;
+        boolean[] found = {false};
+        visit(other, part -> {
+            found[0] |= isAmong.test(part);
+            return !found[0];
+        });
+        return found[0];
+    }
+
+    /** Shows {@code enters} each part, in an order that a copy has too, and goes into those that it accepts. */
+    static void visit(@Nullable Object value, Predicate<Object> enters) {
+        visit(value, enters, 0);
+    }
+
+    /**
+     * Says whether it matters who else holds a part. The JDK shares its empty and unmodifiable collections as it likes, and a restore
+     * may share them otherwise.
+     */
+    static boolean canChange(Object part) {
+        Class<?> type = part.getClass();
+        return type.isArray()
+                ? Array.getLength(part) > 0
+                : !type.getName().startsWith("java.util.ImmutableCollections$")
+                        && !type.getName().startsWith("java.util.Collections$");
+    }
+
+    static Kind kindOf(@Nullable Object value) {
+        return value == null || value instanceof String || value instanceof Double || value instanceof Long
+                ? Kind.WHOLE
+                : KINDS.get(value.getClass());
+    }
+
+    static Set<Object> newSet() {
+        return Collections.newSetFromMap(new IdentityHashMap<>(1));
+    }
+
+    private static void visit(@Nullable Object value, Predicate<Object> enters, int depth) {
+        Kind kind = kindOf(value);
+        if (value == null || kind == Kind.WHOLE || kind == Kind.FLAT_RECORD) {
+            return;
+        } else if (depth > Misuse.MAX_VALUE_DEPTH) {
+            throw Misuse.nestedTooDeep();
+        }
+        if (kind == Kind.RECORD) {
+            RecordLayout layout = Objects.requireNonNull(RecordLayout.of(value.getClass()));
+            for (int component : layout.withParts) {
+                visit(layout.get(value, component), enters, depth + 1);
+            }
+        } else if (kind == Kind.OPTIONAL || kind == Kind.READY || enters.test(value)) {
+            for (Object member : membersOf(value, kind)) {
+                visit(member, enters, depth + 1);
+            }
+        }
+    }
+
+    /** Returns what is directly in a value, with each key of a map before its value. */
+    static Iterable<?> membersOf(Object value, Kind kind) {
+        return switch (kind) {
+            case RECORD, FLAT_RECORD -> Arrays.asList(Columns.components((Record) value));
+            case OPTIONAL -> Collections.singletonList(((Optional<?>) value).orElse(null));
+            case READY -> Collections.singletonList(((Ready<?>) value).value());
+            case OBJECTS -> Arrays.asList((Object[]) value);
+            case COLLECTION -> (Collection<?>) value;
+            case MAP -> {
+                Map<?, ?> map = (Map<?, ?>) value;
+                List<@Nullable Object> members = new ArrayList<>(2 * map.size());
+                for (Map.Entry<?, ?> entry : map.entrySet()) {
+                    members.add(entry.getKey());
+                    members.add(entry.getValue());
+                }
+                yield members;
+            }
+            case WHOLE, FUTURE, PRIMITIVES, BITS -> List.of();
+        };
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private static boolean holds(List<Object> parts, Object wanted) {
+        for (Object part : parts) {
+            if (part == wanted) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static Set<Object> setOf(List<Object> parts) {
+        Set<Object> set = newSet();
+        set.addAll(parts);
+        return set;
+    }
+
+    private static Kind classify(Class<?> type) {
+        RecordLayout layout = RecordLayout.of(type);
+        if (layout != null) {
+            return layout.withParts.length == 0 ? Kind.FLAT_RECORD : Kind.RECORD;
+        } else if (type.isArray()) {
+            return type.componentType().isPrimitive() ? Kind.PRIMITIVES : Kind.OBJECTS;
+        } else if (isTheProgramsOwn(type)) {
+            return Kind.WHOLE;
+        } else if (List.class.isAssignableFrom(type) || Set.class.isAssignableFrom(type)) {
+            return Kind.COLLECTION;
+        } else if (Map.class.isAssignableFrom(type)) {
+            return Kind.MAP;
+        } else if (Future.class.isAssignableFrom(type)) {
+            return type == Ready.class ? Kind.READY : Kind.FUTURE;
+        }
+        return type == BitSet.class ? Kind.BITS : type == Optional.class ? Kind.OPTIONAL : Kind.WHOLE;
+    }
+
+    private static boolean isTheProgramsOwn(@Nullable Class<?> type) {
+        return type != null
+                && (Arrays.stream(type.getInterfaces())
+                                .anyMatch(each -> each.getName().equals(PROGRAMS_MARKER))
+                        || isTheProgramsOwn(type.getSuperclass()));
+    }
+}
