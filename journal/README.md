@@ -21,6 +21,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [where-an-exception-came-from](where-an-exception-came-from.md): whole stacks from suspended frames, and following a failure across futures.
 - [program-logs](program-logs.md): why nodes keep logs beside the protocol, and how printing is kept from changing a result.
 - [parallel-collections](parallel-collections.md): how functions travel, why no cut of the input shows, and passes for what does not fit.
+- [changes-to-shared-values](changes-to-shared-values.md): how a task notices that a function has changed a capture or a shared element, and what that costs.
 - [resources-as-code](resources-as-code.md): a jar's resources become constants in generated classes, and Kotlin's data classes become records.
 - [progress-and-settings](progress-and-settings.md): how a run's bar is summed, and how a misspelt setting is found.
 - [groups-are-program-code](groups-are-program-code.md): how a class of the API can wait.

@@ -17,6 +17,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [burst-of-tasks-is-lent-unevenly](burst-of-tasks-is-lent-unevenly.md): A short burst of tasks is lent unevenly.
 - [callback-ignores-credit](callback-ignores-credit.md): Requests piled up where their sender could not be held back.
 - [calls-to-a-halted-object-fill-the-heap](calls-to-a-halted-object-fill-the-heap.md): The futures of calls to a halted object filled the heap.
+- [captured-state-in-collections](captured-state-in-collections.md): A function that changed what it captured, or a shared element, gave a wrong total.
+- [captured-tree-map-is-refused](captured-tree-map-is-refused.md): A function that captured a `TreeMap` was refused.
 - [caught-exception-in-a-constant](caught-exception-in-a-constant.md): A constant that holds a caught exception failed every run on a cluster.
 - [chain-of-several-homes-is-forgotten-slowly](chain-of-several-homes-is-forgotten-slowly.md): A chain of large values with several homes was forgotten at one value a commit.
 - [charset-without-a-name](charset-without-a-name.md): A reader for some charsets could be saved, and never restored.
@@ -83,6 +85,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [dropped-voter-cannot-stand-in](dropped-voter-cannot-stand-in.md): A voter that was dropped can't stand in for one that dies.
 - [empty-seat-never-votes](empty-seat-never-votes.md): A new seat with an empty log refused every candidate.
 - [endless-recursion-fills-the-heap](endless-recursion-fills-the-heap.md): An endless recursion fills the heap before the stack.
+- [equal-deferreds-become-one](equal-deferreds-become-one.md): Two Deferreds of equal values became one.
 - [failed-add-leaves-its-address](failed-add-leaves-its-address.md): A failed `cluster add` left its address on the roll, and killed the nodes that had started.
 - [failed-download-is-never-tried-again](failed-download-is-never-tried-again.md): After one outage, `submit --out` never asked again for results whose listed holders were down.
 - [failed-initializer-disables-the-node](failed-initializer-disables-the-node.md): An overflow in one of the JDK's initializers failed all later runs.
@@ -134,6 +137,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [input-from-fails-with-many-results](input-from-fails-with-many-results.md): A wiring that opened very many files timed out.
 - [input-is-not-the-one-that-was-meant](input-is-not-the-one-that-was-meant.md): A run could get an input that its submitter had not meant.
 - [input-names-follow-the-locale](input-names-follow-the-locale.md): The client's locale changed the names of input files.
+- [int-and-long-keys-join-nothing](int-and-long-keys-join-nothing.md): A join of an `int` key with a `long` key matched nothing.
 - [interrupt-leaves-half-a-result](interrupt-leaves-half-a-result.md): Ctrl-C or a kill left part of a result under its own name.
 - [interrupted-recover-opens-a-restored-cluster](interrupted-recover-opens-a-restored-cluster.md): An interrupted `recover` left a restored cluster serving its older state.
 - [jdk-blank-array-may-lose-stores](jdk-blank-array-may-lose-stores.md): A loop lost its stores beside a sine, or the text of a zero.
@@ -156,6 +160,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [jit-rotates-by-the-wrong-distance](jit-rotates-by-the-wrong-distance.md): A loop that rotated a long by its counter saved wrong bytes.
 - [jit-takes-the-wrong-rare-branch](jit-takes-the-wrong-rare-branch.md): A mark of 0 passed the test for 16 or more.
 - [json-missing-for-bad-usage](json-missing-for-bad-usage.md): `--json` printed nothing for a bad option.
+- [json-reads-rating-a-minus-as-a](json-reads-rating-a-minus-as-a.md): JSON took the rating "A-" for `A`.
 - [judges-that-share-c2](judges-that-share-c2.md): Three judges shared the compiler whose work they judged.
 - [jvm-stdout-stops-the-node](jvm-stdout-stops-the-node.md): A node did not start if the JVM printed to standard output.
 - [kept-children-go-one-level-a-commit](kept-children-go-one-level-a-commit.md): Chains of children were collected at one level a commit.
@@ -229,6 +234,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [moved-object-waits-for-a-dropped-array](moved-object-waits-for-a-dropped-array.md): A moved object waited for ever for an array that it had dropped.
 - [moved-voter-leaves-a-ghost-seat](moved-voter-leaves-a-ghost-seat.md): A voter that moved left a seat that nothing removed.
 - [multi-release-library-runs-old-code](multi-release-library-runs-old-code.md): A multi-release library ran its oldest classes.
+- [multi-release-resource-is-the-old-one](multi-release-resource-is-the-old-one.md): A multi-release jar's resources came from its base.
 - [name-server-outage-stops-a-node-for-good](name-server-outage-stops-a-node-for-good.md): A node whose name could not be resolved exited with 2, and was never started again.
 - [names-of-deep-children-fill-the-heap](names-of-deep-children-fill-the-heap.md): The names in a long chain of children filled the heap.
 - [naming-the-own-archive-takes-no-report-back](naming-the-own-archive-takes-no-report-back.md): The rule deleted a run that `idem archive` had found damaged.
@@ -308,6 +314,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [queued-arrays-take-twice-their-size](queued-arrays-take-twice-their-size.md): Queued arrays took twice their size, and spills hid that.
 - [rare-count-depends-on-one-deal](rare-count-depends-on-one-deal.md): A count of rare faults depended on one deal of the schedules.
 - [readers-download-fails-without-a-leader](readers-download-fails-without-a-leader.md): A reader's download went on after an outage, and still failed for a few results.
+- [records-are-written-without-their-accessors](records-are-written-without-their-accessors.md): Records were written without their accessors.
 - [recover-after-a-restore-races-the-halt](recover-after-a-restore-races-the-halt.md): A recovery after a restore waited for a node that had halted the group.
 - [recover-counts-a-corrupt-copy-as-found](recover-counts-a-corrupt-copy-as-found.md): A recovery counted a corrupt copy as found.
 - [recover-deletes-traces](recover-deletes-traces.md): A recovery of a sound cluster deleted the traces of stopped runs.
@@ -336,6 +343,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recovery-report-omits-a-lost-receipt](recovery-report-omits-a-lost-receipt.md): A recovery's report said nothing of a lost receipt.
 - [recovery-shows-a-finished-run-as-failed](recovery-shows-a-finished-run-as-failed.md): During a recovery, a waiting client was told that a finished run had failed.
 - [recut-result-never-reaches-the-index](recut-result-never-reaches-the-index.md): A result that is computed again in other chunks never reaches an index.
+- [reducer-changes-a-shared-row](reducer-changes-a-shared-row.md): A reducer that returned its second argument spoiled a shared row.
+- [reducer-shows-the-workers](reducer-shows-the-workers.md): A reducer with identity hashes gave other bytes with other workers.
 - [reference-deep-recursion-with-a-wait](reference-deep-recursion-with-a-wait.md): The reference failed on a deep recursion that waits at its bottom.
 - [reference-needs-more-heap-on-more-cores](reference-needs-more-heap-on-more-cores.md): The reference needed more heap on more cores.
 - [reference-rewalks-forwarded-futures](reference-rewalks-forwarded-futures.md): The reference walked a chain of forwarded futures at every reading.
@@ -404,6 +413,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [rewrites-break-generic-signatures](rewrites-break-generic-signatures.md): The check broke the generic signatures that it then read.
 - [rewrites-differ-from-java-unlisted](rewrites-differ-from-java-unlisted.md): In corners of the JDK, accepted code gave another answer than plain Java.
 - [rollback-within-one-round](rollback-within-one-round.md): A voter that is rolled back while its leader is paused undoes no commit.
+- [row-constructors-escape-the-static-state-check](row-constructors-escape-the-static-state-check.md): The check of static state skipped the constructors that Idem calls.
 - [run-keep-reuses-a-forgotten-number](run-keep-reuses-a-forgotten-number.md): After a restore, `run --keep` gave a forgotten run's number again, and an earlier run passed for the latest.
 - [run-keep-then-recover-in-a-copy-founds-again](run-keep-then-recover-in-a-copy-founds-again.md): `run --keep` and then `recover` in a copy founded an empty cluster.
 - [run-waits-for-a-twin-that-never-comes](run-waits-for-a-twin-that-never-comes.md): A confirmed run never ends if its client dies before the twin is submitted.

@@ -154,9 +154,7 @@ final class ProgramJar {
         try (ZipFile zip = new ZipFile(jar.toFile())) {
             for (ZipEntry entry : Collections.list(zip.entries())) {
                 String path = entry.getName();
-                if (!entry.isDirectory()) {
-                    checksums.putIfAbsent(path, entry.getCrc());
-                }
+                checksums.putIfAbsent(path, entry.getCrc());
                 boolean isManifest = path.equalsIgnoreCase(JarFile.MANIFEST_NAME);
                 if (!isManifest && !isClass(path) && !path.endsWith(".jar")) {
                     continue;
@@ -172,7 +170,7 @@ final class ProgramJar {
             }
         }
         add(classes, manifest);
-        resources.addJar(jar, checksums);
+        resources.addJar(jar, entriesByPath(checksums.keySet(), manifest), checksums);
         if (own) {
             ownClasses.addAll(classFiles.keySet());
             attributes = manifest;
@@ -195,9 +193,7 @@ final class ProgramJar {
             for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
                 // Even an entry of no interest is inflated on the way to the next, so it counts against the limits.
                 byte[] bytes = unpack(entry, zip);
-                if (!entry.isDirectory()) {
-                    files.putIfAbsent(entry.getName(), bytes);
-                }
+                files.putIfAbsent(entry.getName(), bytes);
                 if (isClass(entry.getName())) {
                     classes.putIfAbsent(entry.getName(), bytes);
                 } else if (entry.getName().endsWith(".jar")) {
@@ -208,31 +204,38 @@ final class ProgramJar {
             }
         }
         add(classes, manifest);
-        resources.addUnpacked(files);
+        resources.addUnpacked(entriesByPath(files.keySet(), manifest), files);
         for (byte[] library : nested) {
             readNested(library, depth + 1);
         }
     }
 
-    /** Adds one jar's classes. Of a multi-release jar's, it takes the versions that Java would. */
+    /** Adds one jar's classes. */
     private void add(Map<String, byte[]> classes, Attributes manifest) {
+        entriesByPath(classes.keySet(), manifest).forEach((path, entry) -> {
+            if (!path.startsWith(VERSIONS)) {
+                classFiles.putIfAbsent(path, classes.get(entry));
+            }
+        });
+    }
+
+    /** Returns the entry that Java would find at each path. In a multi-release jar, that is the latest version that it can run. */
+    private static Map<String, String> entriesByPath(Set<String> entries, Attributes manifest) {
+        Map<String, String> chosen = new LinkedHashMap<>();
         if (Boolean.parseBoolean(manifest.getValue(Attributes.Name.MULTI_RELEASE))) {
             for (int release = Runtime.version().feature();
                     release >= JarFile.baseVersion().feature();
                     release--) {
                 String folder = VERSIONS + release + "/";
-                classes.forEach((path, bytes) -> {
-                    if (path.startsWith(folder)) {
-                        classFiles.putIfAbsent(path.substring(folder.length()), bytes);
+                for (String entry : entries) {
+                    if (entry.startsWith(folder) && !entry.startsWith("META-INF/", folder.length())) {
+                        chosen.putIfAbsent(entry.substring(folder.length()), entry);
                     }
-                });
+                }
             }
         }
-        classes.forEach((path, bytes) -> {
-            if (!path.startsWith(VERSIONS)) {
-                classFiles.putIfAbsent(path, bytes);
-            }
-        });
+        entries.forEach(entry -> chosen.putIfAbsent(entry, entry));
+        return chosen;
     }
 
     private byte[] unpack(ZipEntry entry, InputStream in) throws IOException {

@@ -15,6 +15,9 @@ import java.util.Optional;
  * <p>Elements, keys and containers must be values wherever they are grouped, joined, sorted or given to an action. Keys are compared
  * with {@code equals}, and may be null. Methods that take keys give those in an order that is arbitrary, but the same in every run.
  *
+ * <p>A function may change only what nothing else holds. A change to what it captures, to a part that elements share, or to a right
+ * element that a join repeats fails the run.
+ *
  * <p>A reducer is given neighbours, the earlier first, and may change and return its first argument. If it is associative, the
  * outcome is that of a plain loop. If it is not, as with a sum of doubles, the brackets follow from the program and the rows alone.
  */

@@ -4,7 +4,7 @@ import idem.api.Publisher;
 
 /**
  * A function that can travel to the rows. Write a lambda or a method reference, or implement it with a record. It may capture
- * values and {@link Deferred}s, and the check refuses one that captures anything else. Each task gets its own copy.
+ * values and {@link Deferred}s, and the check refuses one that captures anything else. A change to what it captures fails the run.
  */
 @FunctionalInterface
 public interface Fn<T, R> {

@@ -2,6 +2,7 @@ package idem.api.data;
 
 import idem.api.InvalidInputException;
 import idem.api.spi.RecordTypes;
+import idem.api.spi.Spellings;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -11,14 +12,16 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Makes values of {@linkplain RecordTypes given types} out of JSON. Each method is told what a message should call the value. */
 final class JsonBinder {
+    private static final Pattern DECIMAL = Pattern.compile("[-+]?(?:\\d+(?:\\.\\d*)?|\\.\\d+)(?:[eE][-+]?\\d+)?");
+
     private final JsonScanner in;
     private final boolean ignoresOthers;
 
@@ -88,7 +91,7 @@ final class JsonBinder {
         Map<Object, @Nullable Object> map = new LinkedHashMap<>();
         for (boolean more = in.open("}"); more; more = in.more("}")) {
             String name = in.member();
-            Object key = scalar((Class<?>) keyType[0], name, "each name in " + what);
+            Object key = key((Class<?>) keyType[0], name, "each name in " + what);
             if (map.containsKey(key)) {
                 throw in.invalid(in.line(), name + " is given twice");
             }
@@ -97,16 +100,28 @@ final class JsonBinder {
         return map;
     }
 
+    /** Java's own parsers would also take 7d or 0x1p3 for a number. */
+    private Object key(Class<?> type, String name, String what) {
+        if (Number.class.isAssignableFrom(type)
+                && (name.length() > JsonScanner.LONGEST_NUMBER
+                        || !DECIMAL.matcher(name).matches())) {
+            throw mustBe(what, "a number", name);
+        }
+        return scalar(type, name, what);
+    }
+
     private Object record(Class<?> type, String what) {
         require(in.peek() == '{', what, "an object");
         int line = in.line();
         List<String> names = Arrays.asList(RecordTypes.names(type));
         @Nullable Object[] components = new Object[names.size()];
         boolean[] given = new boolean[names.size()];
+        List<String> ignored = new ArrayList<>();
         for (boolean more = in.open("}"); more; more = in.more("}")) {
             String name = in.member();
-            int at = indexOf(name, names);
+            int at = componentFor(name, names);
             if (at < 0 && ignoresOthers) {
+                ignored.add(name);
                 var _ = value(RecordTypes.of(Object.class), name);
             } else if (at < 0 || given[at]) {
                 throw in.invalid(
@@ -118,6 +133,7 @@ final class JsonBinder {
         }
         for (int at = 0; at < given.length; at++) {
             if (!given[at]) {
+                refuseDoubtful(ignored, names.get(at), line);
                 Class<?> raw = (Class<?>) RecordTypes.typeOf(type, at)[0];
                 if (!mayBeAbsent(raw)) {
                     throw in.invalid(line, what + " must have " + names.get(at));
@@ -165,15 +181,11 @@ final class JsonBinder {
             throw new IllegalArgumentException(
                     what + " is a " + type.getSimpleName() + ", which can't be read from JSON");
         }
-        List<String> names = new ArrayList<>();
-        for (Object constant : type.getEnumConstants()) {
-            names.add(((Enum<?>) constant).name());
+        Object constant = RecordTypes.constant(type, text.replace(' ', '_'));
+        if (constant == null) {
+            throw mustBe(what, RecordTypes.choices(type), text);
         }
-        int at = indexOf(text, names);
-        if (at < 0) {
-            throw mustBe(what, "one of " + String.join(", ", names), text);
-        }
-        return type.getEnumConstants()[at];
+        return constant;
     }
 
     private static Object finite(Number number) {
@@ -183,21 +195,28 @@ final class JsonBinder {
         return number;
     }
 
-    /** Finds a name as it is, or else the only one that differs in capitals, underscores, dashes and spaces. */
-    private static int indexOf(String name, List<String> names) {
-        if (names.contains(name)) {
-            return names.indexOf(name);
+    /** Returns the component that a member is for, or -1 if it is for none. */
+    private int componentFor(String member, List<String> names) {
+        if (names.contains(member)) {
+            return names.indexOf(member);
         }
-        List<String> simple = new ArrayList<>();
-        for (String each : names) {
-            simple.add(simplified(each));
+        int[] places = Spellings.matching(names, member);
+        if (places.length > 1) {
+            throw in.invalid(
+                    in.line(),
+                    member + " may be " + names.get(places[0]) + " or " + names.get(places[1])
+                            + "; spell it as one of those");
         }
-        int first = simple.indexOf(simplified(name));
-        return first == simple.lastIndexOf(simplified(name)) ? first : -1;
+        return places.length == 0 ? -1 : places[0];
     }
 
-    private static String simplified(String name) {
-        return name.replace("_", "").replace("-", "").replace(" ", "").toLowerCase(Locale.ROOT);
+    /** A member that was passed over may have been meant for a component that no other member is for. */
+    private void refuseDoubtful(List<String> ignored, String component, int line) {
+        int[] places = Spellings.doubtful(ignored, component);
+        if (places.length > 0) {
+            throw in.invalid(
+                    line, ignored.get(places[0]) + " may or may not mean " + component + "; if it does, spell it so");
+        }
     }
 
     private static Object[] argument(Object[] type, int number) {

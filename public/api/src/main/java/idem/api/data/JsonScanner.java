@@ -13,7 +13,7 @@ final class JsonScanner {
     private static final int MOST_BYTES = 1 << 30;
 
     /** Converting a longer number would take quadratic time. */
-    private static final int LONGEST_NUMBER = 1000;
+    static final int LONGEST_NUMBER = 1000;
 
     private static final int LONGEST_SHOWN = 20;
     private static final char END = 0;

@@ -8,10 +8,12 @@ import java.time.temporal.TemporalAmount;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Currency;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +47,15 @@ final class JsonWriter {
             }
             case Map<?, ?> members -> {
                 String before = "";
+                Set<String> names = new HashSet<>();
                 out.append('{');
                 for (Map.Entry<?, ?> member : members.entrySet()) {
-                    quote(textOf(member.getKey()), out.append(before));
+                    String name = textOf(member.getKey());
+                    if (!names.add(name)) {
+                        throw new IllegalArgumentException(
+                                "two keys of a map are both " + name + " in JSON; give its keys one type");
+                    }
+                    quote(name, out.append(before));
                     write(member.getValue(), out.append(':'), depth + 1);
                     before = ",";
                 }
@@ -62,7 +70,7 @@ final class JsonWriter {
 
     private static Map<String, @Nullable Object> membersOf(Record record) {
         String[] names = RecordTypes.names(record.getClass());
-        @Nullable Object[] components = Columns.components(record);
+        @Nullable Object[] components = Columns.components(Accessors.asShown(record));
         Map<String, @Nullable Object> members = new LinkedHashMap<>();
         for (int at = 0; at < names.length; at++) {
             members.put(names[at], components[at]);

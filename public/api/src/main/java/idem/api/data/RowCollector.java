@@ -51,7 +51,7 @@ final class RowCollector implements Collector, Selective {
             pile.add(rows);
         } else {
             for (Object record : Columns.values(rows.values())) {
-                RecordTables.add(table, (Record) record);
+                RecordTables.add(table, Accessors.asShown((Record) record));
                 table.endRow();
             }
         }

@@ -21,7 +21,7 @@ public final class Holdings {
 
     /** {@return the numbers of the holders that first held any part of a value} That may be {@code holder} itself. */
     public static List<Integer> add(Object holdings, int holder, @Nullable Object value) {
- Map<Object, Integer> firstHolders = ((Holdings) holdings).firstHolders;
+        Map<Object, Integer> firstHolders = ((Holdings) holdings).firstHolders;
         Set<Integer> others = new LinkedHashSet<>();
         Parts.visit(value, part -> {
             Integer first = Parts.canChange(part) ? firstHolders.putIfAbsent(part, holder) : null;

@@ -98,7 +98,9 @@ public final class KeyClasses {
         }
         ClassLoader loader = declared.getClassLoader();
         boolean isACase = loader != null
-                && Arrays.stream(declared.getInterfaces()).anyMatch(each -> loader.equals(each.getClassLoader()));
+                && Arrays.stream(declared.getInterfaces())
+                        .anyMatch(each -> loader.equals(each.getClassLoader())
+                                && !each.getName().startsWith("idem.api."));
         return isACase ? Record.class : ZoneId.class.isAssignableFrom(type) ? ZoneId.class : declared;
     }
 }

@@ -7,6 +7,7 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.lang.reflect.WildcardType;
 import java.util.Arrays;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,28 @@ public final class RecordTypes {
     /** {@return a record that its class's own constructor has made} */
     public static Object construct(Class<?> record, @Nullable Object[] components) {
         return layout(record).make(components, true);
+    }
+
+    /** {@return an enum's constant of just this name, or else the only one whose name differs in capitals, or else null} */
+    public static @Nullable Object constant(Class<?> enumeration, String name) {
+        Enum<?> alike = null;
+        int alikes = 0;
+        for (Enum<?> constant : (Enum<?>[]) enumeration.getEnumConstants()) {
+            if (constant.name().equals(name)) {
+                return constant;
+            } else if (constant.name().equalsIgnoreCase(name)) {
+                alike = constant;
+                alikes++;
+            }
+        }
+        return alikes == 1 ? alike : null;
+    }
+
+    /** {@return the words for what such a name must be} */
+    public static String choices(Class<?> enumeration) {
+        return Arrays.stream((Enum<?>[]) enumeration.getEnumConstants())
+                .map(Enum::name)
+                .collect(Collectors.joining(", ", "one of ", ""));
     }
 
     /** {@return an array of a class, which may be a primitive one, with these elements} */

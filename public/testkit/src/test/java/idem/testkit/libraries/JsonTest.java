@@ -133,6 +133,91 @@ class JsonTest {
                 t.json:1: is nested more than 500 deep""");
     }
 
+    enum Rating {
+        AA,
+        A
+    }
+
+    record Credit(
+            Optional<Rating> rating,
+            Optional<Map<Rating, Integer>> counts,
+            Optional<Map<Double, Integer>> curve,
+            @Nullable Integer shock10,
+            @Nullable Integer a) {}
+
+    public static final class NearMisses extends Scenario {
+        @Override
+        public Object compute() {
+            List<String> said = new ArrayList<>();
+            for (String members : List.of(
+                    "'rating': 'A-'",
+                    "'rating': 'A A'",
+                    "'rating': 'a_'",
+                    "'counts': {'AA-': 1}",
+                    "'curve': {'7d': 1}",
+                    "'curve': {'0x1p3': 1}",
+                    "'shock-10': 1",
+                    "'shock-10': 1, 'Shock 10': 2, 'A-': 3",
+                    "'rating': 'aa', 'curve': {'007': 1, '.5': 2}")) {
+                var file = InputFile.of(
+                        "t.json", ("{" + members + "}").replace('\'', '"').getBytes(ISO_8859_1));
+                try {
+                    said.add(Json.write(Json.readIgnoringOthers(file, Credit.class)));
+                } catch (InvalidInputException e) {
+                    said.add("" + e.getMessage());
+                }
+            }
+            return String.join("\n", said);
+        }
+    }
+
+    @Test
+    void aSignOrASuffixMakesAnotherValue() {
+        assertThat(LibrariesTest.endOf(LibrariesTest.check(NearMisses.class))).isEqualTo("""
+                t.json:1: rating must be one of AA, A, but is A-
+                t.json:1: rating must be one of AA, A, but is A A
+                t.json:1: rating must be one of AA, A, but is a_
+                t.json:1: each name in counts must be one of AA, A, but is AA-
+                t.json:1: each name in curve must be a number, but is 7d
+                t.json:1: each name in curve must be a number, but is 0x1p3
+                t.json:1: shock-10 may or may not mean shock10; if it does, spell it so
+                {"rating":null,"counts":null,"curve":null,"shock10":2,"a":null}
+                {"rating":"AA","counts":null,"curve":{"7.0":1,"0.5":2},"shock10":null,"a":null}""");
+    }
+
+    public static final class OwnAccessor extends Scenario {
+        record Loss(String name, long cents) {
+            @Override
+            public long cents() {
+                return Math.max(0, cents);
+            }
+        }
+
+        @Override
+        public Object compute() {
+            return Idem.task(cents -> Json.write(List.of(new Loss("a", cents))), -5L)
+                    .get();
+        }
+    }
+
+    @Test
+    void aRecordIsWrittenAsItsAccessorsShowIt() {
+        assertThat(LibrariesTest.endOf(LibrariesTest.check(OwnAccessor.class)))
+                .isEqualTo("[{\"name\":\"a\",\"cents\":0}]");
+    }
+
+    public static final class OneNameTwice extends Scenario {
+        @Override
+        public Object compute() {
+            return Json.write(Map.of(1, "a", "1", "b"));
+        }
+    }
+
+    @Test
+    void twoKeysWithOneTextAreNotWritten() {
+        assertThat(LibrariesTest.endOf(LibrariesTest.check(OneNameTwice.class))).contains("are both 1 in JSON");
+    }
+
     public static final class NoNumber extends Scenario {
         @Override
         public Object compute() {

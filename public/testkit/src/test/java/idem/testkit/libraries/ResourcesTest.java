@@ -7,10 +7,24 @@ import idem.cluster.ledger.Origin;
 import idem.verifier.Verifier;
 import idem.verifier.program.CheckedProgram;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
+import java.util.jar.JarFile;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ResourcesTest {
     private static final String READER = """
@@ -37,7 +51,8 @@ class ResourcesTest {
                     Files.text(Main.class.getClassLoader().getResourceAsStream("model/rates.csv")),
                     Files.text(Main.class.getClassLoader().getResourceAsStream("/model/rates.csv")),
                     Files.text(Main.class.getResourceAsStream("/META-INF/edition")),
-                    Files.text(Main.class.getResourceAsStream("absent.csv")),
+                    Files.text(Main.class.getResourceAsStream("absent.csv"))
+                        + Files.text(String.class.getResourceAsStream("/large.bin")),
                     Files.named("/large.bin"), Files.named("empty"), Files.named("absent.csv"))""")
                 .withResource("large.bin", large)
                 .withResource("model/empty", new byte[0])
@@ -52,6 +67,40 @@ class ResourcesTest {
                         .withLibrary("tables/")
                         .onTheReference())
                 .isEqualTo("42");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false"})
+    void aMultiReleaseJarGivesWhatJavaWould(boolean isMultiRelease, boolean isNested) throws IOException {
+        List<String> paths = List.of("data/rate", "data/extra", "data/later", "META-INF/edition", "data/", "data");
+        Compiled program = reading(paths.stream()
+                        .map(path -> "Files.text(Main.class.getResourceAsStream(\"/" + path + "\"))")
+                        .collect(Collectors.joining(" + ' ' + ", "", " + ' ' + Files.named(\"/data/rate\")")))
+                .withManifest("Multi-Release: " + isMultiRelease);
+        Map<String, byte[]> library = new TreeMap<>(Map.of(
+                "data/", new byte[0],
+                "data/rate", new byte[] {1},
+                "META-INF/edition", new byte[] {2},
+                "META-INF/versions/11/data/rate", new byte[] {3},
+                "META-INF/versions/21/data/rate", new byte[] {4},
+                "META-INF/versions/21/data/extra", new byte[] {5},
+                "META-INF/versions/21/META-INF/edition", new byte[] {6},
+                "META-INF/versions/99/data/later", new byte[] {7}));
+        library.put(JarFile.MANIFEST_NAME, program.entries.get(JarFile.MANIFEST_NAME));
+        program.entries.putAll(isNested ? Map.of("lib/data.jar", Compiled.zip(library)) : library);
+        Path jar = Files.write(folder.resolve("library.jar"), Compiled.zip(library));
+
+        List<String> expected = new ArrayList<>();
+        try (var java = new URLClassLoader(new URL[] {jar.toUri().toURL()}, null)) {
+            for (String path :
+                    Stream.concat(paths.stream(), Stream.of("data/rate")).toList()) {
+                try (InputStream in = java.getResourceAsStream(path)) {
+                    expected.add(in == null ? "none" : "" + Arrays.hashCode(in.readAllBytes()));
+                }
+            }
+        }
+        assertThat(expected.getFirst()).isEqualTo(isMultiRelease ? "35" : "32");
+        assertThat(program.onTheReference()).isEqualTo(String.join(" ", expected));
     }
 
     @Test

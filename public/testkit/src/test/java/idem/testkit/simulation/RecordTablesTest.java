@@ -112,6 +112,25 @@ class RecordTablesTest {
                 """);
     }
 
+    public static final class WritesByAccessors implements Program {
+        record Capped(long loss) {
+            @Override
+            public long loss() {
+                return Math.min(loss, 1);
+            }
+        }
+
+        @Override
+        public void wire(Wiring wiring) {
+            Pipeline.of(wiring).range(0, 3).map(Capped::new).write("out.csv", Capped.class);
+        }
+    }
+
+    @Test
+    void aRowIsWrittenAsItsAccessorsShowIt() {
+        assertThat(Rehearsal.of(WritesByAccessors.class).text("out.csv")).isEqualTo("loss\n0\n1\n1\n");
+    }
+
     @Test
     void aBadFieldFailsTheRunWithItsLine() {
         assertThat(reportOf("1,1,0.5,true,a,hail,2027-01-01,2027-01-01T10:00:00Z,x,1.5,1"))

@@ -31,7 +31,8 @@ public final class ApiLibrary {
             "idem/api/spi/Holdings",
             "idem/api/spi/KeyClasses",
             "idem/api/spi/Misuse",
-            "idem/api/spi/Parts");
+            "idem/api/spi/Parts",
+            "idem/api/spi/Spellings");
     private static final Set<String> NAMES = Set.of(Group.class.getName(), Replies.class.getName());
 
     private ApiLibrary() {}
@@ -64,9 +65,14 @@ public final class ApiLibrary {
                 || (owner.equals(RECORD_TYPES) && method.equals("construct"));
     }
 
-    /** {@return whether a method calls the constructor of any such record} */
-    public static boolean constructsRecords(String owner, String method) {
-        return (owner.equals(COLUMNS) || owner.equals(RECORD_TYPES)) && method.equals("construct");
+    /** {@return whether a method is the one by which a pipeline reads a table} */
+    public static boolean readsTable(String owner, String method) {
+        return owner.equals("idem/api/data/Pipeline") && method.equals("read");
+    }
+
+    /** {@return whether a method calls the constructor of any such record} Every pipeline has the call for a table's rows, also if it reads none. */
+    public static boolean constructsRecords(String owner, String method, boolean readsTables) {
+        return ((readsTables && owner.equals(COLUMNS)) || owner.equals(RECORD_TYPES)) && method.equals("construct");
     }
 
     /** {@return whether lambdas of an interface are values, if all that they capture is} */

@@ -12,6 +12,7 @@ import idem.verifier.refusal.RefusalCode;
 import idem.verifier.rewrite.DataClasses;
 import idem.verifier.rewrite.FailedInitializers;
 import idem.verifier.rewrite.ForEachCall;
+import idem.verifier.rewrite.OwnAccessors;
 import idem.verifier.rewrite.Rewriter;
 import idem.verifier.rewrite.SendingLoops;
 import idem.verifier.rewrite.SharedReads;
@@ -63,7 +64,7 @@ public final class CodeCheck {
     /** Does the same, and is told by internal name which other classes came as part of a library. */
     public static CheckedCode check(
             String entryClass, Function<String, byte @Nullable []> classBytes, Predicate<String> isPackedAsLibrary) {
-        CodeCheck check = new CodeCheck(new DataClasses(new Slf4jBinding(classBytes)));
+        CodeCheck check = new CodeCheck(new OwnAccessors(new DataClasses(new Slf4jBinding(classBytes))));
         String entry = entryClass.replace('.', '/');
         try {
             check.run(entry, new Libraries(entry, isPackedAsLibrary));

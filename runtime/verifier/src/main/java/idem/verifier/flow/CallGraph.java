@@ -48,6 +48,7 @@ final class CallGraph {
     private final Set<String> valueClasses = new LinkedHashSet<>();
     private final Set<String> interfaces = new LinkedHashSet<>();
     private final Collection<Method> recordConstructors;
+    private final boolean readsTables;
     private final Flow<String> flow;
 
     CallGraph(
@@ -57,6 +58,7 @@ final class CallGraph {
             Collection<Method> recordConstructors) {
         this.hierarchy = hierarchy;
         this.recordConstructors = recordConstructors;
+        readsTables = methods.stream().anyMatch(method -> ApiLibrary.readsTable(method.owner().name, method.node().name));
         for (Method method : methods) {
             if (!method.is(Opcodes.ACC_NATIVE)) {
                 bodies.put(method, new Body(method));
@@ -196,7 +198,7 @@ final class CallGraph {
         } else {
             flow.link(Body.HEAP, call);
         }
-        if (ApiLibrary.constructsRecords(callee.owner().name, call.name)) {
+        if (ApiLibrary.constructsRecords(callee.owner().name, call.name, readsTables)) {
             recordConstructors.forEach(constructor -> construct(constructor, site));
         }
         if (JdkEffects.activatesItsLastArgument(callee)) {

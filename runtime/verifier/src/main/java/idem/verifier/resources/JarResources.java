@@ -1,5 +1,7 @@
 package idem.verifier.resources;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -26,20 +28,27 @@ public final class JarResources implements Resources {
 
     private final List<Place> places = new ArrayList<>();
 
-    /** Adds a jar, with the checksum of each of its files, by path. */
-    public void addJar(Path jar, Map<String, Long> checksums) {
-        places.add(new Place(checksums.keySet()::stream, (path, mostBytes) -> {
-            Long expected = checksums.get(path);
-            return expected == null ? null : read(jar, path, expected, mostBytes);
-        }));
+    /** Adds a jar, with the entry for each path, and the checksum of each entry. */
+    public void addJar(Path jar, Map<String, String> entries, Map<String, Long> checksums) {
+        addEntries(entries, (entry, mostBytes) -> read(jar, entry, requireNonNull(checksums.get(entry)), mostBytes));
     }
 
-    /** Adds the files of a nested jar. */
-    public void addUnpacked(Map<String, byte[]> files) {
-        places.add(new Place(files.keySet()::stream, (path, mostBytes) -> {
-            byte[] content = files.get(path);
-            return content == null ? null : Arrays.copyOf(content, Math.min(content.length, mostBytes));
-        }));
+    /** Adds a nested jar, with the entry for each path, and the content of each entry. */
+    public void addUnpacked(Map<String, String> entries, Map<String, byte[]> contents) {
+        addEntries(entries, (entry, mostBytes) -> {
+            byte[] content = requireNonNull(contents.get(entry));
+            return Arrays.copyOf(content, Math.min(content.length, mostBytes));
+        });
+    }
+
+    /** As in Java, a folder's entry reads as an empty file, with or without its slash. */
+    private void addEntries(Map<String, String> entries, Reader ofEntry) {
+        places.add(new Place(
+                () -> entries.keySet().stream().filter(path -> !path.isEmpty() && !path.endsWith("/")),
+                (path, mostBytes) -> {
+                    String entry = entries.getOrDefault(path, entries.get(path + "/"));
+                    return entry == null ? null : ofEntry.read(entry, mostBytes);
+                }));
     }
 
     public void addFolder(Path folder) {

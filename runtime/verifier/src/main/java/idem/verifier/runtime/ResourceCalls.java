@@ -9,9 +9,10 @@ import org.jspecify.annotations.Nullable;
 public final class ResourceCalls {
     private ResourceCalls() {}
 
-    /** {@return the path in a jar that {@link Class#getResourceAsStream} takes a name for} */
+    /** {@return the path in a jar that {@link Class#getResourceAsStream} takes a name for} A class of the JDK's looks only in its own module. */
     public static String pathOf(Class<?> asker, String name) {
-        return pathOf(asker.getPackageName(), name);
+        String path = pathOf(asker.getPackageName(), name);
+        return asker.getPackageName().startsWith("java.") ? "jrt:/" + path : path;
     }
 
     /** Does the same for a class of this package. */

@@ -87,6 +87,10 @@ public final class ProgramOptions {
                     "Sets a row of the input's settings.csv, for this run only. docs/examples.md lists the examples' keys.")
     private Map<String, String> settings = new LinkedHashMap<>();
 
+    /** The keys whose values a client had as numbers, so that their points are decimal points. */
+    @Option(names = "--number", hidden = true)
+    private List<String> numbers = new ArrayList<>();
+
     private List<String> recordedOrder = List.of();
 
     /** The folder is listed once, so that the wiring and the manifest have the same files. */
@@ -125,6 +129,7 @@ public final class ProgramOptions {
             arguments.add("--input=" + input);
         }
         settings.forEach((key, value) -> arguments.add("--set=" + key + "=" + value));
+        numbers.forEach(key -> arguments.add("--number=" + key));
         Collections.addAll(arguments, "--", program);
         return arguments;
     }
@@ -397,6 +402,12 @@ public final class ProgramOptions {
     private synchronized SettingsOverlay overlay() {
         if (overlay == null) {
             overlay = new SettingsOverlay(files(), settingsInOrder());
+            List<String> unclear = overlay.misreadAmong(numbers);
+            if (!unclear.isEmpty()) {
+                // Nothing groups thousands before an exponent, and this one keeps the number's digits.
+                unclear.forEach(key -> settings.computeIfPresent(key, (_, value) -> value + "e0"));
+                overlay = new SettingsOverlay(files(), settingsInOrder());
+            }
         }
         return overlay;
     }

@@ -2,6 +2,7 @@ package idem.cli.program;
 
 import idem.api.Csv;
 import idem.api.InvalidInputException;
+import idem.api.Table;
 import idem.api.spi.DecimalMarks;
 import idem.api.spi.FileNames;
 import idem.cli.command.CommandException;
@@ -9,6 +10,7 @@ import idem.cluster.ledger.InputNotes;
 import idem.cluster.transport.Sha256;
 import idem.verifier.input.FileContent;
 import idem.verifier.input.RandomAccessInput;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,6 +33,7 @@ public final class SettingsOverlay implements RandomAccessInput {
     private static final String FILE = "settings.csv";
     private static final String KEY = "key";
     private static final String VALUE = "value";
+    private static final String MAY_BE_THOUSANDS = "-?[1-9]\\d{0,2}\\.\\d{3}";
 
     /** The ledger holds the keys, for each run. */
     private static final int MOST_NOTED_BYTES = 4096;
@@ -105,6 +108,30 @@ public final class SettingsOverlay implements RandomAccessInput {
     /** Lists the keys for which the base's {@code settings.csv} has no row. */
     List<String> addedKeys() {
         return addedKeys;
+    }
+
+    /** Lists those of some keys whose values, such as 1.125, this table would refuse as numbers or take for thousands. */
+    List<String> misreadAmong(List<String> keys) {
+        if (keys.isEmpty() || !tables.containsKey(FILE)) {
+            return List.of();
+        }
+        var marks = has(DecimalMarks.FILE) ? new DecimalMarks(file(DecimalMarks.FILE), files) : new DecimalMarks();
+        List<String> misread = new ArrayList<>();
+        for (Table rows = Table.open(marks.applyTo(file(FILE)), KEY, VALUE); rows.next(); ) {
+            String key = rows.trimmed(KEY);
+            if (rows.text(VALUE).matches(MAY_BE_THOUSANDS) && !isReadAsWritten(rows)) {
+                keys.stream().filter(given -> given.strip().equals(key)).forEach(misread::add);
+            }
+        }
+        return misread;
+    }
+
+    private static boolean isReadAsWritten(Table row) {
+        try {
+            return row.decimal(VALUE).equals(new BigDecimal(row.text(VALUE)));
+        } catch (InvalidInputException _) {
+            return false;
+        }
     }
 
     /** Names the option in place of the line, if the refused row is one that {@code --set} has added. No file of the user's has that line. */
