@@ -316,6 +316,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [program-logs-can-be-lost](program-logs-can-be-lost.md): A program's log goes with the three nodes that have it.
 - [protobuf-gets-no-verdict](protobuf-gets-no-verdict.md): The check gave no verdict on a program that used protobuf.
 - [python-float-setting-read-a-thousandfold](python-float-setting-read-a-thousandfold.md): A Python setting of 1.125 was read as 1125.
+- [python-number-gains-an-exponent](python-number-gains-an-exponent.md): The Python client added an exponent to a number.
 - [queue-over-admits-after-a-restart](queue-over-admits-after-a-restart.md): The queue let runs in while others were being recovered.
 - [queued-arrays-fill-the-heap](queued-arrays-fill-the-heap.md): Arrays in requests took several times their size.
 - [queued-arrays-take-twice-their-size](queued-arrays-take-twice-their-size.md): Queued arrays took twice their size, and spills hid that.
@@ -443,6 +444,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [second-restore-lets-a-disk-halt-the-cluster](second-restore-lets-a-disk-halt-the-cluster.md): After a second restore, a returning disk halted the recovered cluster.
 - [second-task-fills-the-heap-unexcused](second-task-fills-the-heap-unexcused.md): A second task that filled the heap in its first slice failed the run.
 - [sending-foreach-differs-from-java](sending-foreach-differs-from-java.md): A `forEach` that sends could give another answer than Java.
+- [sent-values-differ-from-java](sent-values-differ-from-java.md): One array in two places arrives as two.
 - [set-archive-passes-a-restored-cluster](set-archive-passes-a-restored-cluster.md): Naming another archive made a restored cluster pass for sound.
 - [set-changes-how-other-rows-are-read](set-changes-how-other-rows-are-read.md): `--set` of one row made another a thousand times smaller.
 - [set-from-an-older-folder-passes-a-restored-cluster](set-from-an-older-folder-passes-a-restored-cluster.md): An outdated folder let a restored cluster leave its witness.

@@ -2,7 +2,6 @@
 
 import math
 import os
-import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from decimal import Decimal
@@ -53,7 +52,8 @@ class Client:
         `reuse` takes from a finished run the work that no edit has touched.
         """
         given = settings or {}
-        flags = ["--detach", *(f"--set={row}={_with_one_reading(given[row], text)}" for row, text in as_text(given).items())]
+        flags = ["--detach", *(f"--set={row}={text}" for row, text in as_text(given).items())]
+        flags.extend(f"--number={row}" for row, value in given.items() if not isinstance(value, str | int))
         if confirm is not None:
             flags.append("--confirm" if confirm else "--no-confirm")
         if audit:
@@ -153,11 +153,6 @@ def as_text(settings: Mapping[str, Setting]) -> dict[str, str]:
         if value is None:
             raise BadInputError(f"the setting {row!r} is None; give it a value, or leave it out")
     return {row: str(value).lower() if isinstance(value, bool) else str(value) for row, value in settings.items()}
-
-
-def _with_one_reading(value: Setting, text: str) -> str:
-    """Beside decimal commas, 1.125 could be a thousand. With an exponent it can't, and it keeps its digits."""
-    return text + "e0" if not isinstance(value, str) and re.fullmatch(r"-?[1-9]\d{0,2}\.\d{3}", text) else text
 
 
 def _word(value: object) -> str:

@@ -11,6 +11,7 @@ import unittest
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import chdir
+from decimal import Decimal
 from pathlib import Path
 from zipfile import ZipFile
 
@@ -55,10 +56,16 @@ class ClientTest(unittest.TestCase):
         return self.client.submit(JAR, entry="Pricing", settings=settings)
 
     def test_a_number_has_one_reading_beside_decimal_commas(self) -> None:
+        (self.folder / "in").mkdir()
+        (self.folder / "in" / "settings.csv").write_text("key;value\nrate;0,5\n")
         cases: list[tuple[float | str, str]] = [(1.125, "1.125e0"), (0.125, "0.125"), ("1.125", "1.125")]
         for note, written in cases:
-            run = self.client.submit(JAR, entry="Pricing", settings={"note": note})
+            run = self.client.submit(JAR, entry="Pricing", input=self.folder / "in", settings={"note": note})
             self.assertEqual(run.wait(out=self.folder / written).files["note.txt"].read_text(), written)
+
+    def test_a_number_arrives_as_it_was_written_where_that_has_one_reading(self) -> None:
+        run = self.client.submit(JAR, entry="Pricing", settings={"note": Decimal("2.125")})
+        self.assertEqual(run.wait(out=self.folder / "out").files["note.txt"].read_text(), "2.125")
 
     def test_one_process_submits_waits_lists_and_reads_logs(self) -> None:
         note = 'Zürich, "Q3" = 東京 ${HOME}'

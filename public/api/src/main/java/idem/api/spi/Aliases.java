@@ -3,7 +3,6 @@ package idem.api.spi;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 
 /**
@@ -29,7 +28,8 @@ public final class Aliases {
         if (lists.isEmpty()) {
             return new long[0];
         }
-        Map<Object, Boolean> isShared = new IdentityHashMap<>(lists.getFirst().size());
+        IdentityHashMap<Object, Boolean> isShared =
+                new IdentityHashMap<>(lists.getFirst().size());
         Predicate<Object> isNew =
                 part -> !Parts.canChange(part) || isShared.putIfAbsent(part, false) == null || !note(isShared, part);
         lists.forEach(list -> list.forEach(value -> Parts.visit(value, isNew)));
@@ -74,7 +74,7 @@ public final class Aliases {
     }
 
     /** Notes that a part is shared, if it is one of the rows', and says whether it is. */
-    private static boolean note(Map<Object, Boolean> isShared, Object part) {
+    private static boolean note(IdentityHashMap<Object, Boolean> isShared, Object part) {
         return isShared.replace(part, true) != null;
     }
 

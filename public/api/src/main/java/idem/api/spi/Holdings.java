@@ -4,13 +4,12 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Knows who first held each of the {@link Parts} that a wiring hands out. Only {@link idem.api.data} may use it, and only in the wiring. */
 public final class Holdings {
-    private final Map<Object, Integer> firstHolders = new IdentityHashMap<>();
+    private final IdentityHashMap<Object, Integer> firstHolders = new IdentityHashMap<>();
 
     private Holdings() {}
 
@@ -21,7 +20,7 @@ public final class Holdings {
 
     /** {@return the numbers of the holders that first held any part of a value} That may be {@code holder} itself. */
     public static List<Integer> add(Object holdings, int holder, @Nullable Object value) {
-        Map<Object, Integer> firstHolders = ((Holdings) holdings).firstHolders;
+        IdentityHashMap<Object, Integer> firstHolders = ((Holdings) holdings).firstHolders;
         Set<Integer> others = new LinkedHashSet<>();
         Parts.visit(value, part -> {
             Integer first = Parts.canChange(part) ? firstHolders.putIfAbsent(part, holder) : null;

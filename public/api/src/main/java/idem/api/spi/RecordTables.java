@@ -12,7 +12,6 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Matches a record's components with a table's columns. Only {@link idem.api.data} may call it. */
@@ -135,24 +134,11 @@ public final class RecordTables {
     }
 
     private static Object constant(Table table, Binding binding) {
-        String text = table.trimmed(binding.name);
-        Enum<?>[] constants = (Enum<?>[]) binding.type.getEnumConstants();
-        Enum<?> alike = null;
-        int alikes = 0;
-        for (Enum<?> constant : constants) {
-            if (constant.name().equals(text)) {
-                return constant;
-            } else if (constant.name().equalsIgnoreCase(text)) {
-                alike = constant;
-                alikes++;
-            }
+        Object constant = RecordTypes.constant(binding.type, table.trimmed(binding.name));
+        if (constant == null) {
+            throw table.mustBe(binding.name, RecordTypes.choices(binding.type));
         }
-        if (alike == null || alikes > 1) {
-            throw table.mustBe(
-                    binding.name,
-                    Arrays.stream(constants).map(Enum::name).collect(Collectors.joining(", ", "one of ", "")));
-        }
-        return alike;
+        return constant;
     }
 
     private static Column column(Class<?> type, Binding binding) {

@@ -58,7 +58,8 @@ final class CallGraph {
             Collection<Method> recordConstructors) {
         this.hierarchy = hierarchy;
         this.recordConstructors = recordConstructors;
-        readsTables = methods.stream().anyMatch(method -> ApiLibrary.readsTable(method.owner().name, method.node().name));
+        readsTables =
+                methods.stream().anyMatch(method -> ApiLibrary.readsTable(method.owner().name, method.node().name));
         for (Method method : methods) {
             if (!method.is(Opcodes.ACC_NATIVE)) {
                 bodies.put(method, new Body(method));

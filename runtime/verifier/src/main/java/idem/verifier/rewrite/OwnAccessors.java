@@ -62,7 +62,8 @@ public final class OwnAccessors implements Function<String, byte @Nullable []> {
     }
 
     private static boolean hasOwnAccessor(ClassNode type, RecordComponentNode component) {
-        return accessorOf(type, component) instanceof MethodNode accessor && !returnsField(accessor, component);
+        MethodNode accessor = accessorOf(type, component);
+        return accessor != null && !returnsField(accessor, component);
     }
 
     /** One of Kotlin's data classes has none. */

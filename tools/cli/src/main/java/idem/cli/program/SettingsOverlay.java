@@ -128,7 +128,7 @@ public final class SettingsOverlay implements RandomAccessInput {
 
     private static boolean isReadAsWritten(Table row) {
         try {
-            return row.decimal(VALUE).equals(new BigDecimal(row.text(VALUE)));
+            return row.decimal(VALUE).compareTo(new BigDecimal(row.text(VALUE))) == 0;
         } catch (InvalidInputException _) {
             return false;
         }
