@@ -39,6 +39,10 @@ final class CallGraph {
     final Map<Site, Set<Method>> platformCallees = new LinkedHashMap<>();
     final Set<Callback> callbacks = new LinkedHashSet<>();
     final Set<Callback> childConstructors = new LinkedHashSet<>();
+
+    /** The constructors that Idem calls for a table's row or for JSON. Unlike other callbacks, they are given only new values. */
+    final Set<Callback> constructions = new LinkedHashSet<>();
+
     final Set<Callback> tasks = new LinkedHashSet<>();
     final Set<String> activeClasses = new LinkedHashSet<>();
 
@@ -252,7 +256,7 @@ final class CallGraph {
     }
 
     private void construct(Method constructor, Site site) {
-        if (bodies.containsKey(constructor) && callbacks.add(new Callback(constructor, site))) {
+        if (bodies.containsKey(constructor) && constructions.add(new Callback(constructor, site))) {
             List<AbstractInsnNode> parameters = flow.body(constructor).parameters();
             flow.add(parameters.getFirst(), constructor.owner().name);
             parameters.stream().skip(1).forEach(parameter -> flow.link(Body.HEAP, parameter));

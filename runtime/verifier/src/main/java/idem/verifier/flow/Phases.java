@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.MethodInsnNode;
@@ -31,6 +32,9 @@ final class Phases {
             if (site != null) {
                 successorsOf(site.method()).add(callback.method());
             }
+        }
+        for (CallGraph.Callback construction : graph.constructions) {
+            successorsOf(Objects.requireNonNull(construction.handedAt()).method()).add(construction.method());
         }
         List<Method> roots = new ArrayList<>(anyTime);
         roots.add(entry);
