@@ -34,7 +34,8 @@ final class Phases {
             }
         }
         for (CallGraph.Callback construction : graph.constructions) {
-            successorsOf(Objects.requireNonNull(construction.handedAt()).method()).add(construction.method());
+            successorsOf(Objects.requireNonNull(construction.handedAt()).method())
+                    .add(construction.method());
         }
         List<Method> roots = new ArrayList<>(anyTime);
         roots.add(entry);
