@@ -1,8 +1,10 @@
 # Bugs
 Each entry says how a bug showed, what caused it, how it was fixed and which test shows it. The manual lists [those that are still open](../../docs/known-issues.md).
 - [a-backup-copy-drives-the-original](a-backup-copy-drives-the-original.md): `cluster up` and `down` on a copy of a running cluster drove the original.
+- [a-crowd-of-joins-lets-nobody-join](a-crowd-of-joins-lets-nobody-join.md): A crowd of joins let nobody join.
 - [a-fault-gathers-the-run](a-fault-gathers-the-run.md): The stall of a fault made a busy run gather on one node.
 - [a-majority-waits-for-one-dead-voter](a-majority-waits-for-one-dead-voter.md): A majority with sound disks waited for one dead voter.
+- [a-new-leader-obeys-a-stale-verdict](a-new-leader-obeys-a-stale-verdict.md): A new leader obeyed a stale verdict, and told its client nothing.
 - [a-pause-fails-runs-that-share-a-node](a-pause-fails-runs-that-share-a-node.md): A pause failed runs that shared a node.
 - [a-pause-fills-the-disks-for-good](a-pause-fills-the-disks-for-good.md): The copies that were made while one node was paused filled the other disks.
 - [a-thread-for-each-offloaded-task](a-thread-for-each-offloaded-task.md): A thread for each offloaded task held nodes up on a busy machine.
@@ -17,6 +19,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [broken-link-and-restart-of-three](broken-link-and-restart-of-three.md): One cut link, and a restart of its ends, stopped three nodes.
 - [broken-link-stops-the-founding](broken-link-stops-the-founding.md): One broken link kept a new cluster from beginning.
 - [burst-of-tasks-is-lent-unevenly](burst-of-tasks-is-lent-unevenly.md): A short burst of tasks is lent unevenly.
+- [busy-voters-are-treated-as-broken](busy-voters-are-treated-as-broken.md): Busy voters were treated as broken.
 - [callback-ignores-credit](callback-ignores-credit.md): Requests piled up where their sender could not be held back.
 - [calls-to-a-halted-object-fill-the-heap](calls-to-a-halted-object-fill-the-heap.md): The futures of calls to a halted object filled the heap.
 - [caught-exception-in-a-constant](caught-exception-in-a-constant.md): A constant that holds a caught exception failed every run on a cluster.

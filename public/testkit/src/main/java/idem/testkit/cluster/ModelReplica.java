@@ -16,6 +16,7 @@ import idem.cluster.protocol.VoterConfiguration;
 import idem.cluster.protocol.VoterId;
 import idem.cluster.protocol.VoterReport;
 import idem.cluster.time.Loop;
+import idem.cluster.time.ThreadProgress;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Transport;
 import idem.engine.wire.RecordCodec;
@@ -187,8 +188,18 @@ final class ModelReplica implements Replica {
     }
 
     @Override
-    public boolean hasDealtWith(long index) {
+    public boolean hasSynced(long index) {
         return true;
+    }
+
+    @Override
+    public boolean hasApplied(long index) {
+        return true;
+    }
+
+    @Override
+    public Optional<ThreadProgress> applying() {
+        return Optional.empty();
     }
 
     @Override

@@ -68,6 +68,7 @@ public record Change(
                         + issued.role().word() + ")";
             case Request.Revoke revoke -> "revoke certificate " + revoke.serial();
             case Request.Join _,
+                    Request.Ready _,
                     Request.HoldsReplica _,
                     Request.Leave _,
                     Request.UpdateIndex _,

@@ -97,6 +97,7 @@ public final class Permissions {
                     Request.Announce _,
                     Request.Identify _,
                     Request.Join _,
+                    Request.Ready _,
                     Request.HoldsReplica _,
                     Request.Leave _,
                     Request.ReadProgress _,
@@ -146,9 +147,12 @@ public final class Permissions {
     private static boolean isForWorkers(Request request) {
         return switch (request) {
             case Request.Join join -> join.who().worker();
+            case Request.Ready ready -> ready.who().worker();
             case Request.Leave leave -> leave.who().worker();
             case Request.JoinThrough through -> isForWorkers(through.join());
-            case Request.PassOn call -> call.request() instanceof Request.ListRevoked;
+            case Request.PassOn call ->
+                call.request() instanceof Request.ListRevoked
+                        || (call.request() instanceof Request.Ready ready && isForWorkers(ready));
             // A worker may have been started at a voter's address.
             case Request.HoldsReplica report -> report.held().isEmpty();
             case Request.UpdateIndex _,

@@ -280,7 +280,9 @@ public final class LocalVoters implements AutoCloseable {
             return surveyor.passOn(survey);
         }
         askedBy(survey.asker());
-        return later(() -> new Reply.NodeSurveyed(report()));
+        return later(() -> new Reply.NodeSurveyed(
+                report(),
+                fellows().stream().filter(calls.heardLately()::contains).toList()));
     }
 
     public CompletableFuture<Reply> take(VoterId offered) {

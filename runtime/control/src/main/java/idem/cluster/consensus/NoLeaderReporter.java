@@ -1,5 +1,7 @@
 package idem.cluster.consensus;
 
+import static java.util.function.Predicate.not;
+
 import idem.cluster.protocol.Reply;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
@@ -50,6 +52,7 @@ final class NoLeaderReporter {
         if (survey.isOfNewGroup()) {
             seemedNewNs = loop.nanoTime();
         }
+
         if (!overdue || (silent.isEmpty() && survey.floor().isPresent())) {
             return;
         }
@@ -62,7 +65,10 @@ final class NoLeaderReporter {
                 LOG.info("{}: {}", self, explanation);
             }
         } else if (loop.nanoTime() - seemedNewNs > patience.toNanos() && isNews(complaint(survey))) {
-            String lastResort = survey.awaited().isEmpty() ? "; if that can't be done, see `idem cluster recover`" : "";
+            boolean mayBeLost = survey.awaited().isEmpty()
+                    && !survey.isOpen()
+                    && silent.stream().noneMatch(survey::isRunning);
+            String lastResort = mayBeLost ? "; if that can't be done, see `idem cluster recover`" : "";
             LOG.warn("{}: {}{}", self, explanation, lastResort);
         }
     }
@@ -73,14 +79,19 @@ final class NoLeaderReporter {
         return news;
     }
 
-    private static String complaint(SurveyReplies survey) {
+    /** A voter is named as gone only to a group that can't open without it, and never if anybody has just heard from it. */
+    static String complaint(SurveyReplies survey) {
+        List<Address> absent =
+                survey.silent().stream().filter(not(survey::isRunning)).toList();
         String remedy;
-        if (!survey.silent().isEmpty()) {
-            remedy = "start the nodes at " + survey.silent();
-            if (!survey.awaited().isEmpty()) {
+        if (!absent.isEmpty()) {
+            remedy = "start the nodes at " + absent;
+            if (!survey.isOpen() && survey.awaited().equals(absent)) {
                 remedy += ", or, if they are gone, go on without them by `idem cluster recover --destroyed "
-                        + survey.awaited().stream().map(Address::toString).collect(Collectors.joining(",")) + "`";
+                        + absent.stream().map(Address::toString).collect(Collectors.joining(",")) + "`";
             }
+        } else if (!survey.silent().isEmpty()) {
+            remedy = "the nodes at " + survey.silent() + " have just been heard from, and may only be busy";
         } else if (survey.showsHistory() && !survey.ahead().isEmpty()) {
             remedy = "the disks at " + survey.ahead()
                     + " know of more than these voters hold, so start the latest voters,"
@@ -88,7 +99,7 @@ final class NoLeaderReporter {
         } else {
             remedy = "every voter's node is up, so give back their data folders to those that lost them";
         }
-        if (survey.floor().isPresent()) {
+        if (survey.floor().isPresent() || survey.isOpen()) {
             return "the control group has no leader, and some of its voters don't answer; " + remedy;
         }
         return "the control group has no leader, and too few of its disks have answered to be sure of what it saved; "

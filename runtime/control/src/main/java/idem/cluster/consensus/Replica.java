@@ -8,6 +8,7 @@ import idem.cluster.protocol.Request;
 import idem.cluster.protocol.VoterConfiguration;
 import idem.cluster.protocol.VoterId;
 import idem.cluster.protocol.VoterReport;
+import idem.cluster.time.ThreadProgress;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -74,8 +75,14 @@ public interface Replica extends AutoCloseable {
     /** Returns a count that grows whenever a follower has taken some of this leader's log or snapshot. */
     long bytesTakenBy(VoterId follower);
 
-    /** Says whether it has synced its log up to an index, and has applied as much of that as is committed. */
-    boolean hasDealtWith(long index);
+    /** Says whether it has synced its log up to an index. */
+    boolean hasSynced(long index);
+
+    /** Says whether it has applied as much of its log up to an index as is committed. */
+    boolean hasApplied(long index);
+
+    /** Returns the progress of the thread that applies the log, unless that is simulated. */
+    Optional<ThreadProgress> applying();
 
     /** Says whether it leads, or has lately heard from a leader. */
     boolean hasLeader();

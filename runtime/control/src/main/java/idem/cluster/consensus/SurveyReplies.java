@@ -6,6 +6,7 @@ import idem.cluster.protocol.VoterConfiguration;
 import idem.cluster.protocol.VoterId;
 import idem.cluster.protocol.VoterReport;
 import idem.cluster.transport.Address;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -37,6 +38,7 @@ final class SurveyReplies {
     private final Set<VoterId> unused = new HashSet<>();
     private final Map<Address, LogPosition> watermarks = new LinkedHashMap<>();
     private final Map<Address, LogPosition> claims = new LinkedHashMap<>();
+    private final Set<Address> running = new HashSet<>();
 
     SurveyReplies(Address self, NodeReport own, @Nullable Address partner) {
         this(self, own, partner, Set.of());
@@ -71,6 +73,25 @@ final class SurveyReplies {
     /** Takes the watermark that a node has shown unasked. That is no answer, and counts only against a floor, and only in place of one. */
     void claim(Address node, LogPosition committed) {
         claims.put(node, committed);
+    }
+
+    /** Takes note of nodes that somebody has just heard from. That is no answer either, and bears only on what the operator is told. */
+    void areRunning(Collection<Address> nodes) {
+        running.addAll(nodes);
+    }
+
+    boolean isRunning(Address node) {
+        return running.contains(node);
+    }
+
+    /** Says whether the group can have a leader without any survey: one is elected, or a majority has forgotten nothing. */
+    boolean isOpen() {
+        List<VoterId> replicas = mostAdvanced().configuration().replicas();
+        long current = replicas.stream()
+                .map(reports::get)
+                .filter(held -> held != null && held.report().current())
+                .count();
+        return current > replicas.size() / 2 || reports.values().stream().anyMatch(NodeReport.Held::elected);
     }
 
     /** Lists the replicas that count, which are those named by the most advanced log so far. */

@@ -81,6 +81,7 @@ final class Surveyor {
     private synchronized SurveyReplies withClaims(SurveyReplies survey) {
         claimedWatermarks.keySet().retainAll(Set.copyOf(acquaintances()));
         claimedWatermarks.forEach(survey::claim);
+        survey.areRunning(calls.heardLately());
         return survey;
     }
 
@@ -115,7 +116,8 @@ final class Surveyor {
         return calls.send(to, new Request.SurveyNode(node, self), ANSWER_TIMEOUT)
                 .handleAsync(
                         (reply, _) -> {
-                            if (reply instanceof Reply.NodeSurveyed(NodeReport report)) {
+                            if (reply instanceof Reply.NodeSurveyed(NodeReport report, List<Address> heard)) {
+                                survey.areRunning(heard);
                                 survey.add(node, report);
                             }
                             return reply;

@@ -55,12 +55,14 @@ final class CutDetector {
         final Map<Integer, Long> accusedMs = new HashMap<>();
 
         final Set<Integer> refusals = new HashSet<>();
-        long sinceMs;
-        long sinceNs;
+        final long sinceMs;
+        final long sinceNs;
         long nextChallengeMs;
 
         Case(NodeRecord node) {
             this.node = node;
+            sinceMs = nowMs;
+            sinceNs = loop.nanoTime();
         }
 
         /** A node that says that it is deaf needs no second accuser. */
@@ -76,6 +78,9 @@ final class CutDetector {
     private final Loop loop;
     private final Health.Court court;
     private final Map<Integer, Case> cases = new LinkedHashMap<>();
+
+    /** The same for the {@linkplain Health.Court#unchecked suspects of an earlier leader}. */
+    private final Map<Integer, Case> rechecks = new LinkedHashMap<>();
 
     /** For each node that has been late with an answer, so that one slow machine does not delay every verdict. */
     private final Map<Integer, AdaptiveTimeout> windows = new HashMap<>();
@@ -102,7 +107,10 @@ final class CutDetector {
         this.transport = transport;
         this.court = court;
         loop = transport.loop();
-
+        refresh();
+        records.stream()
+                .filter(node -> court.unchecked().contains(node.node()))
+                .forEach(node -> rechecks.put(node.node(), new Case(node)));
         tick();
     }
 
@@ -146,6 +154,12 @@ final class CutDetector {
         if (ended != null) {
             baselineProbes.heard(nowMs - ended.sinceMs);
         }
+        // Its time begins again, so that it keeps its shards until it has been revived.
+        rechecks.computeIfPresent(answer.node(), (_, open) -> {
+            var renewed = new Case(open.node);
+            renewed.nextChallengeMs = nowMs + GRACE_MS[1] / 2;
+            return renewed;
+        });
         answered.add(answer.node());
         warnings.clear(answer.node());
         baselineProbes.strikeOff(answer.node(), true, cases.size(), nowMs);
@@ -179,16 +193,31 @@ final class CutDetector {
         long firstMs =
                 cases.values().stream().mapToLong(open -> open.sinceMs).min().orElse(0);
         crowdDueMs = Math.max(crowdDueMs, firstMs + MARGIN * BaselineProbes.crowdDelayMs(cases.size(), live.size()));
-        for (Case open : cases.values()) {
-            if (nowMs >= open.nextChallengeMs) {
-                open.nextChallengeMs = 2 * nowMs - open.sinceMs;
-                challenge(open.node, open.sinceNs);
-            }
-        }
+        cases.values().forEach(this::challengeIfDue);
+        recheck();
         if (!committing) {
             decide();
         }
         warnOfAccused();
+    }
+
+    private void challengeIfDue(Case open) {
+        if (nowMs >= open.nextChallengeMs) {
+            open.nextChallengeMs = nowMs + Math.max(nowMs - open.sinceMs, LEAST_WINDOW_MS / 2);
+            challenge(open.node, open.sinceNs);
+        }
+    }
+
+    /** An earlier leader's verdict weighs as much as one judge's word. */
+    private void recheck() {
+        if (!rechecks.isEmpty() || !court.unchecked().isEmpty()) {
+            rechecks.values()
+                    .removeIf(open -> isLive(open.node.node())
+                            || !members.containsKey(open.node.node())
+                            || overdueMs(open, GRACE_MS[1]) >= 0);
+            rechecks.values().forEach(this::challengeIfDue);
+            court.uncheckedAre(Set.copyOf(rechecks.keySet()));
+        }
     }
 
     private void warnOfAccused() {
@@ -267,11 +296,13 @@ final class CutDetector {
         }
     }
 
+    private long firstGapMs() {
+        return Math.max(LEAST_WINDOW_MS / 2, 2 * baselineProbes.usualDelayMs(nowMs));
+    }
+
     private Case open(NodeRecord node) {
         Case open = new Case(node);
-        open.sinceMs = nowMs;
-        open.sinceNs = loop.nanoTime();
-        open.nextChallengeMs = nowMs + Math.max(LEAST_WINDOW_MS / 2, 2 * baselineProbes.usualDelayMs(nowMs));
+        open.nextChallengeMs = nowMs + firstGapMs();
         cases.put(node.node(), open);
         answered.remove(node.node());
         challenge(node, open.sinceNs);

@@ -39,6 +39,12 @@ public final class Health implements LinkListener {
         /** Hears which live nodes several judges accuse or are about to, whenever that changes. They have yet to fail a challenge. */
         void accused(Set<Integer> nodes);
 
+        /** Lists the nodes that an earlier leader suspected, and that keep their shards until they have failed this one's challenge too. */
+        Set<Integer> unchecked();
+
+        /** Hears which of those are left. */
+        void uncheckedAre(Set<Integer> nodes);
+
         /** Completes once the roster shows the verdict, or it has been given up on. */
         CompletableFuture<?> commit(Entry verdict);
     }

@@ -21,6 +21,7 @@ import idem.cluster.leader.copies.SaveConfirmer;
 import idem.cluster.leader.nodes.DrainAudit;
 import idem.cluster.leader.nodes.NodeHandler;
 import idem.cluster.leader.nodes.NodeReaper;
+import idem.cluster.leader.nodes.Readiness;
 import idem.cluster.leader.nodes.Registrar;
 import idem.cluster.leader.queue.RunQueue;
 import idem.cluster.leader.runs.Coordinators;
@@ -29,6 +30,7 @@ import idem.cluster.leader.runs.OldOutcomeReader;
 import idem.cluster.leader.runs.PlanShrinker;
 import idem.cluster.leader.runs.RunHandler;
 import idem.cluster.leader.runs.RunPorts;
+import idem.cluster.leader.runs.Watches;
 import idem.cluster.leader.voters.ChangeAudit;
 import idem.cluster.leader.voters.LateNodeNotifier;
 import idem.cluster.leader.voters.RecoveryHandler;
@@ -40,6 +42,7 @@ import idem.cluster.ledger.BlobTracker;
 import idem.cluster.ledger.CommandId;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
+import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.Roster;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.membership.Membership;
@@ -57,6 +60,7 @@ import idem.cluster.time.Loop;
 import idem.cluster.time.RoundBatcher;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
+import idem.cluster.transport.Peer;
 import idem.cluster.transport.Principal;
 import java.util.List;
 import java.util.Map;
@@ -88,6 +92,7 @@ public final class Leadership implements BlobCatalogue {
     private final LongSupplier wallClockMs;
     private final VoterReconfigurer replicas;
     private final Health health;
+    private final Readiness readiness;
     private final Registrar registrar;
     private final ReplicationCheck replicationCheck;
     private final CurrentPolicy policy;
@@ -102,6 +107,7 @@ public final class Leadership implements BlobCatalogue {
     private final MissingTwins missingTwins;
     private final OldOutcomeReader oldOutcomes;
     private final RunHandler runs;
+    private final Watches watches;
     private final DeletionHandler deletions;
     private final AccessHandler access;
     private final DrainAudit audit;
@@ -112,6 +118,7 @@ public final class Leadership implements BlobCatalogue {
     private final LateNodeNotifier lateNodes;
     private final NodeReaper reaper;
     private final FallbackKeeper fallbacks;
+    private final RequestQueue requests;
     private final LayerLocations layers = new LayerLocations();
 
     public Leadership(
@@ -155,15 +162,17 @@ public final class Leadership implements BlobCatalogue {
         this.health = membership.health();
 
         this.queue = new RunQueue(term, clock, calls, ports::ratings);
+        this.readiness = new Readiness(term.ledger(), clock);
         this.registrar = new Registrar(
                 term,
                 calls,
                 replicas,
                 recovery,
+                readiness,
                 queue.review(term.ledger(), replicas.addresses()),
                 membership::publish);
         this.coordinators = new Coordinators(term, replicationCheck, queue, ports, coordinating);
-        health.preside(new Court(term, coordinators));
+        health.preside(new Court(term, coordinators, readiness));
         var indexes = new VoterIndexes(replicas, calls);
         var buildCalls = new BuildCalls(term, calls, replicas);
         this.rewirer = new RunRewirer(term, buildCalls, replicationCheck, coordinators::lacksRoom);
@@ -172,7 +181,6 @@ public final class Leadership implements BlobCatalogue {
         var planCheck = new PlanCheck(term, replicationCheck, ports, buildCalls);
         this.runs = new RunHandler(
                 term,
-                clock,
                 replicas,
                 indexes,
                 queue,
@@ -184,6 +192,7 @@ public final class Leadership implements BlobCatalogue {
                 blobs,
                 new FirstWirings(term, clock, buildCalls, replicationCheck),
                 new PlanShrinker(term, replicationCheck, blobs, ports));
+        this.watches = new Watches(term, clock, runs, confirmations, notes);
         this.deletions = new DeletionHandler(term, indexes, ports);
         this.access = new AccessHandler(
                 term, indexes, ports::wallClockMs, request -> notes.cover(request, dispatch(request)));
@@ -200,6 +209,7 @@ public final class Leadership implements BlobCatalogue {
         this.nodes = new NodeHandler(term, replicas, audit, policy, layers, indexes, calls);
         this.fallbacks = new FallbackKeeper(term, policy, layers);
         this.reaper = new NodeReaper(term, replicas, audit);
+        this.requests = new RequestQueue(loop, node -> replicas.addresses().contains(node));
         this.lateNodes = new LateNodeNotifier(self, calls, registrar::ofOtherFoundings);
     }
 
@@ -220,7 +230,7 @@ public final class Leadership implements BlobCatalogue {
         replicas.tick(ledger.roster());
         Map<Long, RunShare> shares = queue.review(ledger, replicas.addresses());
         registrar.tick(ledger, shares);
-        coordinators.tick(ledger, replicas.addresses(), shares, clock.millis());
+        coordinators.tick(ledger, readiness.of(ledger.roster()), replicas.addresses(), shares, clock.millis());
         confirmations.tick(ledger);
         var _ = notes.read();
         if (hasAskedAround() && !recovery.isUnderWay()) {
@@ -230,13 +240,24 @@ public final class Leadership implements BlobCatalogue {
             missingTwins.tick(ledger, clock.millis());
             deletions.tick(ledger, clock.millis(), recovery);
         }
-        runs.tick(ledger);
+        runs.tick();
+        watches.tick(ledger);
         lateNodes.tick(ledger.roster(), clock.millis());
         fallbacks.tick(ledger, clock.millis());
         reaper.tick(ledger.roster(), clock.millis());
     }
 
-    public CompletableFuture<Reply> answer(Principal who, Request.ForLeader request) {
+    /** Answers a {@link Request.ForLeader} or a {@link Request.Since} in its turn. May be called from any thread. */
+    public CompletableFuture<Reply> enqueue(Peer caller, Request request) {
+        return requests.add(
+                caller,
+                request,
+                () -> request instanceof Request.Since asked
+                        ? answer(caller.principal(), asked)
+                        : answer(caller.principal(), (Request.ForLeader) request));
+    }
+
+    private CompletableFuture<Reply> answer(Principal who, Request.ForLeader request) {
         if (!rollCall.isDone() && RecoveryHandler.needsWholeLedger(request)) {
             return rollCall.thenCompose(_ -> answer(who, request));
         }
@@ -247,7 +268,7 @@ public final class Leadership implements BlobCatalogue {
     }
 
     /** Does the same only if the ledger has reached all that the client has seen, and says how far it has got. */
-    public CompletableFuture<Reply> answer(Principal who, Request.Since asked) {
+    private CompletableFuture<Reply> answer(Principal who, Request.Since asked) {
         Request.ForLeader request = asked.request();
         if (asked.isSatisfiedBy(term.ledger())) {
             return answer(who, request).thenApply(this::positioned);
@@ -296,6 +317,10 @@ public final class Leadership implements BlobCatalogue {
                         new Reply.Refused(
                                 "the cluster has been recovered, or has changed much, since this command began, and can't tell whether it was carried out; check that, and repeat it if need be"));
             case Request.Join join -> registrar.join(join);
+            case Request.Ready(NodeIdentity who) -> {
+                readiness.hearReady(who);
+                yield CompletableFuture.completedFuture(new Reply.Done());
+            }
             case Request.HoldsReplica report
             when !report.watermark().isIn(term.ledger()) ->
                 registrar.meetOtherHistory(report.node(), report.watermark(), Set.of());
@@ -311,7 +336,7 @@ public final class Leadership implements BlobCatalogue {
             }
             case Request.WiringTwin(long run) ->
                 CompletableFuture.completedFuture(missingTwins.expectFromClient(run, clock.millis()));
-            case Request.Watch watch -> runs.watch(watch);
+            case Request.Watch watch -> watches.answer(watch);
             case Request.Trace trace -> runs.trace(trace.run());
             case Request.Cancel cancel -> runs.cancel(cancel.run());
             case Request.Delete delete -> deletions.delete(delete.identity(), recovery);
@@ -430,12 +455,13 @@ public final class Leadership implements BlobCatalogue {
 
     public void close() {
         LOG.info("{} no longer leads", term.leader().address());
+        requests.close();
         health.adjourn();
         coordinators.close();
-        runs.close();
+        watches.close();
     }
 
-    private record Court(Term term, Coordinators coordinators) implements Health.Court {
+    private record Court(Term term, Coordinators coordinators, Readiness readiness) implements Health.Court {
         @Override
         public Roster roster() {
             return term.ledger().roster();
@@ -444,6 +470,16 @@ public final class Leadership implements BlobCatalogue {
         @Override
         public void accused(Set<Integer> nodes) {
             coordinators.accused(nodes);
+        }
+
+        @Override
+        public Set<Integer> unchecked() {
+            return readiness.unchecked();
+        }
+
+        @Override
+        public void uncheckedAre(Set<Integer> nodes) {
+            readiness.uncheckedAre(nodes);
         }
 
         @Override

@@ -94,7 +94,12 @@ public record NodeRecord(
         return new Disk(disk, who.address(), who.machine());
     }
 
-    NodeRecord with(NodeState nextStanding, long version) {
+    /** Returns it under the number of the process before it. */
+    public NodeRecord asFormerProcess() {
+        return new NodeRecord(disk, former, former, who, standing, draining, forfeits, account, changedAt, leaving);
+    }
+
+    public NodeRecord with(NodeState nextStanding, long version) {
         return new NodeRecord(disk, node, former, who, nextStanding, draining, forfeits, account, version, leaving);
     }
 

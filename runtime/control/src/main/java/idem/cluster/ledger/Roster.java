@@ -177,6 +177,10 @@ public record Roster(
         return new Roster(history, next, lives, disks, missed, erasedAt, restored);
     }
 
+    public Roster withDisks(List<NodeRecord> next) {
+        return new Roster(history, leaderHistory, lives, next, missed, erasedAt, restored);
+    }
+
     Roster withRestored(boolean now) {
         return new Roster(history, leaderHistory, lives, disks, missed, erasedAt, now);
     }
@@ -265,16 +269,9 @@ public record Roster(
     }
 
     private Roster change(Predicate<NodeRecord> which, UnaryOperator<NodeRecord> how) {
-        return new Roster(
-                history,
-                leaderHistory,
-                lives,
-                disks.stream()
-                        .map(disk -> which.test(disk) ? how.apply(disk) : disk)
-                        .toList(),
-                missed,
-                erasedAt,
-                restored);
+        return withDisks(disks.stream()
+                .map(disk -> which.test(disk) ? how.apply(disk) : disk)
+                .toList());
     }
 
     /** Names the machine of a node's process, for an operator who is to look into it. */

@@ -2,6 +2,7 @@ package idem.cluster.membership;
 
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
+import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import idem.cluster.protocol.VoterId;
 import idem.cluster.store.Disk;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the leader for a node or a client. Any node that is in touch with the leader can name it, so the search asks the
@@ -30,6 +32,15 @@ public final class LeaderSearch {
     private static final int SEARCHES_OF_VOTERS_ALONE = 3;
     private static final Duration TIMEOUT = Duration.ofMillis(500);
 
+    /** A voter may be greeting a hundred others, and one that is left for another has greeted this node for nothing. */
+    private static final Duration CONTACT_TIMEOUT = Duration.ofSeconds(5);
+
+    /** A contact may be out of touch with the leader. */
+    private static final int SEARCHES_PER_CONTACT = 8;
+
+    /** The voter that one of a crowd keeps to. */
+    private record Contact(Address node, boolean hasAnswered, int searches) {}
+
     private final Calls calls;
     private final ClusterConfig config;
     private final Directory directory;
@@ -39,6 +50,7 @@ public final class LeaderSearch {
     private volatile List<Address> contacts = List.of();
     private volatile List<Address> remembered = List.of();
     private volatile List<Address> fellows = List.of();
+    private volatile @Nullable Contact contact;
 
     public LeaderSearch(ClusterConfig config, Calls calls, Directory directory, Loop loop) {
         this.loop = loop;
@@ -68,10 +80,19 @@ public final class LeaderSearch {
     }
 
     public CompletableFuture<Optional<Leader>> find() {
-        return find(new Request.WhoLeads());
+        return find(new Request.WhoLeads(), 0);
     }
 
-    CompletableFuture<Optional<Leader>> find(Request.WhoLeads question) {
+    /**
+     * Searches beside a {@code crowd} of other nodes. If that is large, each asks only one voter. A handshake with every node would keep a
+     * small machine from its election for many seconds.
+     */
+    CompletableFuture<Optional<Leader>> find(Request.WhoLeads question, int crowd) {
+        if (crowd > 0 && config.isLarge(crowd)) {
+            return findThroughContact(question);
+        }
+        contact = null;
+
         Set<Address> asked = new LinkedHashSet<>(voters);
         List<Address> known = contacts;
         if (!known.isEmpty()) {
@@ -86,6 +107,11 @@ public final class LeaderSearch {
             asked.addAll(others(search));
         }
         return calls.findLeader(asked, question, TIMEOUT);
+    }
+
+    /** Returns the voter that this node keeps to as one of a crowd, if that has answered. */
+    Optional<Address> contact() {
+        return Optional.ofNullable(contact).filter(Contact::hasAnswered).map(Contact::node);
     }
 
     /** Draws a node that may be able to reach the leader for a node that can't. */
@@ -103,6 +129,35 @@ public final class LeaderSearch {
     /** Takes note that a leader has answered, so that the next search starts afresh. */
     public void succeeded() {
         turn.set(0);
+    }
+
+    private CompletableFuture<Optional<Leader>> findThroughContact(Request.WhoLeads question) {
+        Contact asked = nextContact();
+        contact = asked;
+        var found = new CompletableFuture<Optional<Leader>>();
+        int search = turn.getAndIncrement() - SEARCHES_OF_VOTERS_ALONE;
+        CompletableFuture<?> elsewhere = calls.findLeader(search < 0 ? List.of() : others(search), question, TIMEOUT)
+                .thenAccept(leader -> leader.ifPresent(_ -> found.complete(leader)));
+        CompletableFuture<?> there = calls.send(asked.node, question, CONTACT_TIMEOUT)
+                .whenComplete((reply, _) -> {
+                    boolean isThere = reply instanceof Reply.Redirect;
+                    contact = new Contact(asked.node, isThere, isThere ? asked.searches + 1 : SEARCHES_PER_CONTACT);
+                    if (reply instanceof Reply.Redirect(Leader leader) && leader != null) {
+                        found.complete(Optional.of(leader));
+                    }
+                });
+        var _ = CompletableFuture.allOf(there, elsewhere).whenComplete((_, _) -> found.complete(Optional.empty()));
+        return found;
+    }
+
+    private Contact nextContact() {
+        Contact last = contact;
+        List<Address> now = voters;
+        int place = last == null ? -1 : now.indexOf(last.node);
+        if (last != null && place >= 0 && last.searches < SEARCHES_PER_CONTACT) {
+            return last;
+        }
+        return new Contact(now.get(place < 0 ? loop.random().nextInt(now.size()) : (place + 1) % now.size()), false, 0);
     }
 
     private List<Address> others(int search) {

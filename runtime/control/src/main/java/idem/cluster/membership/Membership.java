@@ -19,6 +19,7 @@ import idem.cluster.transport.DistinctLog;
 import idem.cluster.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -111,7 +112,7 @@ public final class Membership {
         Events events = new Events();
         calls = new Calls(transport);
         search = new LeaderSearch(config, calls, directory, loop);
-        joiner = new Joiner(calls, search, loop, events);
+        joiner = new Joiner(calls, search, loop, events, this::askToJoin);
         gossip = new Gossip(transport, directory, events, loop, crowded);
         otherFoundings = new OtherFoundings(calls, loop, events, () -> currentLeader() == null ? null : view);
         health = new Health(transport, comingPauseMs, events);
@@ -142,6 +143,11 @@ public final class Membership {
         return health;
     }
 
+    /** Returns the voter through which this node has joined, if it did so as one of a crowd. */
+    public Optional<Address> contact() {
+        return search.contact();
+    }
+
     /** Returns the node that was last believed to lead. */
     public @Nullable Leader lastLeader() {
         View now = view;
@@ -162,6 +168,19 @@ public final class Membership {
                                 .map(other ->
                                         calls.send(other, new Request.PassOn(leader.address(), request), TIMEOUT)))
                         .orElseGet(() -> CompletableFuture.failedFuture(failure)));
+    }
+
+    /**
+     * Puts this node's application to the leader, or another's. The leader sends only the records that this node lacks, and the answer
+     * gets the rest from here.
+     */
+    public CompletableFuture<Reply> askToJoin(Address leader, Request.Join join) {
+        // The directory takes a view's records before that becomes the latest, so it has at least those.
+        View held = view;
+        Collection<NodeRecord> records = directory.records();
+        return calls.send(leader, join.holding(held == null ? null : held.stamp()), Joiner.LONGEST_WAIT)
+                .thenApplyAsync(
+                        reply -> reply instanceof Reply.Joined joined ? joined.completedBy(records) : reply, loop);
     }
 
     /** Has the node try a leader, if it is looking for one. If it follows another, the two may be of different foundings. */
@@ -194,6 +213,7 @@ public final class Membership {
         listener.joined(self, whole.stamp().history());
         history = whole.stamp().history();
         follow(latest.after(held == null ? 0 : held.stamp().version(), directory.records()));
+        joiner.tellReady(whole.leader(), new Request.Ready(who));
         reportReplicas();
     }
 
@@ -240,6 +260,7 @@ public final class Membership {
             view = before;
             throw e;
         }
+        joiner.follows(news.leader());
         if (member) {
             joiner.stop();
         }
@@ -258,17 +279,20 @@ public final class Membership {
         }
         replicas.loaded().forEach(voter -> voter.fence().vouchFor(leader.term()));
         var report = new Request.HoldsReplica(who.address(), held, replicas.serving(leader.term()), watermark);
-        var _ = calls.send(leader.address(), report, REPLICA_REPORT_GAP.multipliedBy(3))
-                .whenComplete((reply, _) -> {
-                    if (reply instanceof Reply.Retired(List<String> retired, CommitWatermark committed)) {
-                        replicas.heardFromLeader(retired, committed);
-                    } else if (reply instanceof Reply.Superseded) {
-                        listener.superseded();
-                    }
-                    if (leader.equals(lastLeader())) {
-                        leaderDoubted = !(reply instanceof Reply.Retired);
-                    }
-                });
+        CompletableFuture<Reply> answer = calls.send(leader.address(), report, TIMEOUT);
+        var _ = answer.thenAccept(reply -> {
+            if (reply instanceof Reply.Retired(List<String> retired, CommitWatermark committed)) {
+                replicas.heardFromLeader(retired, committed);
+            } else if (reply instanceof Reply.Superseded) {
+                listener.superseded();
+            }
+        });
+        Duration patience = REPLICA_REPORT_GAP.multipliedBy(3).plus(calls.allowance(leader.address(), report));
+        var _ = loop.limit(answer.copy(), patience).whenComplete((reply, _) -> {
+            if (leader.equals(lastLeader())) {
+                leaderDoubted = !(reply instanceof Reply.Retired || Reply.NotYet.BUSY.equals(reply));
+            }
+        });
     }
 
     private CompletableFuture<Reply> askLeader(Request.ForLeader request) {

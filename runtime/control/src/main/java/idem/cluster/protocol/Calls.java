@@ -3,7 +3,7 @@ package idem.cluster.protocol;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
-import idem.cluster.transport.Principal;
+import idem.cluster.transport.Peer;
 import idem.cluster.transport.RaftRelays;
 import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
@@ -133,6 +133,11 @@ public final class Calls {
         transport.roundTrips().woke(late);
     }
 
+    /** See {@link idem.cluster.transport.LastHeard}. */
+    public Set<Address> heardLately() {
+        return transport.lastHeard().lately();
+    }
+
     /** See {@link idem.cluster.transport.Links#rejection}. */
     public Optional<String> rejection() {
         return transport.rejection();
@@ -158,14 +163,14 @@ public final class Calls {
     }
 
     /** Does the same for a handler that needs to know who asks. */
-    public void serveCallers(BiFunction<Principal, Request, CompletableFuture<Reply>> handler) {
+    public void serveCallers(BiFunction<Peer, Request, CompletableFuture<Reply>> handler) {
         for (Service service : SERVICES) {
             transport.onRequest(service, (from, body) -> {
                 Request request = REQUESTS.decode(body);
                 if (request instanceof Request.WhoLeads && from.principal().mayLead()) {
                     Optional.ofNullable(from.address()).ifPresent(raftRelays()::heardFrom);
                 }
-                return handler.apply(from.principal(), request).thenApply(REPLIES::encode);
+                return handler.apply(from, request).thenApply(REPLIES::encode);
             });
         }
     }
@@ -213,12 +218,11 @@ public final class Calls {
             case Request.Since since -> serviceOf(since.request());
             case Request.Raft raft -> raft.kind().isSnapshot() ? Service.BULK_RAFT : Service.RAFT;
             // Its answer waits for a further node, and so must not count as the network's delay.
+            case Request.JoinThrough _ -> Service.CLIENT;
             case Request.PassOn call ->
                 serviceOf(call.request()) == Service.BULK_RAFT ? Service.BULK_RAFT : Service.CLIENT;
             case Request.Survey _, Request.SurveyNode _, Request.TakeReplica _ -> Service.RAFT;
-            case Request.Join _,
-                    Request.JoinThrough _,
-                    Request.HoldsReplica _,
+            case Request.HoldsReplica _,
                     Request.Announce _,
                     Request.WhoLeads _,
                     Request.WhyNoLeader _,

@@ -17,6 +17,7 @@ import idem.engine.insight.HostView;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
 import idem.engine.trace.RunTrace;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,6 +46,9 @@ public sealed interface Reply {
                 "too few of the voters can note their progress in the cluster's folder,"
                         + " or in that of --state; see their logs, and check that the folder answers, has room and is writable");
 
+        /** A caller knows by these that a leader is there, and has not begun the request. */
+        public static final NotYet BUSY = new NotYet("the leader has more requests than it can serve");
+
         /** A node knows by these that it has met another founding of its cluster. */
         public static final NotYet FOUNDED_AGAIN = new NotYet(
                 "this cluster was founded again, and this node's data folder"
@@ -65,7 +69,12 @@ public sealed interface Reply {
     /** The report is null if the node has no readable copy of the replica. */
     record Surveyed(@Nullable VoterReport report, CommitWatermark watermark) implements Reply {}
 
-    record NodeSurveyed(NodeReport report) implements Reply {}
+    /** Also names those of its fellow voters that the node has just {@code heard} from. */
+    record NodeSurveyed(NodeReport report, List<Address> heard) implements Reply {
+        public NodeSurveyed(NodeReport report) {
+            this(report, List.of());
+        }
+    }
 
     /** Also says whether a recovery has {@code accepted} that the group has gone back. A node that has joined shows neither. */
     record Inherited(NotedProgress note, boolean accepted) implements Reply {}
@@ -97,9 +106,14 @@ public sealed interface Reply {
 
     record Identified(NodeIdentity who) implements Reply {}
 
-    /** The view is the leader's latest, and whole. It may be from just before the node joined. The nonces are of all leaders, and the replicas are the group's. */
+    /** The view is the leader's latest, without the records that the request says are held. It may be from just before the node joined. The nonces are of all leaders, and the replicas are the group's. */
     record Joined(NodeRecord self, View view, CommitWatermark watermark, Set<Long> nonces, List<VoterId> replicas)
-            implements Reply {}
+            implements Reply {
+        /** See {@link View#completedBy}. */
+        public Joined completedBy(Collection<NodeRecord> earlier) {
+            return new Joined(self, view.completedBy(earlier), watermark, nonces, replicas);
+        }
+    }
 
     /** Names those of the node's replicas that have left the group for good. The watermark is past their leaving. */
     record Retired(List<String> replicas, CommitWatermark watermark) implements Reply {}

@@ -77,7 +77,7 @@ public sealed interface Request {
     /** Asks any node to put a request to another, for one of two voters that can't reach each other. */
     record PassOn(Address node, Request request) implements Request {}
 
-    /** Asks any node to put a request to join to the leader, for an applicant that can't reach that one. */
+    /** Asks any node to put a request to join to the leader, and to make the view in its answer whole. */
     record JoinThrough(Address leader, Join join) implements Request {}
 
     /**
@@ -233,13 +233,31 @@ public sealed interface Request {
      * @param history the {@link idem.cluster.ledger.Roster#history} that the disk has been part of, or 0 if none
      * @param nonces of all the leaders up to the watermark, or none if they are not known
      * @param index is empty once the process has been admitted
+     * @param held the view that the sender has, so that the answer need have only the later records
      */
-    record Join(NodeIdentity who, long history, CommitWatermark watermark, Set<Long> nonces, IndexSummary index)
+    record Join(
+            NodeIdentity who,
+            long history,
+            CommitWatermark watermark,
+            Set<Long> nonces,
+            IndexSummary index,
+            View.@Nullable Stamp held)
             implements ForLeader {
+        public Join(NodeIdentity who, long history, CommitWatermark watermark, Set<Long> nonces, IndexSummary index) {
+            this(who, history, watermark, nonces, index, null);
+        }
+
         public Join(NodeIdentity who, long history, CommitWatermark watermark) {
             this(who, history, watermark, Set.of(), IndexSummary.EMPTY);
         }
+
+        public Join holding(View.@Nullable Stamp view) {
+            return new Join(who, history, watermark, nonces, index, view);
+        }
     }
+
+    /** Says that a node has acted on its admission, and so can be given work. */
+    record Ready(NodeIdentity who) implements ForLeader {}
 
     /**
      * Is sent regularly by each node that has a replica, or is said to.

@@ -8,6 +8,8 @@ import idem.engine.ports.BlobRef;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * What every node must know, or the part of it that some node lacks.
@@ -88,6 +90,20 @@ public record View(
         List<NodeRecord> news = records.stream()
                 .filter(node -> node.changedAt() > version || erasedAt > version)
                 .toList();
+        return with(version, news);
+    }
+
+    /** Returns the whole view, given the records of one that is at {@link #since}. */
+    public View completedBy(Collection<NodeRecord> earlier) {
+        SortedMap<Integer, NodeRecord> byDisk = new TreeMap<>();
+        if (since > 0 && erasedAt <= since) {
+            earlier.forEach(node -> byDisk.put(node.disk(), node));
+        }
+        changed.forEach(node -> byDisk.put(node.disk(), node));
+        return with(0, List.copyOf(byDisk.values()));
+    }
+
+    private View with(long version, List<NodeRecord> news) {
         return new View(
                 stamp,
                 version,

@@ -12,6 +12,7 @@ import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -51,9 +52,13 @@ public final class SpeedRating implements AutoCloseable {
         loop.execute(probe::start);
     }
 
-    /** Takes each view, once the directory has, and this node's number in it. */
-    public void follow(View view, int node) {
-        loop.execute(() -> see(view, node));
+    /**
+     * Takes each view, once the directory has, and this node's number in it.
+     *
+     * @param joinedThrough the leader, or the voter that passed this node's application on
+     */
+    public void follow(View view, int node, Address joinedThrough) {
+        loop.execute(() -> see(view, node, joinedThrough));
     }
 
     /** The other voters know only which nodes are slow, and other nodes know nothing. */
@@ -72,7 +77,7 @@ public final class SpeedRating implements AutoCloseable {
         loop.close();
     }
 
-    private void see(View view, int node) {
+    private void see(View view, int node, Address joinedThrough) {
         Address leading = view.leader().address();
         boolean hasJoined = node != self;
         boolean isNewLeader = !view.leader().equals(leader);
@@ -91,8 +96,7 @@ public final class SpeedRating implements AutoCloseable {
         Optional<SpeedMessage> latest = probe.latest().map(report -> new SpeedMessage.From(self, report));
         if (hasJoined) {
             // This takes the connection of the join. A grid that is still filling would have it open another.
-            latest.ifPresent(
-                    message -> transport.send(leading, Service.SPEED, Label.NONE, SpeedMessage.CODEC.encode(message)));
+            latest.ifPresent(message -> sendDirectly(joinedThrough, message));
         } else if (isNewLeader || view.changed().stream().anyMatch(record -> record.node() == node)) {
             // A node whose record has changed may have been out of reach.
             latest.ifPresent(message -> send(leading, message));
@@ -138,6 +142,11 @@ public final class SpeedRating implements AutoCloseable {
         if (message instanceof SpeedMessage.From(int node, SpeedMessage.Report report) && own != null) {
             own.hear(node, report);
             share(own.ratings().slow());
+        } else if (message instanceof SpeedMessage.From
+                && from != null
+                && !voters.contains(from)
+                && voters.contains(transport.self().address())) {
+            sendDirectly(Objects.requireNonNull(leaderAddress()), message);
         } else if (message instanceof SpeedMessage.Retest retest && isFromLeader) {
             probe.hear(retest);
         } else if (message instanceof SpeedMessage.Verdicts(List<Integer> slow) && isFromLeader) {
@@ -148,6 +157,10 @@ public final class SpeedRating implements AutoCloseable {
     private @Nullable Address leaderAddress() {
         Leader known = leader;
         return known == null ? null : known.address();
+    }
+
+    private void sendDirectly(Address to, SpeedMessage message) {
+        transport.send(to, Service.SPEED, Label.NONE, SpeedMessage.CODEC.encode(message));
     }
 
     private void send(@Nullable Address to, SpeedMessage message) {

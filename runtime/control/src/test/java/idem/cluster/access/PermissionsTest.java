@@ -73,8 +73,8 @@ class PermissionsTest {
                 OPERATOR Hold Retain Safeguard Drain Drained Remove Revoke ReadChanges Since
                 NODE PassOn JoinThrough SurveyNode ConfirmGroup AdmitOtherFoundings
                 NODE Allowance Inventory ReadBack EnterGeneration AcceptRestore ReadProgress NoteProgress FoundGroup Unanswered AddTombstones Restore Listing Dispute
-                NODE EndRecovery Raft Survey TakeReplica Announce Identify Join HoldsReplica Leave SyncIndex UpdateIndex
-                NODE MergeLog UncopiedLogs SuspendDeletions WhoIsAwaited GoOnWithout
+                NODE EndRecovery Raft Survey TakeReplica Announce Identify Join Ready HoldsReplica Leave SyncIndex UpdateIndex
+                NODE MergeLog UncopiedLogs SuspendDeletions WhoIsAwaited GoOnWithout Mend
                 NODE KeepLog CheckPlan Rewire Weigh KeepChanges SyncRevocation NoteIssued
                 """));
     }

@@ -10,6 +10,7 @@ import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.LedgerPosition;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.cluster.store.Disk;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
@@ -23,10 +24,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +39,12 @@ import org.jspecify.annotations.Nullable;
 final class LeaderClient {
     private static final Duration OVERDUE = Duration.ofMillis(300);
     private static final Reply SILENCE = new Reply.Redirect(null);
-    private static final Duration PAUSE = Duration.ofMillis(25);
+    private static final Duration LEAST_PAUSE = Duration.ofMillis(25);
+    private static final Duration LONGEST_PAUSE = Duration.ofMillis(500);
+
+    /** A pause is this part of the wait so far. So clients that pile up ask ever less often, and none loses much by that. */
+    private static final int WAIT_PER_PAUSE = 20;
+
     private static final Duration HINTS_EVERY = Duration.ofSeconds(2);
     /** How many of the first nodes an error describes. */
     private static final int MOST_NAMED = 7;
@@ -50,6 +59,7 @@ final class LeaderClient {
     private final Directory directory = new Directory(this::askLater);
     private final LeaderSearch search;
     private final RevocationRepeater revocations;
+    private final AtomicBoolean isRefreshing = new AtomicBoolean();
     private volatile @Nullable Leader leader;
     private volatile @Nullable Witness witness;
     private volatile @Nullable ClientMemory memory;
@@ -139,11 +149,24 @@ final class LeaderClient {
         return ask(new Request.Status(List.of()), Reply.Status.class).status().newCommandId();
     }
 
-    /** Hears who votes now. If that is news, other nodes may have come and gone too. */
-    void votersAre(List<Address> now) {
-        if (!now.equals(voters)) {
-            search.votersAre(now);
+    /** Hears who votes now. If that is news, other nodes may have come and gone too, but results wait for that only if they are on such nodes. */
+    void follow(Reply.Watched news) {
+        if (news.voters().equals(voters)) {
+            return;
+        }
+        search.votersAre(news.voters());
+        Set<Integer> lasting = directory.live().stream()
+                .filter(disk -> news.voters().contains(disk.address()))
+                .map(Disk::id)
+                .collect(Collectors.toSet());
+        boolean knowsTheHolders = news.results().stream()
+                .flatMap(result -> result.chunks().stream())
+                .allMatch(chunk -> chunk.holders().stream().anyMatch(lasting::contains));
+        if (news.results().isEmpty() || !knowsTheHolders) {
             outline();
+        } else if (isRefreshing.compareAndSet(false, true)) {
+            var _ = CompletableFuture.runAsync(this::outline, Thread::startVirtualThread)
+                    .whenComplete((_, _) -> isRefreshing.set(false));
         }
     }
 
@@ -239,6 +262,7 @@ final class LeaderClient {
                 Duration.ofMillis(Calls.unwrap(request) instanceof Request.Watch watch ? watch.waitMillis() : 0);
         AwakeDeadline nextHints = new AwakeDeadline(HINTS_EVERY);
         var answer = new CompletableFuture<Reply>();
+        long begunNs = System.nanoTime();
         for (boolean isRepeat = false; ; isRepeat = true) {
             Reply reply = attempt(request, held, deadline, expected, answer);
             ClientMemory own = memory;
@@ -271,7 +295,12 @@ final class LeaderClient {
             if (!(reply instanceof Reply.NotYet)) {
                 leader = reply instanceof Reply.Redirect redirect ? redirect.leader() : null;
             }
-            pause(PAUSE);
+            long pauseNs = (System.nanoTime() - begunNs) / WAIT_PER_PAUSE;
+            // A node that names the leader has ended the wait.
+            pause(
+                    reply instanceof Reply.Redirect(Leader named) && named != null
+                            ? LEAST_PAUSE
+                            : Duration.ofNanos(Math.clamp(pauseNs, LEAST_PAUSE.toNanos(), LONGEST_PAUSE.toNanos())));
         }
     }
 
@@ -404,9 +433,13 @@ final class LeaderClient {
                 return "no leader answered in " + patience.toSeconds() + " s: " + why;
             }
         }
+        List<Address> up = probes.keySet().stream()
+                .filter(node -> !Objects.requireNonNull(probes.get(node)).isCompletedExceptionally())
+                .toList();
         String awaited = probes.values().stream()
                 .map(probe -> probe.exceptionally(_ -> SILENCE).join())
                 .flatMap(reply -> reply instanceof Reply.NotYet(String why) ? Stream.of("; " + why) : Stream.empty())
+                .filter(why -> up.stream().noneMatch(node -> advisesGivingUp(why, node)))
                 .findFirst()
                 .orElse("");
         String found = "no leader answered in " + patience.toSeconds() + " s (" + nodes + ")" + awaited;
@@ -415,6 +448,13 @@ final class LeaderClient {
                 : found
                         + "; most voters must be up and in touch, or all of them at a cluster's first start;"
                         + " only if some are lost for good, see `idem cluster recover`";
+    }
+
+    /** The voters may be cut off from a node that this client reaches. */
+    private static boolean advisesGivingUp(String why, Address node) {
+        return Pattern.compile("--destroyed (\\S+,)?" + Pattern.quote(node.toString()) + "[,`]")
+                .matcher(why)
+                .find();
     }
 
     private static String trouble(Address node, Throwable failure) {

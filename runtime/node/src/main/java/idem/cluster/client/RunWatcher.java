@@ -110,7 +110,7 @@ final class RunWatcher {
             throw new ClusterException(refused.why());
         }
         Reply.Watched news = (Reply.Watched) reply;
-        line.votersAre(news.voters());
+        line.follow(news);
         return news;
     }
 

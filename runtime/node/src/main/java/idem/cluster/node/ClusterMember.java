@@ -30,13 +30,13 @@ import idem.cluster.store.BlobClient;
 import idem.cluster.store.BlobStore;
 import idem.cluster.store.Disk;
 import idem.cluster.time.Loop;
-import idem.cluster.time.Timeouts;
+import idem.cluster.time.ThreadProgress;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
 import idem.cluster.transport.Label;
 import idem.cluster.transport.LinkListener;
-import idem.cluster.transport.Principal;
+import idem.cluster.transport.Peer;
 import idem.cluster.transport.Service;
 import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
@@ -49,7 +49,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -149,10 +149,11 @@ public final class ClusterMember implements AutoCloseable {
         return membership;
     }
 
-    /** See {@link ControlLoop#caughtUp()} and {@link BlobStore#overdueWrites()}. */
-    CompletableFuture<?> caughtUp() {
+    /** See {@link ControlLoop#caughtUp} and {@link BlobStore#overdueWrites()}. */
+    CompletableFuture<?> caughtUp(Consumer<Optional<ThreadProgress>> awaits) {
         BlobStore now = store;
-        return now == null ? control.caughtUp() : CompletableFuture.allOf(control.caughtUp(), now.overdueWrites());
+        CompletableFuture<?> written = now == null ? CompletableFuture.completedFuture(null) : now.overdueWrites();
+        return written.handle((_, _) -> awaits).thenCompose(control::caughtUp);
     }
 
     /** See {@link BlobStore#isUnwritable()}. */
@@ -207,8 +208,8 @@ public final class ClusterMember implements AutoCloseable {
         storing.close();
     }
 
-    private CompletableFuture<Reply> answer(Principal caller, Request request) {
-        Optional<String> objection = Permissions.objectionToNode(caller, request);
+    private CompletableFuture<Reply> answer(Peer caller, Request request) {
+        Optional<String> objection = Permissions.objectionToNode(caller.principal(), request);
         if (objection.isPresent()) {
             return now(new Reply.Refused(objection.get()));
         }
@@ -217,10 +218,9 @@ public final class ClusterMember implements AutoCloseable {
         }
         Leadership leadership = control.leadership();
         return switch (request) {
-            case Request.ForLeader asked
-            when leadership != null -> answerAs(leadership, () -> leadership.answer(caller, asked));
-            case Request.Since asked
-            when leadership != null -> answerAs(leadership, () -> leadership.answer(caller, asked));
+            case Request.ForLeader _, Request.Since _
+            when leadership != null ->
+                leadership.enqueue(caller, request).thenApply(reply -> outdated ? new Reply.Redirect(null) : reply);
             case Request.ForLeader _, Request.Since _, Request.WhoLeads _ ->
                 now(new Reply.Redirect(leadership != null ? leadership.leader() : membership.currentLeader()));
             case Request.WhyNoLeader _
@@ -241,7 +241,7 @@ public final class ClusterMember implements AutoCloseable {
                 replicas().watermark().progress().raiseTo(note.watermark()).thenApply(_ -> new Reply.Done());
             case Request.Allowance _ ->
                 now(new Reply.Allowance(replicas().allowance().toMillis()));
-            case Request.JoinThrough through -> calls.send(through.leader(), through.join(), Timeouts.ANSWER);
+            case Request.JoinThrough through -> membership.askToJoin(through.leader(), through.join());
             case Request.PassOn call -> calls.passOn(call);
             case Request.Identify _ -> now(new Reply.Identified(who));
             case Request.SyncIndex(List<RunListing> runs, Tombstones deleted) ->
@@ -281,10 +281,6 @@ public final class ClusterMember implements AutoCloseable {
                 CompletableFuture.completedFuture(asked).thenComposeAsync(jobs::answer, loop);
             case Request.ForMachine asked -> machine.answer(asked);
         };
-    }
-
-    private CompletableFuture<Reply> answerAs(Leadership leadership, Supplier<CompletableFuture<Reply>> handler) {
-        return control.answer(leadership, handler).thenApply(reply -> outdated ? new Reply.Redirect(null) : reply);
     }
 
     private CompletableFuture<Reply> begin(Request.ForBuild request, RunPorts ports) {
@@ -372,7 +368,10 @@ public final class ClusterMember implements AutoCloseable {
             Hosts joined = Objects.requireNonNull(hosts);
             machine.viewed(view);
             joined.follow(view);
-            rating.follow(view, joined.node());
+            rating.follow(
+                    view,
+                    joined.node(),
+                    membership.contact().orElse(view.leader().address()));
             stealRating.follow(view, joined.node());
             Directory directory = membership.directory();
             indexFollower.viewed(

@@ -8,20 +8,22 @@ import idem.cluster.leader.runs.RunPorts;
 import idem.cluster.membership.Membership;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
-import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.VoterId;
 import idem.cluster.store.Holders;
 import idem.cluster.store.Repairer;
 import idem.cluster.time.Loop;
-import idem.cluster.time.Tasks;
+import idem.cluster.time.ThreadProgress;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Transport;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +34,8 @@ import org.slf4j.LoggerFactory;
  * Repairer} for as long as one of them leads.
  */
 final class ControlLoop implements AutoCloseable {
+    static final String THREAD_NAME = "control";
+
     private static final long LEAST_TICK_MS = 20;
 
     /** A tick looks at every node, so a large cluster gets fewer of those that bring no news. */
@@ -76,7 +80,7 @@ final class ControlLoop implements AutoCloseable {
         address = Objects.requireNonNull(transport.self().address());
         firstVoters = VoterId.founding(config).size();
         calls = new Calls(transport);
-        loop = machine.newLoop("control");
+        loop = machine.newLoop(THREAD_NAME);
         coordinating = machine.newLoop("coordinator");
         repairing = machine.newLoop("repair");
         disk = machine.replicas();
@@ -99,31 +103,32 @@ final class ControlLoop implements AutoCloseable {
         }
     }
 
-    /** A request that a leadership can't see through is sent on its way, like one that reaches a follower. */
-    CompletableFuture<Reply> answer(Leadership by, Supplier<CompletableFuture<Reply>> handler) {
-        return CompletableFuture.completedFuture(handler)
-                .thenComposeAsync(
-                        _ -> by.equals(leadership)
-                                ? handler.get()
-                                : CompletableFuture.completedFuture(new Reply.Redirect(null)),
-                        loop)
-                .exceptionally(_ -> new Reply.Redirect(null));
-    }
-
     /**
-     * Completes once this loop has had a turn, and the replicas have dealt with all that their logs held then. Ratis sends
+     * Completes once this loop has had a turn, and the replicas have synced and applied all that their logs held then. Ratis sends
      * heartbeats whatever becomes of either, so the other voters can't tell that a leader is stuck.
+     *
+     * @param awaits hears which thread is being waited for, or that none is, but the disk
      */
-    CompletableFuture<?> caughtUp() {
-        return ticking
-                ? Tasks.call(
-                                () -> replicas.loaded()
-                                        .map(voter -> caughtUp(
-                                                voter, voter.report().log().index()))
-                                        .toArray(CompletableFuture<?>[]::new),
-                                loop)
-                        .thenCompose(CompletableFuture::allOf)
-                : CompletableFuture.completedFuture(null);
+    CompletableFuture<?> caughtUp(Consumer<Optional<ThreadProgress>> awaits) {
+        if (!ticking) {
+            return CompletableFuture.completedFuture(null);
+        }
+        awaits.accept(loop.progress());
+        return CompletableFuture.completedFuture(null)
+                .thenComposeAsync(
+                        _ -> {
+                            CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+                            for (Replica voter : replicas.loaded().toList()) {
+                                long index = voter.report().log().index();
+                                done = done.thenRun(() -> awaits.accept(Optional.empty()))
+                                        .thenCompose(_ -> until(voter, () -> voter.hasSynced(index)))
+                                        .thenRun(() -> awaits.accept(voter.applying()))
+                                        .thenCompose(_ -> until(voter, () -> voter.hasApplied(index)));
+                            }
+                            return done;
+                        },
+                        loop)
+                .whenComplete((_, _) -> awaits.accept(Optional.empty()));
     }
 
     @Override
@@ -136,10 +141,12 @@ final class ControlLoop implements AutoCloseable {
         replicas.close();
     }
 
-    private CompletableFuture<Void> caughtUp(Replica voter, long index) {
-        return replicas.loaded().noneMatch(voter::equals) || voter.hasDealtWith(index)
-                ? CompletableFuture.completedFuture(null)
-                : loop.pause(Timeouts.RETRY).thenCompose(_ -> caughtUp(voter, index));
+    /** It looks on another thread, or a wait for this loop would be put down to the replica. */
+    private CompletableFuture<Void> until(Replica voter, BooleanSupplier isDone) {
+        return loop.offload(() -> replicas.loaded().noneMatch(voter::equals) || isDone.getAsBoolean())
+                .thenCompose(done -> done
+                        ? CompletableFuture.completedFuture(null)
+                        : transport.loop().pause(Timeouts.RETRY).thenCompose(_ -> until(voter, isDone)));
     }
 
     /** Ratis calls this before it completes a proposal, so the tick comes before whatever awaits the proposal. */
@@ -160,6 +167,10 @@ final class ControlLoop implements AutoCloseable {
         if (!ticking) {
             ticking = true;
             loop.every(this::tickGap, this::tick);
+            // A thread has the priority of the one that starts it, so these must be there before NetworkPriority lowers
+            // them.
+            coordinating.execute(() -> {});
+            repairing.execute(() -> {});
         }
         try {
             if (leadership != null && leadership.isOver()) {

@@ -12,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Puts the network's threads first on a voter among many machines. A new leader there has half a dozen busy threads, among them the
+ * Puts the network's threads and the control thread first on a voter among many machines. A new leader there has half a dozen busy threads, among them the
  * compilers. On a small machine the network's equal share is less than it needs, and verdicts, commits and heartbeats all queue
  * behind it. See {@code journal/a-new-leader-among-hundreds.md}.
  */
@@ -32,7 +32,8 @@ final class NetworkPriority {
     /** It may block. */
     static boolean give() {
         try {
-            ThreadPriorities.lower(name -> !name.startsWith(Transport.THREAD_NAME));
+            ThreadPriorities.lower(
+                    name -> !name.startsWith(Transport.THREAD_NAME) && !name.equals(ControlLoop.THREAD_NAME));
             return true;
         } catch (IOException e) {
             LOG.info("the network's threads keep their usual priority: {}", e.toString());

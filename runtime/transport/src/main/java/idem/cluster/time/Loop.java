@@ -1,6 +1,7 @@
 package idem.cluster.time;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -34,6 +35,11 @@ public interface Loop extends Executor, AutoCloseable {
 
     /** Hears that the task which is running has done work that takes a usual core so long. Only a simulated loop has to be told. */
     default void charge(long usualNs) {}
+
+    /** Returns the progress of the loop's thread, unless it is simulated. */
+    default Optional<ThreadProgress> progress() {
+        return Optional.empty();
+    }
 
     default CompletableFuture<Void> pause(Duration time) {
         CompletableFuture<Void> over = new CompletableFuture<>();

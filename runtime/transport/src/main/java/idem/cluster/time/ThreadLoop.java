@@ -1,6 +1,7 @@
 package idem.cluster.time;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -33,6 +34,7 @@ public final class ThreadLoop implements Loop {
             Thread.ofPlatform().name("offload").daemon().factory());
 
     private final ScheduledExecutorService thread;
+    private final ThreadProgress progress = new ThreadProgress();
 
     /** Takes an executor that has one thread. */
     public ThreadLoop(ScheduledExecutorService thread) {
@@ -93,7 +95,13 @@ public final class ThreadLoop implements Loop {
         thread.close();
     }
 
-    private static void survive(Runnable task) {
+    @Override
+    public Optional<ThreadProgress> progress() {
+        return Optional.of(progress);
+    }
+
+    private void survive(Runnable task) {
+        progress.step();
         try {
             task.run();
         } catch (RuntimeException | OutOfMemoryError e) {

@@ -1,7 +1,6 @@
 package idem.cluster.transport;
 
 import idem.cluster.time.Loop;
-import idem.cluster.time.Timeouts;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.ProtocolException;
@@ -9,6 +8,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
@@ -40,7 +40,7 @@ final class TcpLinks implements Links {
     private final long heapBytes;
     private final AtomicLong queuedBytes = new AtomicLong();
     private final Map<Route, Connection> routes = new ConcurrentHashMap<>();
-    private final Map<Route, Long> failedDialsNs = new ConcurrentHashMap<>();
+    private final Redials redials = new Redials();
     private final Set<Connection> open = ConcurrentHashMap.newKeySet();
     private final UnauthenticatedConnections unauthenticated = new UnauthenticatedConnections();
     private final Map<Address, Tally> tallies = new ConcurrentHashMap<>();
@@ -200,6 +200,7 @@ final class TcpLinks implements Links {
         if (route == null) {
             return;
         }
+        redials.reached(route);
         Connection earlier = routes.putIfAbsent(route, connection);
         Peer earlierPeer = earlier == null ? null : earlier.peer();
         if (earlier != null && earlierPeer != null && earlierPeer.life() != caller.life()) {
@@ -215,7 +216,7 @@ final class TcpLinks implements Links {
         Route route = connection.route();
         boolean wasEstablished = connection.peer() != null;
         if (route != null) {
-            free(route, connection, wasEstablished);
+            free(route, connection, wasEstablished, cause);
         }
         if (cause instanceof TurnedAwayException || cause instanceof ProtocolException) {
             counters.turnedAway.increment();
@@ -235,12 +236,13 @@ final class TcpLinks implements Links {
     }
 
     /** Even on a full heap, or the route would keep its broken connection for good. */
-    private void free(Route route, Connection broken, boolean wasEstablished) {
+    private void free(Route route, Connection broken, boolean wasEstablished, IOException cause) {
         try {
             if (wasEstablished) {
                 counters.resets.increment();
+                redials.reached(route);
             } else {
-                failedDialsNs.put(route, loop.nanoTime());
+                redials.failed(route, Sockets.isRefusal(cause), loop.nanoTime());
             }
         } finally {
             routes.remove(route, broken);
@@ -302,11 +304,12 @@ final class TcpLinks implements Links {
     private Connection dial(Route route) {
         EventLoop thread = sockets.nextLoop();
         Connection connection = create(thread, route);
-        Long failedNs = failedDialsNs.remove(route);
-        long waitNs = failedNs == null ? 0 : failedNs + Timeouts.RETRY.toNanos() - loop.nanoTime();
+        OptionalLong waitNs = redials.begin(route, loop.nanoTime());
         try {
             thread.schedule(
-                    () -> connect(route.address(), thread, connection, failedNs != null), waitNs, TimeUnit.NANOSECONDS);
+                    () -> connect(route.address(), thread, connection, waitNs.isPresent()),
+                    waitNs.orElse(0),
+                    TimeUnit.NANOSECONDS);
         } catch (RejectedExecutionException shutDown) {
             open.remove(connection);
         }

@@ -38,6 +38,7 @@ public final class Transport implements AutoCloseable {
     private final Handlers handlers = new Handlers();
     private final InboundMonitor inflow;
     private final RoundTrips roundTrips;
+    private final LastHeard lastHeard;
     private final RaftRelays raftRelays = new RaftRelays();
     /** Null at a client, which reaches every node directly. */
     private final @Nullable Router router;
@@ -53,6 +54,7 @@ public final class Transport implements AutoCloseable {
         loop = links.loop();
         inflow = new InboundMonitor(links.counters().bytesReceived::sum, loop);
         roundTrips = new RoundTrips(self.address(), loop::nanoTime);
+        lastHeard = new LastHeard(loop::nanoTime);
         Address address = self.address();
         router = address == null ? null : new Router(address, links, handlers);
         handlers.onMessage(
@@ -306,6 +308,10 @@ public final class Transport implements AutoCloseable {
         return roundTrips;
     }
 
+    public LastHeard lastHeard() {
+        return lastHeard;
+    }
+
     public RaftRelays raftRelays() {
         return raftRelays;
     }
@@ -346,6 +352,7 @@ public final class Transport implements AutoCloseable {
         public void receive(Peer from, Frame frame, PendingCalls calls, Consumer<Frame> back) {
             Envelope envelope = frame.envelope();
             if (envelope == null) {
+                Optional.ofNullable(from.address()).ifPresent(lastHeard::heard);
                 handlers.take(from, frame, calls, back);
             } else {
                 Objects.requireNonNull(router).receive(Objects.requireNonNull(from.address()), frame, envelope);
@@ -367,6 +374,7 @@ public final class Transport implements AutoCloseable {
 
         @Override
         public void refused(Address peer) {
+            lastHeard.refused(peer);
             handlers.refused(peer);
         }
 

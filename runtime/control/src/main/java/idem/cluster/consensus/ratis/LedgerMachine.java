@@ -2,6 +2,7 @@ package idem.cluster.consensus.ratis;
 
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
+import idem.cluster.time.ThreadProgress;
 import idem.engine.wire.RecordCodec;
 import idem.verifier.stored.Tag;
 import java.io.File;
@@ -53,6 +54,7 @@ final class LedgerMachine extends BaseStateMachine {
     private static final int ENTRIES_BETWEEN_TRIES = 256;
 
     private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
+    private final ThreadProgress progress = new ThreadProgress();
     private final VoterStorage files;
     private final BooleanSupplier mayLead;
     private final Runnable onChange;
@@ -71,6 +73,10 @@ final class LedgerMachine extends BaseStateMachine {
         Proposal proposal =
                 PROPOSALS.decode(logged.getStateMachineLogEntry().getLogData().toByteArray());
         return proposal.term() == logged.getTerm() ? Optional.of(proposal.entry()) : Optional.empty();
+    }
+
+    ThreadProgress progress() {
+        return progress;
     }
 
     Ledger ledger() {
@@ -117,6 +123,7 @@ final class LedgerMachine extends BaseStateMachine {
 
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        progress.step();
         LogEntryProto logged = transaction.getLogEntry();
         Optional<Entry> entry = entryOf(logged);
         if (entry.isPresent()) {

@@ -14,6 +14,7 @@ import idem.cluster.protocol.VoterConfiguration;
 import idem.cluster.protocol.VoterId;
 import idem.cluster.protocol.VoterReport;
 import idem.cluster.time.Tasks;
+import idem.cluster.time.ThreadProgress;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import java.io.IOException;
@@ -267,11 +268,21 @@ final class RatisReplica implements Replica {
     }
 
     @Override
-    public boolean hasDealtWith(long index) {
+    public boolean hasSynced(long index) {
         RaftLog log = division.getRaftLog();
         TermIndex last = log.getLastEntryTermIndex();
-        return (last == null || log.getFlushIndex() >= Math.min(index, last.getIndex()))
-                && division.getInfo().getLastAppliedIndex() >= Math.min(index, log.getLastCommittedIndex());
+        return last == null || log.getFlushIndex() >= Math.min(index, last.getIndex());
+    }
+
+    @Override
+    public boolean hasApplied(long index) {
+        return division.getInfo().getLastAppliedIndex()
+                >= Math.min(index, division.getRaftLog().getLastCommittedIndex());
+    }
+
+    @Override
+    public Optional<ThreadProgress> applying() {
+        return Optional.of(machine.progress());
     }
 
     @Override
@@ -399,22 +410,37 @@ final class RatisReplica implements Replica {
 
     /**
      * Ratis tells nobody that it could not write {@code raft-meta}, and can then neither vote nor stand. Nor is there a lock
-     * by which to tell that from a write that is under way, so it is given as long as a voter would wait for it.
+     * by which to tell that from a write that is only slow, so once it is overdue the threads' stacks are looked at.
      */
     private synchronized void noticeUnwrittenTerm() {
         try {
             long term = division.getInfo().getCurrentTerm();
-            if (term
-                    <= division.getRaftStorage().getMetadataFile().getMetadata().getTerm()) {
+            if (term <= writtenTerm()) {
                 unwrittenSinceNs = null;
             } else if (unwrittenSinceNs == null) {
                 unwrittenSinceNs = System.nanoTime();
             } else if (System.nanoTime() - unwrittenSinceNs > Timeouts.ANSWER.toNanos()) {
-                throw new IOException("Ratis could not write term " + term);
+                unwrittenSinceNs = null;
+                if (!isWritingTerm() && term > writtenTerm()) {
+                    throw new IOException("Ratis could not write term " + term);
+                }
             }
         } catch (IOException e) {
             files.failed(e);
         }
+    }
+
+    private long writtenTerm() throws IOException {
+        return division.getRaftStorage().getMetadataFile().getMetadata().getTerm();
+    }
+
+    /** These are the methods in which Ratis takes a new term, and writes it. */
+    private static boolean isWritingTerm() {
+        Set<String> writers = Set.of("initElection", "changeToFollower", "persistMetadata");
+        return Thread.getAllStackTraces().values().stream()
+                .flatMap(Stream::of)
+                .anyMatch(frame -> frame.getClassName().startsWith("org.apache.ratis.")
+                        && writers.contains(frame.getMethodName()));
     }
 
     /** Ratis is left to judge a leader that has yet to commit, and the progress of a new replica. */

@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,6 +59,7 @@ public final class Registrar {
     private final Calls calls;
     private final VoterReconfigurer replicas;
     private final RecoveryHandler recovery;
+    private final Readiness readiness;
     private final Consumer<View> publish;
     private final DistinctLog log = new DistinctLog();
     private final Set<Address> ofOtherHistories = ConcurrentHashMap.newKeySet();
@@ -76,10 +78,12 @@ public final class Registrar {
             Calls calls,
             VoterReconfigurer replicas,
             RecoveryHandler recovery,
+            Readiness readiness,
             Map<Long, RunShare> shares,
             Consumer<View> publish) {
         this.shares = shares;
         this.recovery = recovery;
+        this.readiness = readiness;
         this.calls = calls;
         this.term = term;
         this.replicas = replicas;
@@ -197,6 +201,9 @@ public final class Registrar {
                 .at(join.who().address())
                 .filter(node -> node.who().equals(join.who()))
                 .isPresent();
+        if (!member) {
+            readiness.admitting(join.who(), term.ledger().roster());
+        }
         return (member ? term.read() : term.commit(entry)).thenApply(ledger -> {
             NodeRecord node = ledger.roster().withFolder(join.who().folder()).orElseThrow();
             if (node.standing() == NodeState.REMOVED) {
@@ -206,11 +213,21 @@ public final class Registrar {
             tick(ledger, shares);
             return new Reply.Joined(
                     node,
-                    issued,
+                    viewBeyond(join.held()),
                     term.watermark(),
                     term.ledger().roster().leaderHistory().nonces(),
                     term.voter().configuration().all());
         });
+    }
+
+    /** Only a view that this leader has issued is sure to be of its history. */
+    private View viewBeyond(View.@Nullable Stamp held) {
+        return held != null
+                        && held.leader().equals(term.leader())
+                        && held.history() == issued.stamp().history()
+                        && held.version() <= issued.stamp().version()
+                ? issued.after(held.version(), issued.changed())
+                : issued;
     }
 
     /** Answers a node whose mark the ledger lacks. That may be only because this leader was deposed, but then it can't commit. */

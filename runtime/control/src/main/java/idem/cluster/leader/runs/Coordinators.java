@@ -3,6 +3,7 @@ package idem.cluster.leader.runs;
 import idem.cluster.leader.Term;
 import idem.cluster.leader.copies.RejectedBlobs;
 import idem.cluster.leader.copies.ReplicationCheck;
+import idem.cluster.leader.nodes.Readiness;
 import idem.cluster.leader.queue.RunQueue;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
@@ -74,7 +75,12 @@ public final class Coordinators {
 
     private static final Logger LOG = LoggerFactory.getLogger(Coordinators.class);
 
-    private record Facts(Ledger ledger, List<Address> voters, Map<Long, RunShare> shares) {}
+    private record Facts(
+            Ledger ledger, Readiness.Nodes nodes, List<Address> voters, Map<Long, RunShare> shares, long nowMs) {
+        Roster roster() {
+            return nodes.roster();
+        }
+    }
 
     private record Tagged(
             long tag, Coordinator coordinator, @Nullable Confirmation confirmation) {}
@@ -121,6 +127,7 @@ public final class Coordinators {
     private final RejectedBlobs rejectedBlobs = new RejectedBlobs();
     private final RingTurns turns = new RingTurns();
     private final Map<Long, Tagged> byRun = new HashMap<>();
+    private final Map<Long, Long> awaitingSinceMs = new HashMap<>();
     private final Set<Long> stopping = new HashSet<>();
     private final Map<Long, Integer> starvations = new HashMap<>();
     private Pools pools = new Pools(List.of(), 0, Map.of(), Set.of());
@@ -137,7 +144,8 @@ public final class Coordinators {
         this.ports = ports;
     }
 
-    public void tick(Ledger ledger, List<Address> voters, Map<Long, RunShare> shares, long nowMs) {
+    public void tick(
+            Ledger ledger, Readiness.Nodes nodes, List<Address> voters, Map<Long, RunShare> shares, long nowMs) {
         Ratings ratings = ports.ratings();
         long gapMs =
                 (reports.isBehind() ? GAPS_WHILE_BEHIND : 1L) * ledger.roster().members() / NODES_PER_MS;
@@ -149,7 +157,7 @@ public final class Coordinators {
         updatedVersion = ledger.version();
         updatedRatings = ratings;
         updatedAtMs = nowMs;
-        if (pending.getAndSet(new Facts(ledger, voters, shares)) == null) {
+        if (pending.getAndSet(new Facts(ledger, nodes, voters, shares, nowMs)) == null) {
             execute(() -> update(Objects.requireNonNull(pending.getAndSet(null))));
         }
     }
@@ -232,6 +240,10 @@ public final class Coordinators {
         progress.keySet().retainAll(byRun.keySet());
         holdups.keySet().retainAll(byRun.keySet());
         lackingRoom.removeIf(tag -> !byRun.containsKey(RunTag.numberIn(tag)));
+        awaitingSinceMs
+                .keySet()
+                .removeIf(run -> byRun.containsKey(run)
+                        || ledger.run(run).filter(RunRecord::isAdmitted).isEmpty());
         turns.retain(byRun.keySet());
         rejectedBlobs.retain(byRun.keySet());
         List<RunRecord> running = ledger.running();
@@ -242,7 +254,7 @@ public final class Coordinators {
         Function<RunRecord, Pool> poolOf = run -> latest.byKey()
                 .computeIfAbsent(new PoolKey(run.isTwin(), run.origin().build()), _ -> poolOf(run, facts));
         for (RunRecord run : running) {
-            if (run.isQueued()) {
+            if (run.isQueued() || awaitsNodes(run, facts)) {
                 continue;
             }
             Pool whole = poolOf.apply(run);
@@ -274,8 +286,17 @@ public final class Coordinators {
         }
     }
 
+    /** A run that began without the nodes which are getting ready would soon have to move to them. */
+    private boolean awaitsNodes(RunRecord run, Facts facts) {
+        return facts.nodes().awaitsNodes()
+                && !byRun.containsKey(run.id())
+                && run.state().execution().mostOwners() == 0
+                && facts.nowMs() - awaitingSinceMs.computeIfAbsent(run.id(), _ -> facts.nowMs())
+                        < Readiness.PATIENCE_MS;
+    }
+
     private Pools poolsFor(Facts facts) {
-        Roster roster = facts.ledger().roster();
+        Roster roster = facts.roster();
         List<Object> basis = List.of(
                 roster, facts.voters(), ports.ratings().slow(), ports.steals().preempted());
         long nowNs = loop.nanoTime();
@@ -289,7 +310,7 @@ public final class Coordinators {
 
     /** Nodes of other builds count as away, so a run that does not fit the rest waits for the {@link idem.cluster.leader.builds.RunRewirer}, instead of failing. */
     private Pool poolOf(RunRecord run, Facts facts) {
-        var sides = new Sides(facts.ledger().roster().disks());
+        var sides = new Sides(facts.roster().disks());
         String build = run.origin().buildId();
         Predicate<NodeRecord> onSide = node -> !node.standing().isRetired() && sides.isOnSideOf(run, node);
         Predicate<NodeRecord> usable =
@@ -365,7 +386,7 @@ public final class Coordinators {
     private List<Member> members(Facts facts, Predicate<NodeRecord> which) {
         Ratings ratings = ports.ratings();
         Steals steals = ports.steals();
-        return facts.ledger().roster().disks().stream()
+        return facts.roster().disks().stream()
                 .filter(which)
                 .map(node -> new Member(
                         node.node(),

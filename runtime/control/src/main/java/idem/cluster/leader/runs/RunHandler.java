@@ -1,6 +1,5 @@
 package idem.cluster.leader.runs;
 
-import idem.cluster.leader.AwakeClock;
 import idem.cluster.leader.Term;
 import idem.cluster.leader.builds.FirstWirings;
 import idem.cluster.leader.builds.PlanCheck;
@@ -32,7 +31,6 @@ import idem.engine.run.ResultList;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,15 +40,13 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Answers clients' requests about runs. Every read is confirmed by a quorum first, so none sees the past. */
+/** Answers clients' requests about runs. Every read is confirmed by a quorum first, so none sees the past. Waiting is left to {@link Watches}. */
 public final class RunHandler {
     /** So many take only a small part of an entry of the log. */
     private static final int FEW_CHUNKS = 1_000;
 
-    private record Watcher(Request.Watch watch, long untilMs, CompletableFuture<Reply> reply) {}
-
     private final Term term;
-    private final AwakeClock clock;
+
     private final VoterReconfigurer replicas;
     private final VoterIndexes indexes;
     private final RunQueue queue;
@@ -62,14 +58,12 @@ public final class RunHandler {
     private final BlobTracker tracker;
     private final FirstWirings firstWirings;
     private final PlanShrinker shrinker;
-    private final List<Watcher> watchers = new ArrayList<>();
 
     /** The submissions that are being looked into, by identity. A client asks again long before a large one has been. */
     private final Map<String, CompletableFuture<Reply>> submissions = new HashMap<>();
 
     public RunHandler(
             Term term,
-            AwakeClock clock,
             VoterReconfigurer replicas,
             VoterIndexes indexes,
             RunQueue queue,
@@ -89,7 +83,7 @@ public final class RunHandler {
         this.rewirer = rewirer;
         this.replicationCheck = replicationCheck;
         this.term = term;
-        this.clock = clock;
+
         this.replicas = replicas;
         this.indexes = indexes;
         this.queue = queue;
@@ -223,16 +217,6 @@ public final class RunHandler {
         return confirmations.of(stopped).thenCombine(spread, (_, _) -> new Reply.Done());
     }
 
-    public CompletableFuture<Reply> watch(Request.Watch watch) {
-        return term.read().thenCompose(ledger -> {
-            Watcher watcher = new Watcher(watch, clock.millis() + watch.waitMillis(), new CompletableFuture<>());
-            if (!answer(watcher, ledger)) {
-                watchers.add(watcher);
-            }
-            return watcher.reply();
-        });
-    }
-
     public CompletableFuture<Reply> trace(long id) {
         return term.read()
                 .thenApply(ledger -> ledger.run(id)
@@ -240,9 +224,8 @@ public final class RunHandler {
                         .orElseGet(() -> noSuchRun(id)));
     }
 
-    public void tick(Ledger ledger) {
+    public void tick() {
         firstWirings.tick();
-        watchers.removeIf(watcher -> answer(watcher, ledger));
     }
 
     public RunStatus status(RunRecord run, Ledger ledger) {
@@ -278,29 +261,15 @@ public final class RunHandler {
                 state.skipping().report());
     }
 
-    public void close() {
-        watchers.forEach(watcher -> watcher.reply().complete(new Reply.Redirect(null)));
-    }
-
-    private boolean answer(Watcher watcher, Ledger ledger) {
-        Request.Watch watch = watcher.watch();
-        RunRecord run = ledger.run(watch.run()).orElse(null);
-        if (run == null) {
-            watcher.reply().complete(noSuchRun(watch.run()));
-            return true;
-        }
+    /** Lists the results in a run's record that a client lacks, with the holders that the {@code ledger} gives them. */
+    Reply.Watched page(Request.Watch watch, RunRecord run, Ledger ledger) {
         List<SavedResult> results = run.state().results();
-        if (run.isRunning() && results.size() <= watch.knownResults() && clock.millis() < watcher.untilMs()) {
-            return false;
-        }
         int first = Math.clamp(watch.knownResults(), 0, results.size());
         List<SavedResult> news = ResultList.of(results)
                 .subList(first, Math.min(results.size(), first + IndexUpdate.MOST_RESULTS))
                 .withBlobs(chunk -> tracker.locate(ledger, chunk));
-        var reply = new Reply.Watched(
+        return new Reply.Watched(
                 watch.waitMillis() > 0 ? status(run, ledger, 0) : status(run, ledger), news, replicas.addresses());
-        var _ = confirmations.of(run).thenRun(() -> watcher.reply().complete(reply));
-        return true;
     }
 
     private static Reply noSuchRun(long run) {

@@ -63,6 +63,7 @@ public final class VoterNotes {
     public CompletableFuture<Reply> cover(Request.ForLeader request, CompletableFuture<Reply> answer) {
         return switch (request) {
             case Request.Join _,
+                    Request.Ready _,
                     Request.HoldsReplica _,
                     Request.Leave _,
                     Request.UpdateIndex _,
@@ -78,20 +79,26 @@ public final class VoterNotes {
                     Request.Restore _,
                     Request.Mend _,
                     Request.Listing _ -> answer;
+            // It has been noted while the disks were confirming it.
+            case Request.Watch _ -> answer;
             default -> answer.thenComposeAsync(this::onceNoted, term.loop());
         };
     }
 
-    private CompletableFuture<Reply> onceNoted(Reply reply) {
-        if (reply instanceof Reply.NotYet
-                || reply instanceof Reply.Redirect
-                || term.ledger().version() <= notedVersion) {
+    /** Does the same for a reply that has just been made. */
+    public CompletableFuture<Reply> onceNoted(Reply reply) {
+        if (reply instanceof Reply.NotYet || reply instanceof Reply.Redirect) {
             return CompletableFuture.completedFuture(reply);
         }
-        return rounds.next()
-                .thenCompose(_ -> latestRound)
-                .thenApply(_ -> reply)
+        return noted().thenApply(_ -> reply)
                 .exceptionallyCompose(_ -> term.read().thenApply(_ -> Reply.NotYet.UNNOTED));
+    }
+
+    /** Completes once a majority has noted all that the ledger holds now. */
+    public CompletableFuture<?> noted() {
+        return term.ledger().version() <= notedVersion
+                ? CompletableFuture.completedFuture(null)
+                : rounds.next().thenCompose(_ -> latestRound);
     }
 
     private CompletableFuture<Boolean> read(VoterId voter) {

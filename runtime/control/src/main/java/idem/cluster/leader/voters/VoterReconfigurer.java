@@ -102,7 +102,7 @@ public final class VoterReconfigurer {
 
     private final DistinctLog log = new DistinctLog();
     private final Set<Address> leaving = new HashSet<>();
-    private List<VoterId> replicas;
+    private volatile List<VoterId> replicas;
     private boolean changing;
     private @Nullable VoterId offered;
 
@@ -136,6 +136,7 @@ public final class VoterReconfigurer {
         this.replicas = term.voter().configuration().all();
     }
 
+    /** May be called from any thread. */
     public List<Address> addresses() {
         return replicas.stream().map(VoterId::address).distinct().toList();
     }

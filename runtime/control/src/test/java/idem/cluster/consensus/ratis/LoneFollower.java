@@ -100,7 +100,9 @@ final class LoneFollower implements AutoCloseable {
     CompletableFuture<Boolean> send(AppendEntriesRequestProto.Builder request) {
         var call = new Request.Raft(
                 voter.replica().id(), Request.Raft.Kind.APPEND, request.build().toByteArray());
-        return Tasks.call(() -> AppendEntriesReplyProto.parseFrom(voter.deliver(call)), Thread::startVirtualThread)
+        return Tasks.call(
+                        () -> AppendEntriesReplyProto.parseFrom(voter.deliver(call)),
+                        Thread.ofPlatform().daemon()::start)
                 .handle((reply, failure) ->
                         failure == null && reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS);
     }

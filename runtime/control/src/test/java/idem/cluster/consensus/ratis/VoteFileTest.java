@@ -18,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Real replicas, so these also fail if a new Ratis reads {@code raft-meta} otherwise, or tells of a leader later. */
@@ -136,6 +138,26 @@ class VoteFileTest {
             var _ = voter.handOver(null);
 
             awaitStop(voter);
+        }
+    }
+
+    /** Opening a named pipe waits for a reader. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void oneWhoseWriteIsOnlySlowDoesNot() throws IOException, InterruptedException {
+        try (var follower = new LoneFollower(folder)) {
+            Path pipe = ratisFile("raft-meta.tmp");
+            assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                    .isZero();
+            var _ = follower.append(1);
+            try {
+                for (int look = 0; look < 250; look++) {
+                    assertThat(follower.voter.isAlive()).isTrue();
+                    Thread.sleep(20);
+                }
+            } finally {
+                Files.readAllBytes(pipe);
+            }
         }
     }
 

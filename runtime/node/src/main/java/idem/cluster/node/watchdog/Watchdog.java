@@ -7,11 +7,14 @@ import idem.cluster.node.memory.CrashLoopGuard;
 import idem.cluster.node.memory.Heap;
 import idem.cluster.node.memory.SmallHeapMode;
 import idem.cluster.node.memory.ThrashingDetector;
+import idem.cluster.time.ThreadProgress;
 import idem.cluster.transport.Transport;
 import idem.engine.host.MachineErrors;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * node is cut off. When it has lost a core, its heap, a class, a lock or its data folder for good, it restarts.
  */
 public final class Watchdog implements AutoCloseable {
-    private static final Duration TICK = Duration.ofMillis(250);
+    static final Duration TICK = Duration.ofMillis(250);
 
     /** Hundreds of crowded nodes share one disk. */
     private static final int TICKS_BETWEEN_PROBES = SmallHeapMode.isCrowded() ? 40 : 4;
@@ -43,6 +46,7 @@ public final class Watchdog implements AutoCloseable {
     /** Prepared before there is any run, since a heap can fill between two ticks. */
     private final @Nullable Restart restart;
 
+    private volatile Optional<ThreadProgress> awaited = Optional.empty();
     private volatile boolean vanished;
     private @Nullable Throwable failedCheck;
     private boolean withdrawn;
@@ -50,7 +54,7 @@ public final class Watchdog implements AutoCloseable {
 
     /**
      * @param breakdown says what is wrong, once only a restart can mend it
-     * @param caughtUp completes when the control group's work on this node, and any overdue write of a blob, have got past where they are now
+     * @param caughtUp completes when the control group's work on this node, and any overdue write of a blob, have got past where they are now. It says which thread it waits for, if any.
      */
     public Watchdog(
             NodeSettings settings,
@@ -58,7 +62,7 @@ public final class Watchdog implements AutoCloseable {
             Transport transport,
             Health health,
             Supplier<Optional<String>> breakdown,
-            Supplier<CompletableFuture<?>> caughtUp,
+            Function<Consumer<Optional<ThreadProgress>>, CompletableFuture<?>> caughtUp,
             CrashLoopGuard suspects,
             LongSupplier nanoClock) {
         this.suspects = suspects;
@@ -71,7 +75,7 @@ public final class Watchdog implements AutoCloseable {
         var _ = Heap.isFull(Heap.usedBytes());
         this.restart = settings.ownsProcess() ? new Restart() : null;
         this.disk = new DiskProbe(data.probe(), TICKS_BETWEEN_PROBES, write -> {
-            var _ = caughtUp.get()
+            var _ = caughtUp.apply(busy -> awaited = busy)
                     .whenComplete((_, _) -> aside(() -> {
                         vanished = data.hasVanished();
                         write.run();
@@ -152,7 +156,8 @@ public final class Watchdog implements AutoCloseable {
 
     /** A restart would not do: a process can't end while one of its threads waits for the disk. */
     private void watchDisk() {
-        boolean hung = disk.tick();
+        Optional<ThreadProgress> busy = awaited;
+        boolean hung = disk.tick(busy.isEmpty() ? Optional.of(TICK) : busy.get().stall(TICK));
         if (hung != withdrawn) {
             // The leader has a tick in which to hear of it.
             health.withdraw(hung);

@@ -3,7 +3,9 @@ package idem.cluster.node.watchdog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -11,6 +13,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The test decides when each write is done. */
 class DiskProbeTest {
+    private static final Optional<Duration> WHOLE_TICK = Optional.of(Watchdog.TICK);
+
     private final Queue<Runnable> writes = new ArrayDeque<>();
 
     @TempDir
@@ -39,12 +43,13 @@ class DiskProbeTest {
     @Test
     void aWriteThatFailsIsNoHang() {
         DiskProbe probe = new DiskProbe(folder.resolve("gone/probe"), 1, Runnable::run);
-        assertThat(IntStream.range(0, 1000)).noneMatch(_ -> probe.tick());
+        assertThat(IntStream.range(0, 1000)).noneMatch(_ -> probe.tick(WHOLE_TICK));
     }
 
     private long hungTicksOfAWrite(DiskProbe probe, int ticks) {
-        assertThat(probe.tick()).isFalse();
-        long hung = IntStream.range(0, ticks).filter(_ -> probe.tick()).count();
+        assertThat(probe.tick(WHOLE_TICK)).isFalse();
+        long hung =
+                IntStream.range(0, ticks).filter(_ -> probe.tick(WHOLE_TICK)).count();
         writes.remove().run();
         return hung;
     }
