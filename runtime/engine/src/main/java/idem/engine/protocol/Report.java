@@ -7,10 +7,12 @@ import idem.engine.replay.Verdict;
 import idem.engine.run.Progress;
 import idem.engine.run.SavedResult;
 import idem.engine.trace.ResultTrace;
+import idem.engine.wire.MalformedException;
 import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Outcome;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.Predicate;
 
 /** What a host tells the coordinator. It repeats a report until it sees the effect. */
@@ -27,6 +29,17 @@ public sealed interface Report {
                 || CODEC.isOfKind(packet, ChunksStored.class)
                 || CODEC.isOfKind(packet, Handover.class)
                 || CODEC.isOfKind(packet, Agreed.class);
+    }
+
+    /** Finds, without decoding the rest, the shard whose results a packet offers, if it does. Only a shard's latest offer matters. */
+    static OptionalInt publisherOf(byte[] packet) {
+        try {
+            return CODEC.isOfKind(packet, Published.class)
+                    ? OptionalInt.of(CODEC.firstIntIn(packet))
+                    : OptionalInt.empty();
+        } catch (MalformedException _) {
+            return OptionalInt.empty();
+        }
     }
 
     /** Says, without decoding it, whether a packet is one of those that each host repeats, so that only its latest matters. */
@@ -163,16 +176,26 @@ public sealed interface Report {
      * The run has filled a node, whose host has stopped its shards and waits for them to get new owners.
      *
      * @param epoch the latest that the host knew of
-     * @param shards all that it has had since the last commit, which may still have taken up memory; empty ones only if all are
-     * @param sharedTasks whether it ran their tasks side by side, which the host after it won't
+     * @param shards all that it has had or fetched since the last commit, which may still have taken up memory; empty ones only if all are
      */
-    record OutOfMemory(int epoch, List<Integer> shards, String why, boolean sharedTasks) implements Report {}
+    record OutOfMemory(int epoch, List<Integer> shards, String why, Strain strain) implements Report {
+        /** What the node was coping with beside the run's own needs, and the host after this one can do without. */
+        public enum Strain {
+            NONE,
+            /** A thread whose work had been stopped still held memory. */
+            STOPPED_THREAD,
+            /** The host had spent memory to save time: on tasks side by side, longer logs, tapes or remembered replies. */
+            SPARE_ROOM,
+            /** The heap was not full, but the shards of absent nodes had reached the lower limit that they are held to. */
+            SHELTER
+        }
+    }
 
     /** The node has lately restarted so many {@code times} for a full heap while the run was at work there, before it could report that. */
     record NodeRestarted(int times, String why) implements Report {}
 
-    /** The run can't go on here. It is {@code forMemory} if it ran out of that where it had no shards. */
-    record Failed(String why, boolean forMemory) implements Report {}
+    /** The run can't go on here. */
+    record Failed(String why) implements Report {}
 
     /**
      * One shard's stored checkpoint, and what it shows.

@@ -1,16 +1,17 @@
 package idem.cluster.leader.voters;
 
+import idem.cluster.index.IndexSource;
 import idem.cluster.leader.Term;
 import idem.cluster.leader.nodes.DrainAudit;
 import idem.cluster.ledger.DiskReconciliation;
 import idem.cluster.ledger.Entry;
-import idem.cluster.ledger.IndexFeed;
 import idem.cluster.ledger.IndexProgress;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.NodeState;
 import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunRecord;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.CommitWatermark;
@@ -21,6 +22,8 @@ import idem.cluster.protocol.Request;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
 import idem.engine.run.Phase;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -41,7 +44,7 @@ public final class RecoveryHandler {
 
     private final Term term;
     private final ClusterGeneration generation;
-    private final IndexFeed feed = new IndexFeed();
+    private final IndexSource indexes;
 
     /** What each process last said of its index, as far as that went beyond the ledger. */
     private final Map<Integer, IndexSummary> reportsByNode = new ConcurrentHashMap<>();
@@ -55,6 +58,7 @@ public final class RecoveryHandler {
     public RecoveryHandler(Term term, ClusterGeneration generation) {
         this.term = term;
         this.generation = generation;
+        indexes = new IndexSource(term.nonce());
     }
 
     public ClusterGeneration generation() {
@@ -149,19 +153,11 @@ public final class RecoveryHandler {
     /** Needs no quorum: whatever a leader has applied was committed, even if it has since been deposed. */
     public CompletableFuture<Reply> updateIndex(Request.UpdateIndex request) {
         Ledger ledger = term.ledger();
-        Tombstones deleted = ledger.deletions().tombstones();
-        if (!deleted.include(request.tombstones())) {
+        if (!ledger.deletions().tombstones().include(request.tombstones())) {
             return add(request.tombstones()).thenCompose(_ -> updateIndex(request));
         }
-        return term.loop().offload(() -> {
-            if (!request.reports()) {
-                return new Reply.IndexUpdates(feed.between(request.held(), ledger), deleted, false);
-            }
-            IndexSummary ahead = new IndexSummary(request.known(), request.whole()).beyond(ledger);
-            reportsByNode.put(request.node(), ahead);
-            return new Reply.IndexUpdates(
-                    feed.between(request.held(), ledger), deleted, ahead.equals(IndexSummary.EMPTY));
-        });
+        return term.loop()
+                .offload(() -> indexes.answer(request, ledger, ahead -> reportsByNode.put(request.node(), ahead)));
     }
 
     /**
@@ -293,6 +289,38 @@ public final class RecoveryHandler {
                         .orElseGet(() -> ledger.deletions().tombstones().cover(request.identity(), request.serial())
                                 ? new Reply.Refused("it has been deleted")
                                 : new Reply.NotYet("it has no such run")));
+    }
+
+    public CompletableFuture<Reply> listSmall(List<String> identities) {
+        return term.read().thenApply(ledger -> {
+            List<RunListing> runs = new ArrayList<>();
+            int room = 2 * IndexUpdate.MOST_RESULTS;
+            for (String identity : identities) {
+                RunRecord run = ledger.runWithIdentity(identity).orElse(null);
+                if (run != null && run.state().results().size() < Math.min(room, IndexUpdate.MOST_RESULTS)) {
+                    runs.add(run.listing());
+                    room -= run.state().results().size();
+                }
+            }
+            return new Reply.SmallListings(runs);
+        });
+    }
+
+    /** Commits only the parts that the ledger lacks. Even none has every run reported to the archive again, as any recovery must. */
+    public CompletableFuture<Reply> restore(List<Entry.Restore> parts) {
+        return term.read()
+                .thenCompose(ledger -> term.loop().offload(() -> ledger.lackedOf(parts)))
+                .thenComposeAsync(
+                        lacked -> lacked.isEmpty()
+                                        && term.ledger()
+                                                        .deletions()
+                                                        .rule()
+                                                        .archived()
+                                                        .count()
+                                                == 0
+                                ? CompletableFuture.completedFuture(new Reply.Done())
+                                : commit(new Entry.RestoreAll(lacked)),
+                        term.loop());
     }
 
     /** Repeats what a disk knows. Every hold is first put where a deletion yields to it. */

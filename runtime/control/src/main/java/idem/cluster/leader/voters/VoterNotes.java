@@ -78,6 +78,7 @@ public final class VoterNotes {
                     Request.AdmitOtherFoundings _,
                     Request.Restore _,
                     Request.Mend _,
+                    Request.SmallListings _,
                     Request.Listing _ -> answer;
             // It has been noted while the disks were confirming it.
             case Request.Watch _ -> answer;
