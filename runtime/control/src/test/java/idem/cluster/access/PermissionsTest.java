@@ -73,7 +73,7 @@ class PermissionsTest {
                 OPERATOR Hold Retain Safeguard Drain Drained Remove Revoke ReadChanges Since
                 NODE PassOn JoinThrough SurveyNode ConfirmGroup AdmitOtherFoundings
                 NODE Allowance Inventory ReadBack EnterGeneration AcceptRestore ReadProgress NoteProgress FoundGroup Unanswered AddTombstones Restore Mend Listing SmallListings Dispute
-                NODE EndRecovery Raft Survey TakeReplica Announce Identify Join HoldsReplica Leave SyncIndex UpdateIndex
+                NODE EndRecovery Raft Survey TakeReplica Announce Identify Join Ready HoldsReplica Leave SyncIndex UpdateIndex
                 NODE MergeLog UncopiedLogs SuspendDeletions WhoIsAwaited GoOnWithout
                 NODE KeepLog CheckPlan Rewire Weigh KeepChanges SyncRevocation NoteIssued
                 """));
