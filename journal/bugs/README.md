@@ -307,6 +307,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [pause-ends-a-healthy-run](pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
 - [pause-fails-tasks-that-run-in-turn](pause-fails-tasks-that-run-in-turn.md): One pause failed a run whose tasks ran in turn.
 - [pauses-leave-long-timeouts](pauses-leave-long-timeouts.md): Voters that were paused again and again had no leader for a minute afterwards.
+- [plain-run-fails-for-the-memory-of-its-tapes](plain-run-fails-for-the-memory-of-its-tapes.md): A plain run failed for the memory of the tapes that it recorded.
 - [plot-omits-a-lost-node](plot-omits-a-lost-node.md): The plot of results omitted a lost node.
 - [power-cut-while-founding](power-cut-while-founding.md): A power cut just after the first election left no leader for good.
 - [program-and-input-keep-a-sixth-copy](program-and-input-keep-a-sixth-copy.md): A run's plan and small input kept a sixth copy, which is no bug.
@@ -411,7 +412,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [retry-meets-the-stopped-tasks](retry-meets-the-stopped-tasks.md): A run was tried again while its stopped tasks still held the heap.
 - [retry-passes-off-doubted-results](retry-passes-off-doubted-results.md): A retry, `--input-from` and `archive` took part of a run for all of it.
 - [returning-disk-halts-a-recovered-cluster](returning-disk-halts-a-recovered-cluster.md): After a restore and its recovery, a disk that returned halted the working cluster.
+- [reuse-fails-for-memory-where-scratch-succeeds](reuse-fails-for-memory-where-scratch-succeeds.md): A what-if failed for memory, since its tapes were fed unpacked and all at once.
 - [reused-state-folder-stops-a-new-cluster](reused-state-folder-stops-a-new-cluster.md): A reused folder for state kept a new cluster from beginning.
+- [reused-tasks-all-arrive-at-once-and-fail-the-run](reused-tasks-all-arrive-at-once-and-fail-the-run.md): Remembered replies all arrived at once, and failed the run.
 - [revived-seat-without-a-mark](revived-seat-without-a-mark.md): A replica kept another history's entries, and stayed a voter.
 - [revocation-binds-only-who-heard](revocation-binds-only-who-heard.md): A revocation bound only those who had heard of it.
 - [rewired-run-with-a-spaced-set-fails-verify](rewired-run-with-a-spaced-set-fails-verify.md): `verify` rejected a run of 0.2.0 that had ended after the upgrade.

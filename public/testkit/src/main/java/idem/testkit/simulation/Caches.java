@@ -30,7 +30,12 @@ final class Caches {
 
     /** Makes empty disks, on which every task is worth remembering. */
     Caches(long seed) {
-        this(new CacheSettings("a build", true, false, 0, 0, 1 << 24), new Dice(seed), 0, new TreeMap<>());
+        this(seed, 1 << 24);
+    }
+
+    /** Takes how much of each heap the index and the tapes may have. */
+    Caches(long seed, long roomBytes) {
+        this(new CacheSettings("a build", true, false, 0, 0, roomBytes), new Dice(seed), 0, new TreeMap<>());
     }
 
     private Caches(CacheSettings settings, Dice dice, int run, Map<Integer, Map<String, byte[]>> disks) {

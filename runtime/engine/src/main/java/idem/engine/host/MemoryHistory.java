@@ -15,8 +15,8 @@ public final class MemoryHistory {
     private static final int COMMITS_TO_KEEP_TASKS = 2;
 
     private int restarts;
-    private volatile boolean runsTasksInTurn;
-    private volatile boolean isSharingTasks;
+    private volatile boolean economizes;
+    private volatile boolean hasSpareRoom;
     private volatile boolean isBesideStragglers;
     private int latestCommit;
     private int commits;
@@ -27,14 +27,14 @@ public final class MemoryHistory {
     /** The shards that a lack of memory in an epoch is put down to. */
     public record Tenants(int epoch, List<Integer> shards) {}
 
-    public MemoryHistory(int restarts, boolean runsTasksInTurn) {
-        this(restarts, runsTasksInTurn, null);
+    public MemoryHistory(int restarts, boolean economizes) {
+        this(restarts, economizes, null);
     }
 
-    public MemoryHistory(int restarts, boolean runsTasksInTurn, @Nullable Tenants culprits) {
+    public MemoryHistory(int restarts, boolean economizes, @Nullable Tenants culprits) {
         this.culprits = culprits;
         this.restarts = restarts;
-        this.runsTasksInTurn = runsTasksInTurn;
+        this.economizes = economizes;
     }
 
     /** Counts the node's recent restarts for a full heap that the run may have caused. */
@@ -42,8 +42,9 @@ public final class MemoryHistory {
         return restarts;
     }
 
-    public boolean runsTasksInTurn() {
-        return runsTasksInTurn;
+    /** Says whether the run is given no spare room here: none for tasks side by side, longer logs, tapes or remembered replies. */
+    public boolean economizes() {
+        return economizes;
     }
 
     /** Returns the shards that restarted the node, until a host has taken it on to report them. */
@@ -57,7 +58,7 @@ public final class MemoryHistory {
      * @param isToBlame whether the node would have stopped this run, had it had the memory to do so
      */
     public synchronized void countRestart(boolean isToBlame) {
-        boolean counts = !isSharingTasks && !isBesideStragglers;
+        boolean counts = !hasSpareRoom && !isBesideStragglers;
         culprits = isToBlame && counts ? tenants : null;
         restarts += counts ? 1 : 0;
         heapFilled();
@@ -81,29 +82,25 @@ public final class MemoryHistory {
         return taken;
     }
 
-    boolean isSharingTasks() {
-        return isSharingTasks;
+    boolean hasSpareRoom() {
+        return hasSpareRoom;
     }
 
-    void tasksShared() {
-        isSharingTasks = true;
-    }
-
-    /** Extra room for logs is the same kind of bet as shared tasks are. If the heap fills, the run goes on without either. */
-    void extraRoomUsed() {
-        isSharingTasks = true;
+    /** Hears that the run has spent memory to save time. If the heap fills, it goes on without that. */
+    void spareRoomUsed() {
+        hasSpareRoom = true;
     }
 
     /** Says whether a shard that starts now must begin its half-done tasks again. If each did, long tasks might never end. */
     synchronized boolean restartsTasks() {
-        return runsTasksInTurn && commits < commitsWhenFilled + COMMITS_TO_KEEP_TASKS;
+        return economizes && commits < commitsWhenFilled + COMMITS_TO_KEEP_TASKS;
     }
 
     synchronized void heapFilled() {
-        if (isSharingTasks) {
+        if (hasSpareRoom) {
             commitsWhenFilled = commits;
-            runsTasksInTurn = true;
-            isSharingTasks = false;
+            economizes = true;
+            hasSpareRoom = false;
             tenants = null;
         }
     }

@@ -221,6 +221,7 @@ public final class RunHost implements AutoCloseable {
     /** Gives it what earlier hosts and lives of its node have learnt, to act on and to add to. */
     public synchronized void useHistory(MemoryHistory history) {
         sharing.use(history);
+        reviewRoomForCaches();
         if (history.takeCulprits() instanceof MemoryHistory.Tenants(int epoch, List<Integer> shards)) {
             lifecycle.reportLate(new Report.OutOfMemory(epoch, shards, MachineErrors.fullHeap(heapBytes), Strain.NONE));
         }
@@ -294,6 +295,7 @@ public final class RunHost implements AutoCloseable {
         stateFetcher.tick();
         adoptOrGiveUp(starter::advance);
         reviewRoomForLogs();
+        reviewRoomForCaches();
         boolean full = backlog.isFull();
         areWorkersHeld = runners.workersInLongCalls() >= cores;
         for (ShardRunner runner : runners.all()) {
@@ -329,6 +331,13 @@ public final class RunHost implements AutoCloseable {
         stopForMemory(why, Strain.NONE);
     }
 
+    /** Has the shards drop what the run can do without and go on, since the heap is full. It takes no lock. */
+    public void shedCaches() {
+        if (cache != null && cache.room().isWorthClearing()) {
+            runners.tellAll(Shard::dropTapes);
+        }
+    }
+
     /** Estimates the memory that the run holds only until an epoch commits. It takes no lock. */
     public long passingBytes() {
         return backlog.passingBytes() + starter.passingBytes();
@@ -353,6 +362,7 @@ public final class RunHost implements AutoCloseable {
         starter.awaitStragglers();
         sharing.use(spent.sharing.history());
         sharing.history().heapFilled();
+        reviewRoomForCaches();
     }
 
     @Override
@@ -385,12 +395,22 @@ public final class RunHost implements AutoCloseable {
         return checkpointCosts.addTo(counters);
     }
 
+    /** It allocates nothing. */
+    private void reviewRoomForCaches() {
+        MemoryHistory history = sharing.history();
+        if (cache != null && history.economizes()) {
+            cache.room().withdraw();
+        } else if (cache != null && cache.room().hasMattered()) {
+            history.spareRoomUsed();
+        }
+    }
+
     private void reviewRoomForLogs() {
         MemoryHistory history = sharing.history();
         if (backlog.usesExtra()) {
-            history.extraRoomUsed();
+            history.spareRoomUsed();
         }
-        if (isRoomy && !history.runsTasksInTurn()) {
+        if (isRoomy && !history.economizes()) {
             backlog.grantExtra(runners.unqueuedBytes());
         } else {
             backlog.withdrawExtra();
@@ -406,9 +426,10 @@ public final class RunHost implements AutoCloseable {
     }
 
     private void stopForMemory(String why, Strain otherwise) {
+        reviewRoomForCaches();
         Strain strain = stragglers.mayBeToBlame()
                 ? Strain.STOPPED_THREAD
-                : sharing.history().isSharingTasks() ? Strain.SPARE_ROOM : otherwise;
+                : sharing.history().hasSpareRoom() ? Strain.SPARE_ROOM : otherwise;
         if (lifecycle.runOutOfMemory(why, strain)) {
             // The state changes first, since all that follows allocates, and may fail.
             dismissAll();

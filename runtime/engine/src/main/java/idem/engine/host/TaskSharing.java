@@ -62,13 +62,13 @@ final class TaskSharing {
 
     /** Says whether it would take another node's tasks. */
     boolean hasRoom() {
-        return !history.runsTasksInTurn() && borrower.hasRoom(cores);
+        return !history.economizes() && borrower.hasRoom(cores);
     }
 
     /** Runs another node's tasks, or leaves them to it. The run must not fail if they fill the heap. */
     void borrow(int lender, TaskLoan.Out loan, ShardEnvironment world) {
-        if (!history.runsTasksInTurn()) {
-            history.tasksShared();
+        if (!history.economizes()) {
+            history.spareRoomUsed();
             borrower.borrow(lender, loan, world, sample.get());
         }
     }
@@ -115,7 +115,7 @@ final class TaskSharing {
 
         /** Comes before the shard is started or restored. */
         void prepare(TaskQueue tasks) {
-            tasks.whenInterleaving(() -> history.tasksShared());
+            tasks.whenInterleaving(() -> history.spareRoomUsed());
             if (history.restartsTasks()) {
                 tasks.restartParkedTasks();
             }
@@ -123,10 +123,10 @@ final class TaskSharing {
 
         void beforeSlice(Shard shard) {
             TaskQueue tasks = shard.tasks();
-            if (history.runsTasksInTurn()) {
+            if (history.economizes()) {
                 tasks.runInTurn();
             }
-            isMeasuring = cores > 1 && !history.runsTasksInTurn() && tasks.size() > 0;
+            isMeasuring = cores > 1 && !history.economizes() && tasks.size() > 0;
             if (isMeasuring) {
                 share(shard);
                 finishedTasks = tasks.finished();
@@ -154,7 +154,7 @@ final class TaskSharing {
                 return;
             }
             for (TaskLoan.Out loan : tasks.share(shard.index(), (int) Math.min(idle, freeBytes.get() / loanBytes))) {
-                history.tasksShared();
+                history.spareRoomUsed();
                 var room = new Reservation(loanBytes);
                 var _ = borrower.borrowLocally(loan, shard.environment(), sample.get(), room)
                         .whenComplete((_, _) -> room.release())

@@ -7,7 +7,7 @@ package idem.engine.reuse;
  * @param reuses whether it has any base
  * @param recheckGap one hit in so many is computed all the same, and compared; none if it is 0
  * @param leastTaskNs a task that takes less is not worth remembering, nor is asking for it in vain
- * @param indexBytes how much of the heap the index of the disk's replies may take
+ * @param indexBytes how much of the heap the index of the disk's replies may take; the {@link CacheRoom} is as large
  */
 public record CacheSettings(
         String build, boolean remembers, boolean reuses, int recheckGap, long leastTaskNs, long indexBytes) {

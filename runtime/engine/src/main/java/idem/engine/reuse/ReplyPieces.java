@@ -70,6 +70,10 @@ public final class ReplyPieces {
         return gathered == words.length;
     }
 
+    public long packedBytes() {
+        return (long) Integer.BYTES * words.length;
+    }
+
     /** Returns the reply, once it has had the last piece. */
     public int[] reply() {
         if (words[0] != PACKED) {

@@ -26,6 +26,7 @@ public final class TaskCache {
     private final CacheDisk disk;
     private final CacheSettings settings;
     private final Tally tally;
+    private final CacheRoom room;
     private final TapeBudget tapeBudget;
     private final Digests digests;
     private final Recorder replies;
@@ -53,6 +54,7 @@ public final class TaskCache {
         this.tally = tally;
         replies = new Recorder(disk, CacheDisk.REPLIES);
         tapes = new Recorder(disk, CacheDisk.TAPES);
+        room = new CacheRoom(settings.indexBytes());
         tapeBudget = new TapeBudget(() -> liveNodes.get().size());
         digests = new Digests(settings.indexBytes() / 8);
         seeker = new Seeker(liveNodes, this::send, chance);
@@ -95,6 +97,10 @@ public final class TaskCache {
         tapes.add(List.of(piece));
     }
 
+    public CacheRoom room() {
+        return room;
+    }
+
     public TapeBudget tapeBudget() {
         return tapeBudget;
     }
@@ -108,7 +114,7 @@ public final class TaskCache {
     }
 
     public boolean reuses() {
-        return settings.reuses();
+        return settings.reuses() && !room.isWithdrawn();
     }
 
     /**

@@ -169,6 +169,19 @@ public final class Population implements ChannelTable.Receivers {
         runAhead.tick(nowNs);
     }
 
+    public void dropTapes() {
+        for (ActiveObject object : objects()) {
+            if (object.profiler != null && object.profiler.dropTails()) {
+                object.touch();
+            }
+        }
+    }
+
+    /** Gives back what the shard has of its host's room for tapes. */
+    public void dismiss() {
+        deck.close();
+    }
+
     /** Counts the objects that flow control is holding back. */
     public long held() {
         return held.size();

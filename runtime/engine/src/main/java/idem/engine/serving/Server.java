@@ -117,6 +117,9 @@ public final class Server {
                 if (object == null) {
                     break;
                 }
+                if (object.feeder != null) {
+                    object.feeder.feed(object.served);
+                }
                 boolean wasHeld = object.heldBy != null;
                 if (turns.isFeeding()) {
                     runAhead.beginFeeding();
@@ -137,7 +140,7 @@ public final class Server {
                     population.observer.endTurn(object);
                 }
                 population.endTurn(object, wasHeld);
-                if (object.feeder != null && object.feeder.feed(object.served)) {
+                if (object.feeder != null && object.feeder.isDue()) {
                     population.wake(object);
                     lookAtClock();
                 }

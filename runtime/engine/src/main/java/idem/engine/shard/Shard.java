@@ -256,6 +256,9 @@ public final class Shard {
     public void tick() {
         parts.links.tick();
         parts.replayPacer.tick();
+        if (!parts.hasAwakeObjects()) {
+            parts.tasks.tickWhileIdle();
+        }
         if (hasDeferredObjects()) {
             parts.population.tick(parts.nowNs());
         }
@@ -271,6 +274,7 @@ public final class Shard {
         return parts.links.hasTimers()
                 || parts.replayPacer.hasTimers()
                 || parts.results.hasTimers()
+                || parts.tasks.hasTimers()
                 || !parts.sends.arrears().isEmpty()
                 || hasDeferredObjects();
     }
@@ -351,8 +355,14 @@ public final class Shard {
         queueCycle.observe(queuedBytes(), parts.population.awaiting(), slices.enteredNs());
     }
 
+    /** Gives up the tapes that are being recorded, to free their memory. */
+    public void dropTapes() {
+        parts.population.dropTapes();
+    }
+
     /** Gives up whatever is being stored. */
     public void dismiss() {
+        parts.population.dismiss();
         parts.results.cancel();
         var _ = checkpointer.checkpoints.close(-1);
     }

@@ -131,7 +131,7 @@ final class ShardParts {
                 world.tuning().queueBytes(),
                 world.tuning().sliceNs());
         if (world.cache() != null) {
-            tasks.use(new Recall(tasks, world.cache(), program, driver::post, this::fail));
+            tasks.use(new Recall(tasks, world.cache(), program, world.tuning().queueBytes(), driver::post, this::fail));
         }
         futures.sightings().beforeHearing(tasks::nameAll);
         services = new Services(population, tasks, results);

@@ -92,20 +92,31 @@ public final class Feeder {
         return guard == null ? fedRequests == cue.requests() : guard.isDone();
     }
 
+    /** Says whether the object has ended its turn with a wait for a skipped sender, and can be fed. If the tape has yet to come, that will wake it. */
+    public boolean isDue() {
+        if (awaited == NOBODY) {
+            return false;
+        }
+        return guard != null ? guard.isReady() && !guard.isDone() : isDone() ? !hasSentEnds : tape.hasEntry();
+    }
+
     /**
-     * Feeds the object if its turn has ended with a wait for a skipped sender, and says whether it did. Call it between turns.
+     * Feeds the object if that {@link #isDue}. Call it just before its turn, so that a shard holds the batch of only one object at a time.
      *
      * @param served how many requests the object has begun
      */
-    public boolean feed(long served) {
-        int sender = awaited;
-        awaited = NOBODY;
-        if (sender == NOBODY) {
-            return false;
+    public void feed(long served) {
+        if (isDue()) {
+            if (guard != null) {
+                feedHub(awaited, guard);
+            } else if (isDone()) {
+                sendEnds();
+            } else {
+                feedBatch(served);
+            }
+            sends.endTurn();
         }
-        boolean hasFed = guard != null ? feedHub(sender, guard) : isDone() ? sendEnds() : feedBatch(served);
-        sends.endTurn();
-        return hasFed;
+        awaited = NOBODY;
     }
 
     public void write(ImageWriter out) {
@@ -121,31 +132,27 @@ public final class Feeder {
     }
 
     /** A later request may follow from a reply that the hub has yet to give. The guard moves on once this one is served. */
-    private boolean feedHub(int sender, HubGuard hubGuard) {
-        if (!hubGuard.isReady() || hubGuard.isDone()) {
-            return false;
-        }
+    private void feedHub(int sender, HubGuard hubGuard) {
         hubGuard.requireNextFrom(sender);
-        send(sender);
-        return true;
+        var _ = send(sender);
     }
 
-    private boolean feedBatch(long served) {
-        long start = tape.position();
-        long enough = start
-                + Math.max(BATCH_WORDS, (long) LEAST_WORDS_PER_MARK * cue.ends().size());
+    /** A batch is measured by its unpacked words. */
+    private void feedBatch(long served) {
+        long leftWords =
+                Math.max(BATCH_WORDS, (long) LEAST_WORDS_PER_MARK * cue.ends().size());
         unservedWords = served == servedWhenFed ? unservedWords : 0;
         servedWhenFed = served;
         long lastKey = Long.MIN_VALUE;
-        for (; tape.position() < enough && !isDone() && tape.hasEntry(); tape.advance()) {
+        for (; leftWords > 0 && !isDone() && tape.hasEntry(); tape.advance()) {
+            leftWords -= Tape.HEAD_WORDS + tape.to() - tape.from();
             int sender = skips.idNow(tape.sender());
-            if (sender >= 0 && sender != receiver.id) {
-                lastKey = key();
-            }
             if (skips.isSkipped(sender)) {
-                send(sender);
+                lastKey = send(sender);
                 fedRequests++;
                 unservedWords += tape.to() - tape.from();
+            } else if (sender >= 0 && sender != receiver.id && receiver.protocol.merged()) {
+                lastKey = keyIn(tape.array());
             }
         }
         if (unservedWords > MOST_UNSERVED_WORDS) {
@@ -158,14 +165,10 @@ public final class Feeder {
                 mark(sender, lastKey);
             }
         }
-        return tape.position() > start;
     }
 
     /** A sender that had not closed still holds up any later key, as it would in the whole plan. */
-    private boolean sendEnds() {
-        if (hasSentEnds) {
-            return false;
-        }
+    private void sendEnds() {
         for (Skips.ChannelEnd end : cue.ends()) {
             if (end.isClosed()) {
                 writingAs(end.sender()).close();
@@ -174,7 +177,6 @@ public final class Feeder {
             }
         }
         hasSentEnds = true;
-        return true;
     }
 
     private void mark(int sender, long key) {
@@ -184,24 +186,27 @@ public final class Feeder {
         }
     }
 
-    private void send(int sender) {
+    /** Returns the request's key. */
+    private long send(int sender) {
+        int[] words = tape.array();
+        long key = keyIn(words);
         Outbox outbox = writingAs(sender);
-        WordWriter out = outbox.begin(tape.method(), key());
+        WordWriter out = outbox.begin(tape.method(), key);
         int length = tape.to() - tape.from();
         int at = out.claim(length);
-        System.arraycopy(tape.array(), tape.from(), out.array(), at, length);
+        System.arraycopy(words, tape.from(), out.array(), at, length);
         if (receiver.protocol.returnsFuture(tape.method())) {
             // Any number will do, since the reply is dropped.
             out.putLong(0);
         }
         outbox.send();
+        return key;
     }
 
-    private long key() {
+    private long keyIn(int[] words) {
         if (!receiver.protocol.merged()) {
             return Outlet.NO_KEY;
         }
-        int[] words = tape.array();
         return receiver.protocol.longKey(tape.method()) ? Words.getLong(words, tape.from()) : words[tape.from()];
     }
 

@@ -111,6 +111,19 @@ public final class Profiler {
         }
     }
 
+    /** Gives up the tapes that hold memory, and says whether there were any. */
+    public boolean dropTails() {
+        boolean hasDropped = false;
+        for (TapeRecorder tape : List.of(history, results, digests)) {
+            if (tape.holdsMemory()) {
+                tape.drop();
+                hasDropped = true;
+            }
+        }
+        isTaping = hasTape();
+        return hasDropped;
+    }
+
     public void sawId() {
         sawIds = true;
     }

@@ -2,13 +2,16 @@ package idem.engine.skipping;
 
 import static java.util.Objects.requireNonNull;
 
+import idem.engine.reuse.CacheRoom;
 import idem.engine.reuse.Hashing;
 import idem.engine.reuse.Lookup;
 import idem.engine.reuse.Query;
 import idem.engine.reuse.SealedReply;
 import idem.engine.reuse.StoredReply;
 import idem.engine.reuse.TaskCache;
+import idem.engine.reuse.Zeros;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -26,6 +29,7 @@ public final class TapeDeck {
     private static final int MOST_SCRATCH_WORDS = 1 << 14;
 
     private final @Nullable TaskCache cache;
+    private final CacheRoom.@Nullable Share room;
     private final byte[] salt;
     private final Executor shard;
     private final Consumer<String> failure;
@@ -35,6 +39,7 @@ public final class TapeDeck {
 
     private int fetches;
     private int[] scratch = {};
+    private int[] unpacked = {};
 
     /**
      * Makes a deck.
@@ -45,6 +50,7 @@ public final class TapeDeck {
      */
     public TapeDeck(@Nullable TaskCache cache, byte[] salt, Executor shard, Consumer<String> failure) {
         this.cache = cache;
+        room = cache == null ? null : cache.room().new Share();
         this.salt = salt;
         this.shard = shard;
         this.failure = failure;
@@ -68,6 +74,46 @@ public final class TapeDeck {
         }
         cache.flush();
         return new Profiles(cache.tapeBudget().runsWorkNs(), profiles).encode();
+    }
+
+    /** Gives back all that the shard has of its host's room. */
+    public void close() {
+        if (room != null) {
+            room.close();
+        }
+    }
+
+    /** As {@link CacheRoom.Share#takes}. */
+    boolean reserves(int words, double part) {
+        return room != null && room.takes((long) Integer.BYTES * words, part);
+    }
+
+    void release(int words) {
+        if (room != null && words > 0) {
+            room.giveBack((long) Integer.BYTES * words);
+        }
+    }
+
+    void addReader() {
+        if (room != null) {
+            room.addReader();
+        }
+    }
+
+    /** Returns how far each of the host's readers may be ahead. */
+    long wordsPerReader() {
+        return room == null ? 0 : room.bytesPerReader() / Integer.BYTES;
+    }
+
+    /** Returns an array that begins with the {@code count} words of which some are packed, until it is next called. All the shard's readers share it. */
+    int[] unpack(int[] words, int from, int to, int count) {
+        if (unpacked.length < count) {
+            unpacked = new int[count];
+        } else {
+            Arrays.fill(unpacked, 0, count, 0);
+        }
+        Zeros.unpack(words, from, to, unpacked);
+        return unpacked;
     }
 
     /** Ends the smaller plan, so that the whole one takes its place. It does not return. */

@@ -1,7 +1,6 @@
 package idem.engine.skipping;
 
 import idem.engine.reuse.SealedReply;
-import idem.engine.reuse.Zeros;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,14 +21,12 @@ public final class TapeReader {
     private final String object;
     private final Tape tape;
     private final long length;
-    private final long wordsPerFetch;
-    private final long aheadWords;
     private final Runnable onArrival;
 
+    private long wordsPerFetch;
+    private long aheadWords;
     private long position;
     private int[] words = {};
-    private int[] unpacked = {};
-    private boolean isUnpacked;
     private int at;
     private int end;
 
@@ -53,8 +50,7 @@ public final class TapeReader {
         this.tape = tape;
         this.length = length;
         this.onArrival = onArrival;
-        wordsPerFetch = Math.min(MOST_WORDS_PER_FETCH, length / FETCHES_PER_SHORT_TAPE);
-        aheadWords = Math.clamp(length / PARTS_OF_LONG_TAPE, wordsPerFetch, MOST_AHEAD_WORDS);
+        deck.addReader();
     }
 
     public long position() {
@@ -89,20 +85,9 @@ public final class TapeReader {
         return words[at] & (Tape.SHORTENED - 1);
     }
 
-    /** Returns the array that has the next entry's words, from {@link #from} up to {@link #to}. They must not be digested. */
+    /** Returns an array that has the next entry's words from {@link #from} up to {@link #to}, until any reader is next asked for one. They must not be digested. */
     public int[] array() {
-        if (!isShortened()) {
-            return words;
-        } else if (!isUnpacked) {
-            if (unpacked.length < to()) {
-                unpacked = new int[to()];
-            } else {
-                Arrays.fill(unpacked, 0, to(), 0);
-            }
-            Zeros.unpack(words, at + Tape.HEAD_WORDS + 1, after(at), unpacked);
-            isUnpacked = true;
-        }
-        return unpacked;
+        return isShortened() ? deck.unpack(words, at + Tape.HEAD_WORDS + 1, after(at), to()) : words;
     }
 
     public int from() {
@@ -128,10 +113,8 @@ public final class TapeReader {
     public void advance() {
         position += after(at) - at;
         at = after(at);
-        isUnpacked = false;
         if (isAtEnd()) {
             words = new int[0];
-            unpacked = words;
             at = 0;
             end = 0;
         } else {
@@ -167,12 +150,21 @@ public final class TapeReader {
         while (at + offset + Tape.HEAD_WORDS > end || after(at + offset) > end) {
             SealedReply piece = arrived.remove(nextPiece);
             if (piece == null) {
+                reviewPace();
                 fetchUpTo(position + (end - at) + 1 + aheadWords);
                 return false;
             }
             append(piece);
         }
         return true;
+    }
+
+    /** What is ahead may lie beside a whole fetch. */
+    private void reviewPace() {
+        long mostWords = deck.wordsPerReader() / 2;
+        wordsPerFetch = Math.min(Math.min(MOST_WORDS_PER_FETCH, mostWords), length / FETCHES_PER_SHORT_TAPE);
+        aheadWords =
+                Math.max(wordsPerFetch, Math.min(length / PARTS_OF_LONG_TAPE, Math.min(MOST_AHEAD_WORDS, mostWords)));
     }
 
     private void append(SealedReply piece) {

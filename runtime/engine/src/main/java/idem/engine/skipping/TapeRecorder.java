@@ -5,7 +5,7 @@ import idem.engine.snapshot.ImageReader;
 import idem.engine.snapshot.ImageWriter;
 import java.util.Arrays;
 
-/** Writes one {@link Tape}, until that outgrows its share of the budget. */
+/** Writes one {@link Tape}, until that outgrows its share of the budget, or its host has no room for its tail. */
 final class TapeRecorder {
     private static final int[] NOTHING = {};
     private static final int LEAST_PACKED_WORDS = 32;
@@ -14,6 +14,9 @@ final class TapeRecorder {
 
     /** Hashing a word costs about so many times less than storing it. */
     private static final int HASHED_PER_STORED = 8;
+
+    /** A crowd of short tapes must leave the long ones room to grow. */
+    private static final double PART_FOR_FIRST_PIECES = 0.75;
 
     private final TapeDeck deck;
     private final String object;
@@ -65,7 +68,12 @@ final class TapeRecorder {
         }
     }
 
+    boolean holdsMemory() {
+        return tail.length > 0;
+    }
+
     void drop() {
+        deck.release(tail.length);
         length = Tape.DROPPED;
         tail = NOTHING;
         tailWords = 0;
@@ -95,8 +103,11 @@ final class TapeRecorder {
             piece = in.readInt();
             spentWords = in.readLong();
             grantedWords = in.readLong();
-            tail = in.readInts();
-            tailWords = tail.length;
+            int[] words = in.readInts();
+            if (reserves(words.length)) {
+                tail = words;
+                tailWords = words.length;
+            }
         }
     }
 
@@ -138,8 +149,8 @@ final class TapeRecorder {
         length += Tape.HEAD_WORDS + to - from;
         put(head);
         put(to - from);
-        for (int at = from; at < to; ) {
-            int count = Math.min(to - at, makeRoom(to - at));
+        for (int at = from; at < to && makesRoom(to - at); ) {
+            int count = Math.min(to - at, tail.length - tailWords);
             System.arraycopy(words, at, tail, tailWords, count);
             at += count;
             added(count);
@@ -147,18 +158,30 @@ final class TapeRecorder {
     }
 
     private void put(int word) {
-        var _ = makeRoom(1);
-        tail[tailWords] = word;
-        added(1);
+        if (makesRoom(1)) {
+            tail[tailWords] = word;
+            added(1);
+        }
     }
 
-    /** Returns how many more words the tail can take, which is at least one. */
-    private int makeRoom(int wanted) {
-        if (tailWords == tail.length) {
-            int most = Tape.wordsOfPiece(piece);
-            tail = Arrays.copyOf(tail, Math.min(most, Math.max(tailWords + wanted, 2 * tailWords)));
+    /** Says whether the tail can take another word. If not, the tape has been dropped. */
+    private boolean makesRoom(int wanted) {
+        if (tailWords < tail.length) {
+            return true;
         }
-        return tail.length - tailWords;
+        int words = Math.min(Tape.wordsOfPiece(piece), Math.max(tailWords + wanted, 2 * tailWords));
+        if (isOn() && reserves(words - tail.length)) {
+            tail = Arrays.copyOf(tail, words);
+        }
+        return isOn();
+    }
+
+    /** It drops the tape if it can't. */
+    private boolean reserves(int words) {
+        if (words > 0 && !deck.reserves(words, piece == 0 ? PART_FOR_FIRST_PIECES : 1)) {
+            drop();
+        }
+        return isOn();
     }
 
     private void added(int words) {

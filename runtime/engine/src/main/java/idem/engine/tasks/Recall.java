@@ -16,16 +16,18 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's use of the {@link TaskCache}. A new task is <em>held</em>, and neither run nor lent, until the cache has been asked for
- * it. One lookup is under way at a time, for all the tasks that have gathered, and each ends.
+ * it. One lookup is under way at a time, for all the tasks that have gathered, and each ends. One that is found stays held among the {@link Hits}.
  */
 public final class Recall {
     private static final int MOST_TASKS_PER_LOOKUP = 1024;
@@ -34,6 +36,8 @@ public final class Recall {
     private static final long ENOUGH_WORDS_PER_LOOKUP = 1 << 20;
 
     private static final int WORDS_READ_PER_WORD_HASHED = 8;
+
+    private static final int COPIES_TO_STORE = 3;
 
     private record Held(OwnTask task, TaskKeys.Key key, Query query) {}
 
@@ -50,13 +54,14 @@ public final class Recall {
     private final TaskKeys keys;
     private final Executor shard;
     private final Consumer<String> failure;
+    private final Hits hits;
     private final ArrayDeque<OwnTask> unasked = new ArrayDeque<>();
 
     /** Those for which an answer had no room, or whose replies have more pieces. */
     private final ArrayDeque<Sought> toAskAgain = new ArrayDeque<>();
 
     /** The remembered replies of the tasks that are being computed all the same. */
-    private final IdentityHashMap<OwnTask, int[]> expected = new IdentityHashMap<>();
+    private final IdentityHashMap<OwnTask, ReplyPieces> expected = new IdentityHashMap<>();
 
     /** What the cache has said of each function in this turn. */
     private final Map<Class<?>, Boolean> isWorthAsking = new HashMap<>();
@@ -69,6 +74,11 @@ public final class Recall {
 
     private List<Sought> asked = List.of();
 
+    /** Whether a task that is yet to be asked for may be awaited. */
+    private boolean mayOweAwaited;
+
+    private boolean isSettlingPosted;
+
     // These three are of this turn.
 
     private final List<StoredReply> unstored = new ArrayList<>();
@@ -78,16 +88,24 @@ public final class Recall {
     /**
      * Makes it, for {@link TaskQueue#use}.
      *
+     * @param windowBytes see {@link Hits}
      * @param shard runs an action later, as the shard's thread
      * @param failure fails the run
      */
-    public Recall(TaskQueue queue, TaskCache cache, LoadedProgram program, Executor shard, Consumer<String> failure) {
+    public Recall(
+            TaskQueue queue,
+            TaskCache cache,
+            LoadedProgram program,
+            long windowBytes,
+            Executor shard,
+            Consumer<String> failure) {
         this.queue = queue;
         this.cache = cache;
         this.program = program;
         this.shard = shard;
         this.failure = failure;
         keys = cache.newKeys(program);
+        hits = new Hits(queue, cache.room(), windowBytes);
     }
 
     /** Says whether it takes a task that has not begun. */
@@ -98,14 +116,30 @@ public final class Recall {
         }
         task.isHeld = true;
         unasked.add(task);
+        mayOweAwaited |= task.awaited;
         return true;
     }
 
     int held() {
-        return unasked.size() + toAskAgain.size() + asked.size();
+        return unasked.size() + toAskAgain.size() + asked.size() + hits.size();
+    }
+
+    void hearOfAwaitedTask() {
+        mayOweAwaited = true;
+        hits.hearOfAwaitedTask();
+    }
+
+    boolean hasHits() {
+        return hits.size() > 0;
+    }
+
+    /** Lets more replies come, though nobody awaits them. The run can't end before they have. */
+    void openWindow() {
+        hits.openWindow();
     }
 
     void forEachHeld(Consumer<OwnTask> action) {
+        hits.forEach(action);
         asked.forEach(sought -> action.accept(sought.held.task));
         toAskAgain.forEach(sought -> action.accept(sought.held.task));
         unasked.forEach(action);
@@ -121,8 +155,22 @@ public final class Recall {
             remembered = 0;
         }
         isWorthAsking.clear();
-        if (mayFinishTasks && asked.isEmpty() && held() > 0) {
-            ask();
+        if (!mayFinishTasks) {
+            return;
+        }
+        if (hits.areDue() && !isSettlingPosted) {
+            isSettlingPosted = true;
+            shard.execute(() -> {
+                isSettlingPosted = false;
+                settleHits();
+            });
+        }
+        if (asked.isEmpty() && held() > hits.size()) {
+            if (!hits.areEnough()) {
+                ask(_ -> true);
+            } else if (mayOweAwaited && !hits.areDue()) {
+                ask(task -> task.awaited);
+            }
         }
     }
 
@@ -131,9 +179,9 @@ public final class Recall {
         computed++;
         cache.tapeBudget().worked(costNs);
         Held large = TaskKeys.isLarge(task.argumentWords) ? takeLargeKey(task, costNs) : null;
-        int[] earlier = expected.isEmpty() ? null : expected.remove(task);
+        ReplyPieces earlier = expected.isEmpty() ? null : expected.remove(task);
         if (earlier != null) {
-            if (!Arrays.equals(earlier, reply)) {
+            if (!Arrays.equals(earlier.reply(), reply)) {
                 failure.accept("a spot check repeated a remembered task, "
                         + LoadedProgram.shortName(task.function.getName()) + ", which returned another value than in"
                         + " the run that is being reused" + RunState.EITHER_IS_WRONG);
@@ -149,7 +197,8 @@ public final class Recall {
         int leastReplyWords =
                 ReplyPieces.isPacked(reply.length) ? reply.length / WORDS_READ_PER_WORD_HASHED : reply.length;
         if (reply.length > ReplyPieces.MOST_REPLY_WORDS
-                || !cache.isWorthRemembering(costNs, argumentWords, leastReplyWords)) {
+                || !cache.isWorthRemembering(costNs, argumentWords, leastReplyWords)
+                || !cache.room().lends((long) COPIES_TO_STORE * Integer.BYTES * reply.length)) {
             return;
         }
         List<int[]> pieces = ReplyPieces.cut(reply);
@@ -198,12 +247,17 @@ public final class Recall {
         return key == null ? null : new Held(task, key, TaskCache.queryOf(key, task.function, task.caller(), program));
     }
 
-    private void ask() {
-        List<Sought> batch = new ArrayList<>(toAskAgain);
-        toAskAgain.clear();
+    private void ask(Predicate<OwnTask> which) {
+        List<Sought> batch = new ArrayList<>();
+        toAskAgain.removeIf(sought -> which.test(sought.held.task) && batch.add(sought));
+        Iterator<OwnTask> rest = unasked.iterator();
         for (long words = 0;
-                batch.size() < MOST_TASKS_PER_LOOKUP && words < ENOUGH_WORDS_PER_LOOKUP && !unasked.isEmpty(); ) {
-            OwnTask task = unasked.remove();
+                batch.size() < MOST_TASKS_PER_LOOKUP && words < ENOUGH_WORDS_PER_LOOKUP && rest.hasNext(); ) {
+            OwnTask task = rest.next();
+            if (!which.test(task)) {
+                continue;
+            }
+            rest.remove();
             Held keyed = keyed(task);
             if (keyed == null) {
                 queue.release(task);
@@ -212,6 +266,7 @@ public final class Recall {
                 words += task.argumentWords;
             }
         }
+        mayOweAwaited &= rest.hasNext();
         asked = batch;
         if (!batch.isEmpty()) {
             var _ = cache.find(batch.stream().map(Sought::query).toList())
@@ -233,12 +288,22 @@ public final class Recall {
         for (int place = found.nextClearBit(0); place < batch.size(); place = found.nextClearBit(place + 1)) {
             Sought sought = batch.get(place);
             if (lookup.isUnexamined(place)) {
-                toAskAgain.add(sought);
+                askAgain(sought);
             } else {
                 cache.missed(sought.held.query);
                 release(sought.held);
             }
         }
+        settleHits();
+    }
+
+    private void askAgain(Sought sought) {
+        toAskAgain.add(sought);
+        mayOweAwaited |= sought.held.task.awaited;
+    }
+
+    private void settleHits() {
+        hits.settle();
         queue.press();
     }
 
@@ -246,11 +311,11 @@ public final class Recall {
         Held held = sought.held;
         ReplyPieces pieces = sought.pieces;
         if (!pieces.add(hit.words())) {
-            toAskAgain.add(new Sought(held, keys.ofPiece(held.key, pieces.count()), pieces));
+            askAgain(new Sought(held, keys.ofPiece(held.key, pieces.count()), pieces));
         } else if (cache.accepts(hit)) {
-            queue.settle(held.task, pieces.reply());
+            hits.add(held.task, pieces);
         } else {
-            expected.put(held.task, pieces.reply());
+            expected.put(held.task, pieces);
             release(held);
         }
     }

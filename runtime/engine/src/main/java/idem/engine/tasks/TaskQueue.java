@@ -175,6 +175,18 @@ public final class TaskQueue extends TaskSource {
         press();
     }
 
+    /** Says whether remembered replies are waiting for a {@link #tickWhileIdle}. */
+    public boolean hasTimers() {
+        return recall != null && recall.hasHits();
+    }
+
+    /** Call it now and then, if the shard's objects have nothing to do. */
+    public void tickWhileIdle() {
+        if (recall != null) {
+            recall.openWindow();
+        }
+    }
+
     /** Has the restore that is to come begin the half-done tasks again, but for an awaited one that runs next. */
     public void restartParkedTasks() {
         restartsParkedTasks = true;
@@ -347,6 +359,8 @@ public final class TaskQueue extends TaskSource {
         task.awaited = true;
         if (!task.isHeld) {
             awaited.addLast(task);
+        } else if (recall != null) {
+            recall.hearOfAwaitedTask();
         }
     }
 

@@ -10,11 +10,11 @@ class MemoryHistoryTest {
     @Test
     void aRestartWhileTasksAreSharedEndsTheSharingAndOnlyTheNextCounts() {
         var history = new MemoryHistory(0, false);
-        history.tasksShared();
+        history.spareRoomUsed();
 
         history.countRestart(true);
         assertThat(history.restarts()).isZero();
-        assertThat(history.runsTasksInTurn()).isTrue();
+        assertThat(history.economizes()).isTrue();
 
         history.countRestart(true);
         assertThat(history.restarts()).isOne();
@@ -29,7 +29,7 @@ class MemoryHistoryTest {
         history.countRestart(false);
         assertThat(history.culprits()).isNull();
 
-        history.tasksShared();
+        history.spareRoomUsed();
         history.countRestart(true);
         assertThat(history.culprits()).isNull();
 

@@ -353,7 +353,9 @@ public final class Node implements AutoCloseable {
         host.useRoom(workers.roomOf(share));
         host.useHistory(workers.suspects().add(run, share));
         workers.watch(
-                share, host::tick, new MemoryGuard.Ward(host::passingBytes, host::shelteredBytes, host::outOfMemory));
+                share,
+                host::tick,
+                new MemoryGuard.Ward(host::passingBytes, host::shelteredBytes, host::shedCaches, host::outOfMemory));
         return new Machine.Hosted(host, () -> {
             files.close();
             workers.forget(run, share);

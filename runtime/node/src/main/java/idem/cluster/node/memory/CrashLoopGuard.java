@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps runs from restarting a node for ever. On a heap that is full the {@link MemoryGuard} may never get its verdict out, so
  * the node leaves each run's {@link MemoryHistory} for its next life, whose hosts tell the coordinators.
  *
- * <p>The note has a run's tag, {@code x}, its count of restarts, {@code s} if its tasks must run in turn, and a comma, for each such run.
+ * <p>The note has a run's tag, {@code x}, its count of restarts, {@code s} if it must do without spare room, and a comma, for each such run.
  * If the run is to blame, an epoch and its shards come before the comma, each after a colon.
  */
 public final class CrashLoopGuard {
@@ -118,10 +118,9 @@ public final class CrashLoopGuard {
 
     private void write(Attempt attempt) {
         MemoryHistory history = attempt.history;
-        if ((history.restarts() > 0 || history.runsTasksInTurn())
-                && note.length() < MOST_NOTE_CHARS - MOST_CHARS_PER_RUN) {
+        if ((history.restarts() > 0 || history.economizes()) && note.length() < MOST_NOTE_CHARS - MOST_CHARS_PER_RUN) {
             note.append(attempt.tag).append('x').append(history.restarts());
-            if (history.runsTasksInTurn()) {
+            if (history.economizes()) {
                 note.append('s');
             }
             write(history.culprits());

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * <p>An allocation fails in whichever thread makes the last one. So once the heap is tight, runs take turns on the cores,
  * and a sudden appetite hurts only its owner. A steady one ends in a nearly full heap, and the JVM does not say whose
  * objects those are: the run that allocates most may keep nothing. Then each run has measured turns, and the one
- * under which the heap grows most is stopped. But first, runs give up what they {@linkplain SharedHeap shelter}, the largest first.
+ * under which the heap grows most is stopped. But first, runs drop their caches, and give up what they {@linkplain SharedHeap shelter}, the largest first.
  */
 public final class MemoryGuard implements AutoCloseable {
     private static final long POLL_MS = 10;
@@ -64,8 +64,13 @@ public final class MemoryGuard implements AutoCloseable {
      *
      * @param passingBytes what the run holds only until an epoch commits
      * @param shelteredBytes empty while it has no work here
+     * @param shedCaches has it drop what it can do without, in its next turn
      */
-    public record Ward(LongSupplier passingBytes, Supplier<OptionalLong> shelteredBytes, Consumer<String> fail) {}
+    public record Ward(
+            LongSupplier passingBytes,
+            Supplier<OptionalLong> shelteredBytes,
+            Runnable shedCaches,
+            Consumer<String> fail) {}
 
     public MemoryGuard(LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
@@ -200,6 +205,9 @@ public final class MemoryGuard implements AutoCloseable {
         Map<RunWorkers, Long> growth = new HashMap<>();
         all.forEach(RunWorkers::hold);
         long liveBytes = lastingBytes(heap);
+        if (Heap.isFull(liveBytes)) {
+            runs.values().forEach(ward -> ward.shedCaches().run());
+        }
         List<RunWorkers> overrunning =
                 all.stream().filter(run -> !run.isResting()).toList();
         if (Heap.isFull(liveBytes) && !overrunning.isEmpty()) {

@@ -47,8 +47,8 @@ class CrashLoopGuardTest {
     void tasksThatMustRunInTurnStillDoAfterAFurtherRestart() {
         String note = noteLeftDuring("-107x0s,", 8);
 
-        assertThat(historyOf(7, note).runsTasksInTurn()).isTrue();
-        assertThat(historyOf(8, note).runsTasksInTurn()).isFalse();
+        assertThat(historyOf(7, note).economizes()).isTrue();
+        assertThat(historyOf(8, note).economizes()).isFalse();
     }
 
     @Test

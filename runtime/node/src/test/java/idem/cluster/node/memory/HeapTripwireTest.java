@@ -72,6 +72,7 @@ class HeapTripwireTest {
                     return 0;
                 },
                 OptionalLong::empty,
+                () -> {},
                 _ -> {});
         guard.watch(run, ward);
         while (!rounds.hasQueuedThreads()) {

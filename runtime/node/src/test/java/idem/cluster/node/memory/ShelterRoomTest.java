@@ -38,6 +38,7 @@ class ShelterRoomTest {
                             return 0;
                         },
                         OptionalLong::empty,
+                        () -> {},
                         _ -> {}));
         watching.await();
         byte[][] shards = SmallHeap.fill(Integer.parseInt(arguments[0]));
