@@ -10,12 +10,14 @@ import idem.api.Idem;
 import idem.api.Program;
 import idem.api.Publisher;
 import idem.api.Wiring;
+import idem.engine.host.RunHost;
 import idem.engine.reuse.Tally;
 import idem.engine.run.Phase;
 import idem.engine.shard.Tuning;
 import idem.engine.skipping.Taping;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.atomic.LongAccumulator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +33,8 @@ class CacheRoomTest {
 
     public interface Account {
         void losses(long[] table);
+
+        Future<Long> total();
 
         void end();
     }
@@ -52,6 +56,11 @@ class CacheRoomTest {
         }
 
         @Override
+        public Future<Long> total() {
+            return Future.of(sum);
+        }
+
+        @Override
         public void end() {
             if (name.endsWith("-0")) {
                 results.publish(name, Long.toString(sum));
@@ -59,7 +68,7 @@ class CacheRoomTest {
         }
     }
 
-    /** The tapes of its thousand accounts would take 4 KiB each. */
+    /** The tapes of its thousand accounts would take 4 KiB each, from about when it publishes its result. */
     public static final class ManyAccounts implements Program {
         @Override
         public void wire(Wiring wiring) {
@@ -71,15 +80,18 @@ class CacheRoomTest {
                     i -> new Sum("account-" + i, wiring.publisher("account-" + i), 0));
             wiring.create("region", Start.class, () -> {
                         long[] table = new long[12];
-                        for (int round = 1; round <= 36; round++) {
+                        for (int round = 1; round <= 200; round++) {
                             for (int i = 0; i < table.length; i++) {
                                 table[i] = -round - i;
                             }
                             for (Account account : accounts) {
                                 account.losses(table);
                             }
+                            var _ = accounts.get(accounts.size() - 1).total().get();
+                            if (round == 40) {
+                                accounts.get(0).end();
+                            }
                         }
-                        accounts.get(0).end();
                     })
                     .start();
         }
@@ -112,8 +124,9 @@ class CacheRoomTest {
             boolean backwards = wiring.setting("backwards", false);
             boolean dense = wiring.setting("dense", false);
             Publisher results = wiring.publisher("sum");
+            // A local variable could not be weighed.
+            Deque<Future<long[]>> tables = new ArrayDeque<>();
             wiring.create("model", Start.class, () -> {
-                        Deque<Future<long[]>> tables = new ArrayDeque<>();
                         for (int i = 1; i <= 200; i++) {
                             tables.add(Idem.task(CacheRoomTest::tableOf, dense ? -i : i));
                         }
@@ -148,7 +161,7 @@ class CacheRoomTest {
         long withBytes = peakBytes(new Simulation(subject, ONE_SHARD, 1, taping(roomBytes)));
 
         // Each tape is in the checkpoint too, and each object has a profile.
-        assertThat(withBytes - withoutBytes).isLessThan(4 * roomBytes);
+        assertThat(withBytes - withoutBytes).isLessThan(2 * roomBytes + 2 * MIB);
     }
 
     @Test
@@ -158,8 +171,7 @@ class CacheRoomTest {
         long beforeBytes = Footprint.bytesOn(node);
 
         node.host.shedCaches();
-        long untilNs = run.cluster.timeline.nowNs() + 20 * MS;
-        assertThat(run.runUntil(() -> run.cluster.timeline.nowNs() > untilNs)).isTrue();
+        pass(run, 20 * MS);
 
         assertThat(Footprint.bytesOn(node)).isLessThan(beforeBytes - MIB);
         assertFinishes(run);
@@ -173,10 +185,13 @@ class CacheRoomTest {
         assertFinishes(once);
 
         Simulation twice = wellIntoItsTapes();
+        Node node = twice.cluster.nodes.getFirst();
+        RunHost first = node.host;
         fill(twice);
-        long untilNs = twice.cluster.timeline.nowNs() + 100 * MS;
-        assertThat(twice.runUntil(() -> twice.cluster.timeline.nowNs() > untilNs))
+        assertThat(twice.runUntil(
+                        () -> !node.host.equals(first) && node.host.counters().get("shards") > 0))
                 .isTrue();
+        pass(twice, 20 * MS);
         fill(twice);
         var _ = twice.finish();
         assertThat(twice.cluster.log.state().error()).isEqualTo("the heap is full");
@@ -202,10 +217,14 @@ class CacheRoomTest {
         Subject subject = Workload.sized(ManyTables.class, setting).subject();
         Caches reusing = leftBy(subject).next();
 
-        long peakBytes = peakBytes(new Simulation(subject, ONE_SHARD, 1, reusing));
+        var run = new Simulation(subject, ONE_SHARD, 1, reusing);
+        var peak = new LongAccumulator(Math::max, 0);
+        run.cluster.midSlice = node -> peak.accumulate(Footprint.bytesOn(node));
+
+        assertFinishes(run);
 
         assertThat(reusing.tally.counters()).containsEntry(Tally.COMPUTED, 0L);
-        assertThat(peakBytes).as("of 80 MB of replies").isLessThan(8 * MIB);
+        assertThat(peak.get()).as("of 80 MB of replies").isLessThan(8 * MIB);
     }
 
     @Test
@@ -244,13 +263,17 @@ class CacheRoomTest {
     }
 
     private static Simulation wellIntoItsTapes() {
-        Subject subject = Workload.sized(ManyAccounts.class).subject();
-        var run = new Simulation(subject, ONE_SHARD, 1, taping(8 * MIB));
-        long requests = subject.outcome().requests() / 2;
-        assertThat(run.runUntil(() -> run.cluster.log.leader() != null
-                        && run.cluster.log.leader().progress().requests() > requests))
+        var run = new Simulation(Workload.sized(ManyAccounts.class).subject(), ONE_SHARD, 1, taping(8 * MIB));
+        assertThat(run.runUntil(() -> !run.cluster.log.state().results().isEmpty()))
                 .isTrue();
         return run;
+    }
+
+    private static void pass(Simulation run, long ns) {
+        long untilNs = run.cluster.timeline.nowNs() + ns;
+        assertThat(run.runUntil(() -> run.cluster.timeline.nowNs() > untilNs))
+                .as("whether it goes on")
+                .isTrue();
     }
 
     private static void fill(Simulation run) {
