@@ -16,7 +16,10 @@ import idem.engine.wire.PacketKind;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A worker that stands still inside an object, as in a long call of the JDK's, while another node is killed. */
 class LongCallTest {
@@ -29,6 +32,7 @@ class LongCallTest {
             .withoutCheckpoints();
 
     private int saved = -1;
+    private boolean ownedAfterDrain = true;
     private Optional<BlockedReason> blockedReason = Optional.empty();
 
     @Test
@@ -114,6 +118,29 @@ class LongCallTest {
         duringTheCall(() -> move("ticker", script.machineOf("ticker").node));
 
         assertThat(saved).as(SAVED).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ticker", "slow"})
+    void aNodeIsDrainedThoughTheCheckpointsThatWereCalledForCannotBeTaken(String itsObject) {
+        script.runUntilSaved(1);
+        Node drained = script.machineOf(itsObject).node;
+
+        duringTheCall(() -> {
+            assertThat(script.reachesCallForCheckpoints()).isTrue();
+            drained.draining = true;
+            long untilNs = script.cluster.timeline.nowNs() + 25 * SECOND;
+            script.runUntil(() -> script.cluster.timeline.nowNs() > untilNs || !ownsShards(drained));
+            ownedAfterDrain = ownsShards(drained);
+        });
+
+        assertThat(ownedAfterDrain)
+                .as("whether the drained node still had shards")
+                .isFalse();
+    }
+
+    private boolean ownsShards(Node node) {
+        return IntStream.of(script.state().execution().nodes()).anyMatch(owner -> owner == node.number);
     }
 
     private Node onlyCoreOfTheCall() {

@@ -70,6 +70,7 @@ public final class Coordinator {
     private final Effort effort = new Effort();
     private final ChurnDetector churn = new ChurnDetector();
     private final WorkerGrace grace = new WorkerGrace();
+    private final DrainFirst drainFirst = new DrainFirst();
     private final OutageTimer outage = new OutageTimer();
 
     /** Since the last commit, or the last wait for nodes that were away. */
@@ -445,6 +446,8 @@ public final class Coordinator {
             mover.nameSuccessors(now);
             if (!checkpointWanted) {
                 moveOrCall(now);
+            } else if (holdsDrainUp(now)) {
+                abandon(now.execution(), now.execution().checkpointEpoch());
             }
         }
     }
@@ -474,9 +477,19 @@ public final class Coordinator {
         }
     }
 
+    private boolean holdsDrainUp(EpochContext now) {
+        long nowNs = nanoClock.getAsLong();
+        return pool.isAnyToBeDrained(now.epoch().owners())
+                && drainFirst.abandons(now.epoch().number(), scheduler.sinceCallNs(nowNs), nowNs);
+    }
+
     /** Shards move only between a commit and the next call, so no move costs a checkpoint. A call that is due waits only briefly for them. */
     private void moveOrCall(EpochContext now) {
         long nowNs = nanoClock.getAsLong();
+        if (drainFirst.putsCallOff(pool.isAnyToBeDrained(now.epoch().owners()), nowNs)) {
+            var _ = mover.rebalance(now, true, false, nowNs);
+            return;
+        }
         boolean yields = results.awaitsReplays() && scheduler.yieldsToReplay(pool.meanInflowBytes(), nowNs);
         // A shard is busy just after its restore, so a run that was at rest is given time to come to rest again.
         boolean awaitsRest = wasAtRest && movedSinceCommit(now.execution());
