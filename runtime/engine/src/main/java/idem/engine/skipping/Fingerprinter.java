@@ -31,12 +31,12 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -54,13 +54,16 @@ public final class Fingerprinter {
     /** All that decides an object's {@link Fingerprints.Kind}. */
     private record Contents(Class<?> type, Set<String> classes, SortedSet<String> files) {}
 
+    /** The object that answers a future, and the place of its request among those that the wiring sent that object. */
+    private record Source(int answerer, int place) {}
+
     private record Hashed(Contents contents, byte[] state, int[] answerers) {}
 
     private final CheckedProgram program;
     private final Values values;
     private final ProgramCode code;
     private final Map<Integer, List<WiringRequest>> requestsByReceiver;
-    private final Map<Long, Integer> answererByFuture = new HashMap<>();
+    private final Map<Long, Source> sourcesByFuture = new HashMap<>();
 
     private final Map<Contents, Integer> kinds = new LinkedHashMap<>();
     private final Map<Contents, ObjectCode> codeByKind = new HashMap<>();
@@ -72,11 +75,14 @@ public final class Fingerprinter {
         values = new Values(program.loader(), program.classes().keySet());
         code = new ProgramCode(program.classes());
         requestsByReceiver = program.requests().stream().collect(Collectors.groupingBy(WiringRequest::receiver));
-        for (WiringRequest request : program.requests()) {
-            if (request.future() != null) {
-                answererByFuture.put(request.future().number(), request.receiver());
+        requestsByReceiver.forEach((receiver, requests) -> {
+            for (int place = 0; place < requests.size(); place++) {
+                var future = requests.get(place).future();
+                if (future != null) {
+                    sourcesByFuture.put(future.number(), new Source(receiver, place));
+                }
             }
-        }
+        });
         List<Hashed> hashed = IntStream.range(0, program.objects().size())
                 .parallel()
                 .mapToObj(this::hash)
@@ -94,8 +100,12 @@ public final class Fingerprinter {
 
     /** Takes the plan's {@code input}, and returns the encoded fingerprints. */
     public byte[] encodeWith(Map<String, List<BlobRef>> input) {
+        // Thousands of kinds may share one file of thousands of chunks.
+        Map<String, String> hashes = new HashMap<>();
+        UnaryOperator<String> hashOf = name -> hashes.computeIfAbsent(
+                name, _ -> HexFormat.of().formatHex(Hashing.ofChunks(requireNonNull(input.get(name), name))));
         return Fingerprints.encode(
-                kinds.keySet().stream().map(kind -> kindOf(kind, input)).toList(), encodedObjects);
+                kinds.keySet().stream().map(kind -> kindOf(kind, hashOf)).toList(), encodedObjects);
     }
 
     private Hashed hash(int id) {
@@ -119,12 +129,11 @@ public final class Fingerprinter {
                 found.answerers.stream().mapToInt(Integer::intValue).toArray());
     }
 
-    private Fingerprints.Kind kindOf(Contents contents, Map<String, List<BlobRef>> input) {
+    private Fingerprints.Kind kindOf(Contents contents, UnaryOperator<String> hashOf) {
         List<String> requests = Requests.signaturesOf(contents.type);
         ObjectCode reached = requireNonNull(codeByKind.get(contents));
         SortedMap<String, String> files = new TreeMap<>();
-        contents.files.forEach(file ->
-                files.put(file, HexFormat.of().formatHex(Hashing.ofChunks(requireNonNull(input.get(file), file)))));
+        contents.files.forEach(file -> files.put(file, hashOf.apply(file)));
         return new Fingerprints.Kind(
                 requests, Merged.class.isAssignableFrom(contents.type), reached.sha256(), reached.readsIds(), files);
     }
@@ -165,10 +174,9 @@ public final class Fingerprinter {
             }
             switch (object) {
                 case NamedFuture<?> future -> {
-                    int answerer = requireNonNull(answererByFuture.get(future.number()));
-                    answerers.add(answerer);
-                    out.writeString("future " + future.number() + " " + placeAmongRequests(future, answerer) + " "
-                            + nameOf(answerer));
+                    Source source = requireNonNull(sourcesByFuture.get(future.number()));
+                    answerers.add(source.answerer);
+                    out.writeString("future " + future.number() + " " + source.place + " " + nameOf(source.answerer));
                 }
                 case Sender(int id) -> out.writeString("sender " + nameOf(id));
                 case Class<?> type -> {
@@ -189,12 +197,6 @@ public final class Fingerprinter {
         @Override
         public Object read(ImageReader in) {
             throw new UnsupportedOperationException("these images are only hashed");
-        }
-
-        private long placeAmongRequests(NamedFuture<?> future, int answerer) {
-            return requireNonNull(requestsByReceiver.get(answerer)).stream()
-                    .takeWhile(request -> !Objects.equals(future, request.future()))
-                    .count();
         }
 
         private String nameOf(int id) {
