@@ -9,7 +9,7 @@ import idem.verifier.input.FileContent;
 import idem.verifier.input.RandomAccessInput;
 import idem.verifier.input.RecordedInput;
 import idem.verifier.input.RunInput;
-import idem.verifier.input.SpillFile;
+import idem.verifier.input.UnpackedFiles;
 import idem.verifier.program.CheckedProgram;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +55,7 @@ final class WiringUpload implements FileContent {
         names = input.files();
         forObjects = new TreeMap<>();
         handedOver = forObjects.keySet();
+        var unpacked = new UnpackedFiles();
         for (String name : names) {
             FileContent file = input.open(name);
             if (file instanceof ChunkedFile chunked
@@ -62,9 +63,7 @@ final class WiringUpload implements FileContent {
                 apart.put(name, file);
             } else if (Gzip.isItsName(name)) {
                 append(name, file);
-                var unpacked = new SpillFile(name);
-                Gzip.unpack(name, file.size(), file::read, unpacked::append);
-                forObjects.put(name, unpacked);
+                forObjects.put(name, unpacked.add(name, file, () -> {}));
             } else {
                 forObjects.put(name, file);
             }

@@ -8,13 +8,13 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bytes that are written once and then read at random, as an unpacked gzip file is. Beyond a few they go to a temporary file that
+ * Bytes that are written once and then read at random, as {@link UnpackedFiles} are. Beyond a few they go to a temporary file that
  * has no name, so its room is freed when this is collected, or however the process ends.
  */
 public final class SpillFile implements FileContent {
     private static final int MOST_HELD_BYTES = 256 << 10;
 
-    private final String name;
+    private String name;
     private byte[] held = {};
     private @Nullable RandomAccessFile spilled;
     private long size;
@@ -22,6 +22,11 @@ public final class SpillFile implements FileContent {
     /** Takes the name that errors are to give it. */
     public SpillFile(String name) {
         this.name = name;
+    }
+
+    /** Has errors name the file that is about to be appended. */
+    synchronized void rename(String next) {
+        name = next;
     }
 
     public synchronized void append(byte[] bytes, int offset, int length) {

@@ -10,7 +10,7 @@ import idem.api.spi.TableValues;
 import idem.verifier.input.FileContent;
 import idem.verifier.input.RandomAccessInput;
 import idem.verifier.input.RunInput;
-import idem.verifier.input.SpillFile;
+import idem.verifier.input.UnpackedFiles;
 import idem.verifier.input.UnreadableInputError;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -39,6 +39,7 @@ final class WiringInput extends Anonymous implements Input, InputReader {
     private final WiringRun.Listener listener;
     private final Map<String, FileContent> opened = new ConcurrentHashMap<>();
     private final SortedMap<String, FileContent> handedOver = new TreeMap<>();
+    private final UnpackedFiles unpacked = new UnpackedFiles();
     private final AtomicLong allowedBytes = new AtomicLong();
     private @Nullable DecimalMarks decimalMarks;
 
@@ -130,17 +131,8 @@ final class WiringInput extends Anonymous implements Input, InputReader {
 
     private FileContent open(String file) {
         FileContent stored = fromHost(file, () -> RandomAccessInput.open(files, file));
-        FileContent content = Gzip.isItsName(file) ? unpack(file, stored) : stored;
+        FileContent content = Gzip.isItsName(file) ? unpacked.add(file, stored, listener.onProgress()) : stored;
         allowedBytes.addAndGet(MOST_PASSES * content.size());
-        return content;
-    }
-
-    private FileContent unpack(String file, FileContent zipped) {
-        SpillFile content = new SpillFile(file);
-        Gzip.unpack(file, zipped.size(), zipped::read, (bytes, offset, length) -> {
-            content.append(bytes, offset, length);
-            listener.onProgress().run();
-        });
         return content;
     }
 
