@@ -61,6 +61,12 @@ class ReleaseTest {
         assertThat(folder.resolve("my storms/target/surefire-reports/model.ModelTest.txt"))
                 .content()
                 .contains("Tests run: 1, Failures: 0, Errors: 0, Skipped: 0");
+
+        // The tutorial comes next. It has the release's jars copied into the local repository, and names no other.
+        succeed(
+                "set -e; unset JAVA_HOME; cp -R dist/maven/dev m2; repository=$PWD/m2; cd 'my storms'\n"
+                        + "sed '/<repositories>/,/<\\/repositories>/d' pom.xml >plain.xml\n"
+                        + "JAVA_HOME=$(\"$SOURCES/scripts/find-jdk\") mvn --batch-mode --offline -Dmaven.repo.local=\"$repository\" -f plain.xml compile");
     }
 
     /** Cron, systemd and bare containers set no locale, or one that is not installed. */
