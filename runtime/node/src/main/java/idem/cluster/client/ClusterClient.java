@@ -281,10 +281,14 @@ public final class ClusterClient implements AutoCloseable {
         return watcher.watch(run, knownResults, wait);
     }
 
-    /** Returns what a run's results have waited for. It is empty if none is saved yet, or the run stopped long ago. */
+    /** Returns what a run's results have waited for. It is empty if none is saved yet, or the run stopped long ago or has been deleted. */
     public RunTrace trace(long run) {
         watcher.refuseDoubtsAboutNumber(run);
-        return line.ask(new Request.Trace(run), Reply.Traced.class).trace();
+        return switch (line.answerTo(new Request.Trace(run), Reply.Traced.class)) {
+            case Reply.Refused refused when refused.equals(Reply.Refused.noSuchRun(run)) -> RunTrace.EMPTY;
+            case Reply.Refused(String why) -> throw new ClusterException(why);
+            case Reply traced -> ((Reply.Traced) traced).trace();
+        };
     }
 
     /**

@@ -25,6 +25,19 @@ public sealed interface SubmittedProgram {
         }
     }
 
+    /** One that can only find the run which has its key, since part of its input has been deleted. */
+    record Repeated(Unwired program) implements SubmittedProgram {
+        @Override
+        public Originals originals() {
+            return program.originals();
+        }
+
+        @Override
+        public String codeSha256() {
+            return program.codeSha256();
+        }
+    }
+
     /** One that only a node wires, since its input is in a bucket. */
     record Unwired(PassedCode code, RandomAccessInput input) implements SubmittedProgram {
         @Override

@@ -161,6 +161,9 @@ final class Submitter {
         WiringUpload wiring = switch (program) {
             case SubmittedProgram.Wired wired -> new WiringUpload(wired.checked());
             case SubmittedProgram.Unwired unwired -> new WiringUpload(unwired.input());
+            case SubmittedProgram.Repeated _ ->
+                throw new ClusterException(
+                        "the run with that key has just been deleted, as has a run whose results it read");
         };
         uploads.input().add(wiring.forObjects());
         uploads.input().add(wiring.asInput());

@@ -10,6 +10,7 @@ import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.recovery.FoundRun;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -52,16 +53,39 @@ public final class RunOption {
                 throw CommandException.runFailed(other.doubt());
             }
         }
-        if (found.isEmpty()
-                && name != null
-                && name.matches("\\d{1,18}")
-                && cluster.deleted().contains(Long.parseLong(name))) {
+        if (found.isEmpty() && isDeletedNumber(cluster)) {
             throw deleted();
         }
         return found.orElseThrow(() -> CommandException.badUsage(
                 name == null
                         ? "this cluster has no runs yet; start one with `idem submit`"
                         : "this cluster has no run " + name + "; `idem status` lists those that it has"));
+    }
+
+    /**
+     * Returns the one of some {@code identities} that this names, if its run has been deleted. The cluster does not remember which identity
+     * a deleted number had. So unless the folder does, it is taken for the first that is gone, and has not been {@code named} already.
+     */
+    public Optional<String> deletedAmong(
+            List<String> identities, Collection<String> named, SubmissionLog submitted, ClusterStatus cluster) {
+        if (latestMatch(cluster).isPresent()) {
+            return Optional.empty();
+        }
+        List<String> meant = submitted.all().stream()
+                .filter(run -> matches(run.number(), run.identity()))
+                .map(SubmissionLog.Submission::identity)
+                .toList();
+        return identities.stream()
+                .filter(identity ->
+                        cluster.runs().stream().noneMatch(run -> run.identity().equals(identity)))
+                .filter(identity -> identity.equals(name)
+                        || meant.contains(identity)
+                        || (meant.isEmpty() && isDeletedNumber(cluster) && !named.contains(identity)))
+                .findFirst();
+    }
+
+    private boolean isDeletedNumber(ClusterStatus cluster) {
+        return name != null && name.matches("\\d{1,18}") && cluster.deleted().contains(Long.parseLong(name));
     }
 
     /** Refuses to pass a run's results off as all of them while a disk knows more. */

@@ -24,6 +24,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * A program that has passed the check, with what a cluster records of its origin.
@@ -45,6 +46,15 @@ public record Candidate(
     public static Candidate toSubmit(ProgramOptions options) {
         try (var _ = progressOf(options)) {
             return check(options, () -> {});
+        }
+    }
+
+    /** Makes one that only repeats a submission with a key. It is not wired, and {@code complete} adds the hashes of the files that its input now lacks. */
+    public static Candidate toRepeat(ProgramOptions options, UnaryOperator<InputHashes> complete) {
+        try (var _ = progressOf(options)) {
+            var program = new SubmittedProgram.Repeated(options.checkCode());
+            return new Candidate(
+                    options.name(), program, options.jarBytes(), () -> complete.apply(options.inputHashes()), 0);
         }
     }
 

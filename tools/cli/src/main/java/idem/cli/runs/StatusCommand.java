@@ -80,7 +80,7 @@ public final class StatusCommand extends ClientCommand {
         RunStatus status = inspection.status().runs().stream()
                 .filter(other -> other.id() == id)
                 .findAny()
-                .orElseThrow();
+                .orElseThrow(() -> CommandException.badUsage("run " + id + " has just been deleted from this cluster"));
         json.nameRun(id, status.identity());
         var report = new StatusReport(inspection, List.of(status), traces(client, inspection));
         var text = new StringBuilder(report.text() + System.lineSeparator() + "  identity: " + status.identity());

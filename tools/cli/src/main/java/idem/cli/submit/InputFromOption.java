@@ -4,6 +4,7 @@ import idem.cli.command.CommandException;
 import idem.cli.connection.RunOption;
 import idem.cli.connection.SubmissionLog;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.ledger.InputHashes;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
 import idem.engine.run.Phase;
@@ -13,7 +14,9 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Option;
@@ -37,6 +40,9 @@ final class InputFromOption {
     private final SequencedSet<String> identities = new LinkedHashSet<>();
     private final List<String> arguments = new ArrayList<>();
 
+    /** The beginnings of the names that the results of deleted runs had in the input. */
+    private final List<String> deletedPrefixes = new ArrayList<>();
+
     boolean isGiven() {
         return !given.isEmpty();
     }
@@ -51,8 +57,25 @@ final class InputFromOption {
         return arguments;
     }
 
-    /** Finds the runs, and returns their results by the names that they have in the input. */
-    Map<String, SavedResult> results(ClusterClient client, SubmissionLog submitted) {
+    /** Says whether {@link #results} has passed over any run. */
+    boolean namesDeletedRuns() {
+        return !deletedPrefixes.isEmpty();
+    }
+
+    /** Adds those of a keyed run's {@code recorded} files that can have been results of the runs that were passed over. */
+    InputHashes withResultsOfDeletedRuns(InputHashes present, InputHashes recorded) {
+        SortedMap<String, String> byName = new TreeMap<>(recorded.byName());
+        byName.keySet().removeIf(name -> deletedPrefixes.stream().noneMatch(name::startsWith));
+        byName.putAll(present.byName());
+        return new InputHashes(byName, present.settings(), present.entry());
+    }
+
+    /**
+     * Finds the runs, and returns their results by the names that they have in the input.
+     *
+     * @param alreadyRead the identities of those that the run with the submission's key has read. They are passed over if they have been deleted.
+     */
+    Map<String, SavedResult> results(ClusterClient client, SubmissionLog submitted, List<String> alreadyRead) {
         if (given.size() > MOST_RUNS) {
             throw CommandException.badUsage("--input-from takes at most " + MOST_RUNS + " runs, not " + given.size());
         }
@@ -62,9 +85,15 @@ final class InputFromOption {
         for (String each : given) {
             int equals = each.lastIndexOf('=');
             String prefix = equals < 0 ? "" : checkedFolder(each.substring(0, equals)) + "/";
-            RunStatus run = doneRun(RunOption.naming(each.substring(equals + 1)), submitted, status);
-            identities.add(run.identity());
-            arguments.add("--input-from=" + each.substring(0, equals + 1) + run.identity());
+            RunOption earlier = RunOption.naming(each.substring(equals + 1));
+            Optional<String> deleted = earlier.deletedAmong(alreadyRead, identities, submitted, status);
+            if (deleted.isPresent()) {
+                note(deleted.get(), each.substring(0, equals + 1));
+                deletedPrefixes.add(prefix);
+                continue;
+            }
+            RunStatus run = doneRun(earlier, submitted, status);
+            note(run.identity(), each.substring(0, equals + 1));
             for (SavedResult result : client.results(run.id())) {
                 Long other = publishers.put(prefix + result.name(), run.id());
                 if (other != null && other != run.id()) {
@@ -75,6 +104,11 @@ final class InputFromOption {
             }
         }
         return results;
+    }
+
+    private void note(String identity, String folderPart) {
+        identities.add(identity);
+        arguments.add("--input-from=" + folderPart + identity);
     }
 
     private static String checkedFolder(String folder) {

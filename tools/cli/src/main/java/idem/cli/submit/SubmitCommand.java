@@ -22,6 +22,7 @@ import idem.cli.results.OutOption;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.HashCache;
 import idem.cluster.ledger.Checks;
+import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.InputNotes;
 import idem.cluster.ledger.RunOptions;
 import idem.cluster.ledger.StoredBlobs;
@@ -143,13 +144,23 @@ public final class SubmitCommand extends Subcommand {
                     cluster.require(Role.SUBMITTER);
                     program.leaveInputInBucket(client, hashes);
                 }
+                Optional<RunStatus> keyed =
+                        inputFrom.isGiven() && twinOf == null && !booking.key().isEmpty()
+                                ? runWithKey(booking, client)
+                                : Optional.empty();
                 if (inputFrom.isGiven()) {
-                    program.addResults(client, inputFrom.results(client, new SubmissionLog(cluster.folder())));
+                    List<String> read = keyed.map(
+                                    run -> run.origin().booking().notes().fromRuns())
+                            .orElse(List.of());
+                    program.addResults(client, inputFrom.results(client, new SubmissionLog(cluster.folder()), read));
                 }
                 if (mayRepeatSettings) {
                     orderSettingsAsBefore(booking, client);
                 }
-                return submit(Candidate.toSubmit(program), booking, client, hashes);
+                Candidate candidate = inputFrom.namesDeletedRuns()
+                        ? repeating(keyed.orElseThrow(), client)
+                        : Candidate.toSubmit(program);
+                return submit(candidate, booking, client, hashes);
             }
         }
         // The check takes a second or more, and so do finding the leader of a large cluster and the leader's own check.
@@ -163,6 +174,15 @@ public final class SubmitCommand extends Subcommand {
         } finally {
             program.passedCode().cancel(false);
         }
+    }
+
+    private Candidate repeating(RunStatus keyed, ClusterClient client) {
+        InputHashes recorded = client.fetchUnlessGone(keyed.origin().inputs())
+                .map(StoredBlobs::inputHashes)
+                .orElseThrow(() -> CommandException.runFailed("run " + keyed.id()
+                        + " has that key, but the hashes of its input are lost, and a run whose results it read is deleted; use `idem wait "
+                        + keyed.id() + "`"));
+        return Candidate.toRepeat(program, present -> inputFrom.withResultsOfDeletedRuns(present, recorded));
     }
 
     private void orderSettingsAsBefore(RunOptions booking, ClusterClient client) {
@@ -216,7 +236,7 @@ public final class SubmitCommand extends Subcommand {
         }
         manifest.prepare(out, program);
         Optional<Archiver> archiver = twinOf == null ? archive.orThatOf(cluster, client) : Optional.empty();
-        if (archiver.isPresent()) {
+        if (archiver.isPresent() && !inputFrom.namesDeletedRuns()) {
             archiver.get().addInput(program);
         }
         // Archiving the input may have taken long.
