@@ -1,5 +1,6 @@
 package idem.cluster.client;
 
+import idem.api.InvalidInputException;
 import idem.api.spi.Gzip;
 import idem.cluster.input.ChunkedFile;
 import idem.cluster.input.WiringFiles;
@@ -63,10 +64,18 @@ final class WiringUpload implements FileContent {
                 apart.put(name, file);
             } else if (Gzip.isItsName(name)) {
                 append(name, file);
-                forObjects.put(name, unpacked.add(name, file, () -> {}));
+                unpackForObjects(name, file, unpacked);
             } else {
                 forObjects.put(name, file);
             }
+        }
+    }
+
+    private void unpackForObjects(String name, FileContent file, UnpackedFiles unpacked) {
+        try {
+            forObjects.put(name, unpacked.add(name, file, () -> {}));
+        } catch (InvalidInputException _) {
+            // A wiring that opens it is refused for the same cause, so none can hand it over.
         }
     }
 

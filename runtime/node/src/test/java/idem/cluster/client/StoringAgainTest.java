@@ -11,6 +11,7 @@ import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.NodeState;
+import idem.cluster.ledger.RunSerials;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.membership.Directory;
 import idem.cluster.protocol.Calls;
@@ -157,7 +158,7 @@ class StoringAgainTest {
                 true,
                 CopyStatus.SOUND,
                 List.copyOf(runs),
-                List.of(),
+                RunSerials.NONE,
                 runs.size(),
                 List.of(),
                 List.of(),
