@@ -29,6 +29,7 @@ public final class ProgressNote {
     /** What an earlier process noted, until a leader has had the chance to hear of it. */
     private @Nullable NotedProgress inherited;
 
+    private final boolean startedCold;
     private boolean accepted;
     private boolean hasVoted;
     private CommitWatermark wanted = CommitWatermark.NONE;
@@ -50,13 +51,14 @@ public final class ProgressNote {
         writes = new RoundBatcher(() -> Tasks.call(this::write, disk.io()));
         NotedProgress onDisk = disk.progress();
         inherited = onDisk.watermark().log().isBefore(remembered.watermark().log()) ? remembered : onDisk;
+        startedCold = remembered.equals(NotedProgress.NONE);
         hasVoted = !inherited.equals(NotedProgress.NONE);
     }
 
     public synchronized Reply.Inherited inherited() {
         return inherited == null
-                ? new Reply.Inherited(NotedProgress.NONE, false)
-                : new Reply.Inherited(inherited, accepted);
+                ? new Reply.Inherited(NotedProgress.NONE, false, false)
+                : new Reply.Inherited(inherited, accepted, startedCold);
     }
 
     /** Returns the position that some voter's log must have reached, for the group to elect a leader. */

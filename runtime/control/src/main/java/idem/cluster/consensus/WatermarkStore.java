@@ -168,6 +168,10 @@ public final class WatermarkStore {
 
     /** Takes the leaders that a replica has applied. It adds them to the restart marker once for each new leader, and never moves its watermark back. */
     void noteLeaders(LeaderHistory applied) throws IOException {
+        if (progress.inherited().isCold()) {
+            // The next process would take the machine for one that has heard from a leader.
+            return;
+        }
         synchronized (noting) {
             CommitWatermark noted = restartMarker.progress().watermark();
             CommitWatermark later = noted.log().isBefore(synced.log()) ? synced : noted;

@@ -551,6 +551,7 @@ public final class Leadership implements BlobCatalogue {
                 ledger.deletions().rule().keepMs(),
                 ledger.deletions().rule().awaitsArchive(),
                 ledger.deletions().suspension(),
+                ledger.deletions().doubtedUpTo(),
                 ledger.roster().leaderHistory(),
                 ledger.version(),
                 coordinators.slowNodes()));

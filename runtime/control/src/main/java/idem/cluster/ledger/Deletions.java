@@ -12,15 +12,18 @@ import org.jspecify.annotations.Nullable;
  * @param recent the identities of the latest to have gone, by which a request that is sent again is known
  * @param suspension a random number that names the latest recovery or sign of a restore, until an operator has confirmed the holds and the rule, and otherwise
  *     {@link #NOT_SUSPENDED}. No run is deleted meanwhile, since that recovery may have lost a hold or a change of the rule.
+ * @param doubtedUpTo if it is not 0, the suspension is only for a start from cold, which can't be told from a restore. It then only keeps the
+ *     rule from the runs up to this number, since no hold on a later one can have been forgotten.
  */
 public record Deletions(
         @Tag(1) Tombstones tombstones,
         @Tag(2) List<String> recent,
         @Tag(3) RetentionRule rule,
-        @Tag(4) long suspension) {
+        @Tag(4) long suspension,
+        @Tag(5) long doubtedUpTo) {
     public static final long NOT_SUSPENDED = 0;
 
-    public static final Deletions NONE = new Deletions(Tombstones.NONE, List.of(), RetentionRule.OFF, NOT_SUSPENDED);
+    public static final Deletions NONE = new Deletions(Tombstones.NONE, List.of(), RetentionRule.OFF, NOT_SUSPENDED, 0);
 
     /** Says what a suspension means, and how to end it. */
     public static final String WHILE_SUSPENDED =
@@ -79,7 +82,8 @@ public record Deletions(
                 tombstones.plus(more),
                 List.copyOf(all.subList(Math.max(0, all.size() - MOST_RECENT), all.size())),
                 rule,
-                suspension);
+                suspension,
+                doubtedUpTo);
         return next.safeguards().archive().equals(safeguards().archive()) ? next : next.withNothingArchived();
     }
 
@@ -93,7 +97,8 @@ public record Deletions(
     }
 
     Deletions under(RetentionRule next) {
-        return new Deletions(tombstones, recent, safeguards().hasArchive() ? next.awaitingArchive() : next, suspension);
+        return new Deletions(
+                tombstones, recent, safeguards().hasArchive() ? next.awaitingArchive() : next, suspension, doubtedUpTo);
     }
 
     /** Says whether the leader may move the rule's clock. What was reported before the cluster knew its archive may be in any other. */
@@ -103,15 +108,25 @@ public record Deletions(
     }
 
     public boolean areSuspended() {
-        return suspension != NOT_SUSPENDED;
+        return suspension != NOT_SUSPENDED && doubtedUpTo == 0;
     }
 
     Deletions suspendedAs(long next) {
-        return new Deletions(tombstones, recent, rule, next);
+        return new Deletions(tombstones, recent, rule, next, 0);
+    }
+
+    Deletions afterColdStart(long next, long lastRun) {
+        return new Deletions(tombstones, recent, rule, next, areSuspended() ? 0 : lastRun);
+    }
+
+    /** Whoever reports has compared the ledger with the archive, which knows every hold that a client was told of. */
+    Deletions after(Entry.Archived report) {
+        Deletions next = under(rule.after(report));
+        return doubtedUpTo > 0 && safeguards().hasArchive() ? next.suspendedAs(NOT_SUSPENDED) : next;
     }
 
     Deletions after(Entry.Retain change) {
-        return under(rule.keeping(change.keepMs(), change.awaitsArchive()))
-                .suspendedAs(change.confirms() == suspension ? NOT_SUSPENDED : suspension);
+        Deletions next = under(rule.keeping(change.keepMs(), change.awaitsArchive()));
+        return change.confirms() == suspension ? next.suspendedAs(NOT_SUSPENDED) : next;
     }
 }

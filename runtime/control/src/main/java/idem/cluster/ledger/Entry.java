@@ -281,6 +281,10 @@ public sealed interface Entry {
     @Tag(60)
     record SuspendDeletions(@Tag(1) long suspension) implements Entry {}
 
+    /** Keeps the retention rule from the runs that there are. See {@link Deletions#doubtedUpTo}. */
+    @Tag(62)
+    record ColdStart(@Tag(1) long suspension) implements Entry {}
+
     /**
      * Adds some {@code runs} to {@link RetentionRule#archived}, and takes out those that are {@code lacking}, if the {@code archive} is still the cluster's.
      *

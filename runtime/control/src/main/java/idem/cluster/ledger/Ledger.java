@@ -134,10 +134,11 @@ public record Ledger(
                                 deletions.tombstones().holds().adopting(runs)));
             case Entry.Retain retain -> with(deletions.after(retain));
             case Entry.SuspendDeletions(long suspension) -> with(deletions.suspendedAs(suspension));
+            case Entry.ColdStart(long suspension) -> with(deletions.afterColdStart(suspension, lastRun));
             case Entry.Archived archived ->
                 archived.archive() == deletions.safeguards().archive().id()
                                 && !deletions.safeguards().archive().isDisputed()
-                        ? under(deletions.rule().after(archived))
+                        ? with(deletions.after(archived))
                         : with(roster);
             case Entry.Safeguard change ->
                 with(roster)
@@ -259,6 +260,7 @@ public record Ledger(
         RetentionRule later = deletions.rule().at(age.toMs(), runs);
         return under(later)
                 .deleting(runs.stream()
+                        .filter(run -> run.id() > deletions.doubtedUpTo())
                         .filter(run -> later.hasExpired(run) && !age.spared().contains(run.identity())));
     }
 

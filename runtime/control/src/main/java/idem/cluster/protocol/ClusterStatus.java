@@ -33,6 +33,7 @@ import java.util.TreeMap;
  * @param behind the identities of runs that the control group knows, but with fewer results than a disk, or without their end
  * @param keepMs see {@link idem.cluster.ledger.RetentionRule#keepMs}
  * @param suspension see {@link Deletions#suspension}
+ * @param doubtedUpTo see {@link Deletions#doubtedUpTo}
  * @param version of the ledger
  * @param slowNodes those that are rated slow, and so are given no work
  */
@@ -53,6 +54,7 @@ public record ClusterStatus(
         long keepMs,
         boolean retentionAwaitsArchive,
         long suspension,
+        long doubtedUpTo,
         LeaderHistory leaderHistory,
         long version,
         List<Integer> slowNodes) {
@@ -76,7 +78,19 @@ public record ClusterStatus(
     }
 
     public boolean deletionsAreSuspended() {
-        return suspension != Deletions.NOT_SUSPENDED;
+        return suspension != Deletions.NOT_SUSPENDED && doubtedUpTo == 0;
+    }
+
+    /** Says which runs the retention rule spares since a start from cold, if any. */
+    public Optional<String> doubtAboutHolds() {
+        return keepMs > 0
+                        && runs.stream()
+                                .anyMatch(run ->
+                                        run.id() <= doubtedUpTo && run.hold().isEmpty())
+                ? Optional.of(
+                        "the retention rule spares the runs up to number " + doubtedUpTo
+                                + ", since most voters' machines have started from cold, and would have forgotten holds if they were restored")
+                : Optional.empty();
     }
 
     /** Lists the runs that have a hold which is {@link idem.cluster.ledger.Holds#isInDoubt in doubt}. */

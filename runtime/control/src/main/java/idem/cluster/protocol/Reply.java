@@ -67,8 +67,12 @@ public sealed interface Reply {
 
     record NodeSurveyed(NodeReport report) implements Reply {}
 
-    /** Also says whether a recovery has {@code accepted} that the group has gone back. A node that has joined shows neither. */
-    record Inherited(NotedProgress note, boolean accepted) implements Reply {}
+    /**
+     * Also says whether a recovery has {@code accepted} that the group has gone back. A node that has joined shows neither.
+     *
+     * @param isCold whether its machine has heard from no leader since it started, so that the note may have gone back with the data
+     */
+    record Inherited(NotedProgress note, boolean accepted, boolean isCold) implements Reply {}
 
     record Counters(Map<String, Long> counters) implements Reply {}
 

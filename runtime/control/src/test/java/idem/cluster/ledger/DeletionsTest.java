@@ -54,6 +54,22 @@ class DeletionsTest {
     }
 
     @Test
+    void aReportFromTheArchiveEndsTheDoubtOfAColdStartButNotThatOfARecovery() {
+        var archive = new Safeguards(Safeguards.Setting.of("/archive", 7), Safeguards.Setting.UNSET);
+        var report = new Entry.Archived(NumberRanges.of(List.of(1L)), List.of(), 7);
+        submit("run", Phase.FINISHED);
+        apply(new Entry.Safeguard(archive, true, 1), new Entry.Retain(1, true), report, new Entry.ColdStart(3));
+        apply(new Entry.Age(0, 10), new Entry.Age(10, 20));
+        assertThat(identities()).containsExactly("run");
+
+        Ledger recovered = ledger.apply(new Entry.SuspendDeletions(5)).apply(new Entry.ColdStart(9));
+        assertThat(recovered.apply(report).deletions().areSuspended()).isTrue();
+
+        apply(report, new Entry.Age(20, 30));
+        assertThat(identities()).isEmpty();
+    }
+
+    @Test
     void neitherARecoveryNorARepeatedSubmissionBringsARunBack() {
         submit("run", Phase.FINISHED);
         RunListing onAnOldDisk = ledger.runs().getFirst().listing();

@@ -75,6 +75,7 @@ class SlowElectionTest {
                         0,
                         false,
                         0,
+                        0,
                         LeaderHistory.EMPTY,
                         0,
                         List.of()));

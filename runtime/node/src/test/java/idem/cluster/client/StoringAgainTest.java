@@ -165,6 +165,7 @@ class StoringAgainTest {
                 0,
                 false,
                 0,
+                0,
                 LeaderHistory.EMPTY,
                 0,
                 List.of()));

@@ -60,6 +60,9 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
         if (status.deletionsAreSuspended()) {
             lines.add("! " + Deletions.WHILE_SUSPENDED);
         }
+        status.doubtAboutHolds()
+                .ifPresent(doubt ->
+                        lines.add("! " + doubt + "; `idem retention` shows the holds, and how to confirm them"));
         if (!status.doubtfullyHeld().isEmpty()) {
             lines.add(
                     "! " + status.doubtfullyHeld().size()
@@ -113,6 +116,7 @@ public record StatusReport(Inspection inspection, List<RunStatus> runs, Map<Long
                 .put("forgotten_runs", inspection.status().forgotten())
                 .put("partly_forgotten_runs", inspection.status().behind())
                 .put("deletions_suspended", inspection.status().deletionsAreSuspended())
+                .put("retention_spares_up_to", inspection.status().doubtedUpTo())
                 .put("shortage", inspection.shortage().orElse(""))
                 .put("nodes", nodes().map(NodeReport::json).toList())
                 .put(

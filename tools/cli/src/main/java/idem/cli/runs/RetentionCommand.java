@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -43,7 +44,7 @@ public final class RetentionCommand extends ClientCommand {
     @Option(
             names = "--confirm",
             description =
-                    "After a recovery, confirm that this rule and the runs' holds are right, so that runs may be deleted again.")
+                    "After a recovery or a power cut, confirm that this rule and the runs' holds are right, so that runs may be deleted again.")
     private boolean confirm;
 
     @Override
@@ -109,12 +110,12 @@ public final class RetentionCommand extends ClientCommand {
                 + (status.tombstones().holds().isInDoubt(run.identity())
                         ? ", by an earlier version, which may have released it; hold it again, or release it"
                         : "")));
-        if (status.deletionsAreSuspended()) {
-            lines.add(
-                    "! no run is deleted for now, since a restore or a recovery may have lost changes; hold any run that is missing here, and"
-                            + " then run `idem retention " + (keepMs == 0 ? OFF : describe(keepMs))
-                            + " --confirm`, or name another rule");
-        }
+        Optional<String> doubt = status.deletionsAreSuspended()
+                ? Optional.of("no run is deleted for now, since a restore or a recovery may have lost changes")
+                : status.doubtAboutHolds();
+        doubt.ifPresent(
+                why -> lines.add("! " + why + "; hold any run that is missing here, and then run `idem retention "
+                        + (keepMs == 0 ? OFF : describe(keepMs)) + " --confirm`, or name another rule"));
         return lines;
     }
 

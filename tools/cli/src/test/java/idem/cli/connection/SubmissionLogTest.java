@@ -123,6 +123,7 @@ class SubmissionLogTest {
                 0,
                 false,
                 0,
+                0,
                 LeaderHistory.EMPTY,
                 0,
                 List.of());

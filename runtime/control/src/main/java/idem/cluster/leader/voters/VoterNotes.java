@@ -2,6 +2,8 @@ package idem.cluster.leader.voters;
 
 import idem.cluster.consensus.Quorum;
 import idem.cluster.leader.Term;
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.Ledger;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
@@ -9,6 +11,9 @@ import idem.cluster.protocol.VoterId;
 import idem.cluster.time.RoundBatcher;
 import idem.cluster.time.Timeouts;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +47,11 @@ public final class VoterNotes {
     public CompletableFuture<?> read() {
         CompletableFuture<?> latest = reading;
         if (latest == null || latest.isCompletedExceptionally()) {
-            latest = Quorum.among(term.voter().configuration(), this::read);
+            Map<VoterId, CompletableFuture<Reply.Inherited>> notes = new HashMap<>();
+            latest = Quorum.among(
+                            term.voter().configuration(),
+                            voter -> notes.computeIfAbsent(voter, this::read).thenApply(_ -> true))
+                    .thenCompose(_ -> doubtHoldsIfCold(notes.values()));
             reading = latest;
         }
         return latest;
@@ -94,7 +103,32 @@ public final class VoterNotes {
                 .exceptionallyCompose(_ -> term.read().thenApply(_ -> Reply.NotYet.UNNOTED));
     }
 
-    private CompletableFuture<Boolean> read(VoterId voter) {
+    /** It comes before any node is told of this leader's progress, after which that no longer counts as cold. */
+    private CompletableFuture<?> doubtHoldsIfCold(Collection<CompletableFuture<Reply.Inherited>> notes) {
+        Ledger ledger = term.ledger();
+        if (!ledger.deletions().rule().isOn() || ledger.runs().isEmpty() || outlivedAnyRestore(notes)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return CompletableFuture.allOf(notes.toArray(CompletableFuture<?>[]::new))
+                .exceptionally(_ -> null)
+                .thenComposeAsync(
+                        _ -> outlivedAnyRestore(notes)
+                                ? CompletableFuture.completedFuture(ledger)
+                                : term.commit(
+                                        new Entry.ColdStart(term.loop().random().nextLong() | 1)),
+                        term.loop());
+    }
+
+    /** Says whether every majority has a voter whose note has been in its machine's memory, where no restore takes it back. */
+    private static boolean outlivedAnyRestore(Collection<CompletableFuture<Reply.Inherited>> notes) {
+        long warm = notes.stream()
+                .filter(note -> note.state() == Future.State.SUCCESS
+                        && !note.resultNow().isCold())
+                .count();
+        return 2 * warm >= notes.size();
+    }
+
+    private CompletableFuture<Reply.Inherited> read(VoterId voter) {
         return calls.send(voter.address(), new Request.ReadProgress(), Timeouts.ANSWER)
                 .thenApply(Reply.Inherited.class::cast)
                 .thenApplyAsync(
@@ -102,7 +136,7 @@ public final class VoterNotes {
                             if (found.accepted() || found.note().isLostBy(term.ledger())) {
                                 var _ = recovery.wentBack();
                             }
-                            return true;
+                            return found;
                         },
                         term.loop());
     }
