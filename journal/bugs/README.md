@@ -136,6 +136,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [input-names-follow-the-locale](input-names-follow-the-locale.md): The client's locale changed the names of input files.
 - [interrupt-leaves-half-a-result](interrupt-leaves-half-a-result.md): Ctrl-C or a kill left part of a result under its own name.
 - [interrupted-recover-opens-a-restored-cluster](interrupted-recover-opens-a-restored-cluster.md): An interrupted `recover` left a restored cluster serving its older state.
+- [java-input-from-drops-earlier-runs](java-input-from-drops-earlier-runs.md): The Java client's `inputFrom` dropped the runs of its earlier calls.
 - [jdk-blank-array-may-lose-stores](jdk-blank-array-may-lose-stores.md): A loop lost its stores beside a sine, or the text of a zero.
 - [jdk-call-keeps-the-only-thread](jdk-call-keeps-the-only-thread.md): A method of the JDK kept a node's only thread from other runs.
 - [jdk-singletons-copied](jdk-singletons-copied.md): A copy of a pattern or a date formatter gave other answers.
@@ -302,6 +303,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [program-and-input-keep-a-sixth-copy](program-and-input-keep-a-sixth-copy.md): A run's plan and small input kept a sixth copy, which is no bug.
 - [program-logs-can-be-lost](program-logs-can-be-lost.md): A program's log goes with the three nodes that have it.
 - [protobuf-gets-no-verdict](protobuf-gets-no-verdict.md): The check gave no verdict on a program that used protobuf.
+- [python-client-submits-a-renamed-folders-input](python-client-submits-a-renamed-folders-input.md): The Python client submitted the input of a working folder that had been renamed away.
 - [python-float-setting-read-a-thousandfold](python-float-setting-read-a-thousandfold.md): A Python setting of 1.125 was read as 1125.
 - [queue-over-admits-after-a-restart](queue-over-admits-after-a-restart.md): The queue let runs in while others were being recovered.
 - [queued-arrays-fill-the-heap](queued-arrays-fill-the-heap.md): Arrays in requests took several times their size.
@@ -330,11 +332,14 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [recovery-adds-results-to-a-cancelled-run](recovery-adds-results-to-a-cancelled-run.md): A recovery added results to a run that was cancelled before the backup.
 - [recovery-cannot-fence-a-cut-off-majority](recovery-cannot-fence-a-cut-off-majority.md): A majority that is cut off from a recovery goes on serving.
 - [recovery-does-not-give-up-a-replaced-disk](recovery-does-not-give-up-a-replaced-disk.md): A recovery did not give up a replaced disk until the leader changed.
+- [recovery-drops-results-that-survive-in-another-pack](recovery-drops-results-that-survive-in-another-pack.md): A recovery called results lost whose bytes were in another pack.
 - [recovery-ends-a-run-whose-results-are-gone](recovery-ends-a-run-whose-results-are-gone.md): A recovery ended a restored run that would have computed its lost results again.
 - [recovery-fails-queued-runs](recovery-fails-queued-runs.md): A recovery failed runs that were waiting in the queue.
 - [recovery-forgets-a-damaged-seat](recovery-forgets-a-damaged-seat.md): A recovery's report left out a seat that it could not read.
 - [recovery-report-omits-a-lost-receipt](recovery-report-omits-a-lost-receipt.md): A recovery's report said nothing of a lost receipt.
+- [recovery-reports-sound-results-as-lost](recovery-reports-sound-results-as-lost.md): On a sound cluster, a recovery reported saved results as being on no disk.
 - [recovery-shows-a-finished-run-as-failed](recovery-shows-a-finished-run-as-failed.md): During a recovery, a waiting client was told that a finished run had failed.
+- [recovery-shuffles-a-finished-runs-results](recovery-shuffles-a-finished-runs-results.md): A recovery that made a new group changed the order of a run's results.
 - [recut-result-never-reaches-the-index](recut-result-never-reaches-the-index.md): A result that is computed again in other chunks never reaches an index.
 - [reference-deep-recursion-with-a-wait](reference-deep-recursion-with-a-wait.md): The reference failed on a deep recursion that waits at its bottom.
 - [reference-needs-more-heap-on-more-cores](reference-needs-more-heap-on-more-cores.md): The reference needed more heap on more cores.
@@ -382,6 +387,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [restore-copies-shared-value](restore-copies-shared-value.md): A restore copied a shared value for each holder.
 - [restored-objects-look-at-every-borrowed-value](restored-objects-look-at-every-borrowed-value.md): After a restore, each object looked at every borrowed value.
 - [restored-results-with-gaps-fail-the-run](restored-results-with-gaps-fail-the-run.md): Results that a recovery found with gaps failed a sound run.
+- [restored-rule-deletes-a-held-run](restored-rule-deletes-a-held-run.md): Machines that were restored whole deleted a held run.
 - [result-before-the-checkpoint-is-not-recomputed](result-before-the-checkpoint-is-not-recomputed.md): A lost result from before a restored run's checkpoint was not computed again.
 - [result-name-escapes-out](result-name-escapes-out.md): A result's name could make the client write outside `--out`.
 - [results-called-lost-just-after-a-restart](results-called-lost-just-after-a-restart.md): Results were said to have no intact copy, just after a restart.
@@ -412,7 +418,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [s3-loser-leaves-results-in-the-winners-prefix](s3-loser-leaves-results-in-the-winners-prefix.md): A run that lost a shared prefix left its other results there.
 - [s3-lost-reply-fails-a-finished-upload](s3-lost-reply-fails-a-finished-upload.md): One lost reply from S3 failed an upload that had succeeded.
 - [s3-lost-reply-still-fails-a-medium-result](s3-lost-reply-still-fails-a-medium-result.md): One lost reply from S3 still failed the upload of a result of a few MB.
+- [s3-out-deletes-a-users-object-named-manifest](s3-out-deletes-a-users-object-named-manifest.md): `--out s3://BUCKET/PREFIX` deleted whatever lay at `PREFIX.manifest`.
 - [s3-out-overwrites-another-runs-results](s3-out-overwrites-another-runs-results.md): `--out s3://` overwrote another run's results.
+- [s3-same-etag-is-stale](s3-same-etag-is-stale.md): `--reuse` and `--key` gave the old result for an object with new bytes.
 - [s3-upload-hangs-on-a-silent-server](s3-upload-hangs-on-a-silent-server.md): An upload to S3 had no timeout while it sent.
 - [saved-after-its-copies-are-gone](saved-after-its-copies-are-gone.md): A result was recorded as saved after its copies had been destroyed.
 - [saved-on-one-disk-while-founding](saved-on-one-disk-while-founding.md): A result counted as saved on one disk while the first nodes were joining.

@@ -105,7 +105,7 @@ class Run:
         With `out`, it fetches the results into that folder, and writes the manifest beside it. After `timeout` seconds,
         rounded up, it raises `NotOverError`. A later call tops up the same folder.
         """
-        folder = None if out is None else Path(out).absolute()
+        folder = None if out is None else _place(out)
         seconds = None if timeout is None else math.ceil(timeout)
         answer = self._client._call("wait", self.identity, out=folder, timeout=seconds)[-1]
         files = {} if folder is None else {name: folder / name for name in answer["files"]}
@@ -116,7 +116,7 @@ class Run:
 
         If the run failed or was cancelled, it fetches them and then raises, since they may not be all.
         """
-        folder = Path(out).absolute()
+        folder = _place(out)
         return _files(folder, self._client._call("results", self.identity, out=folder)[-1])
 
     def status(self) -> RunStatus:
@@ -158,6 +158,11 @@ def as_text(settings: Mapping[str, Setting]) -> dict[str, str]:
 def _with_one_reading(value: Setting, text: str) -> str:
     """Beside decimal commas, 1.125 could be a thousand. With an exponent it can't, and it keeps its digits."""
     return text + "e0" if not isinstance(value, str) and re.fullmatch(r"-?[1-9]\d{0,2}\.\d{3}", text) else text
+
+
+def _place(out: StrPath) -> Path:
+    """A place in S3 is no folder on this machine. The command takes it with one slash too, which is all that a path keeps."""
+    return Path(out) if os.fsdecode(out).startswith("s3:/") else Path(out).absolute()
 
 
 def _word(value: object) -> str:

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from typing import Any
 
 from ._errors import error_for
-from ._process import Process
+from ._process import Process, surroundings
 
 _MOST_SUBMITTING = 4
 
@@ -61,9 +61,11 @@ class Pool:
         self._shared: Process | None = None
 
     def _take(self, alone: bool) -> Process:
+        now = surroundings()
+
         def suits(process: Process) -> bool:
-            # Relative paths must mean what they mean to the caller now.
-            return process.is_usable() and process.folder == os.getcwd()
+            # Relative paths, and the variables that name a server or its keys, must mean what they mean to the caller now.
+            return process.is_usable() and process.surroundings == now
 
         with self._lock:
             if self._is_closed:

@@ -29,6 +29,12 @@ Message = dict[str, Any]
 Mailbox = queue.SimpleQueue[Message | None]
 
 
+def surroundings() -> object:
+    """Returns what a process that started now would inherit and keep. Another folder may come to have the name of the working one."""
+    folder = os.stat(os.curdir)
+    return os.getcwd(), folder.st_dev, folder.st_ino, dict(os.environ)
+
+
 class _Output:
     """Reads a process's two pipes on a thread, and hands each message to its call.
 
@@ -92,7 +98,7 @@ class Process:
     """Runs one command that has it alone, or many side by side. It ends with its standard input, and so with this program."""
 
     def __init__(self, command: str) -> None:
-        self.folder = os.getcwd()
+        self.surroundings = surroundings()
         self._command = command
         self._is_last = False
         self._ids = itertools.count(1)

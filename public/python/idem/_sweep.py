@@ -70,6 +70,10 @@ def sweep(
 
     Each variant takes what tasks it can from the run `reuse`. If that is True, the first variant runs alone, and the others reuse it.
     """
+    if reuse is not None and not isinstance(reuse, Run | bool):
+        raise BadInputError(f"reuse is {reuse!r}; give it True, or a run, as from client.run({reuse!r})")
+    # An iterator would be spent on the first variant.
+    sources = input_from if input_from is None or isinstance(input_from, Run | Mapping) else list(input_from)
     listed = [dict(settings) for settings in variants]
     if repeated := [label for label, count in Counter(map(_sorted_label, listed)).items() if count > 1]:
         raise BadInputError(f"the sweep has the variant {repeated[0]} more than once; list each once")
@@ -86,7 +90,7 @@ def sweep(
             runs[label] = client.submit(
                 program,
                 input=input,
-                input_from=input_from,
+                input_from=sources,
                 settings=settings,
                 entry=entry,
                 name=f"{name or Path(program).name} {label}",

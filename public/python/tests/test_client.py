@@ -12,6 +12,8 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import chdir
 from pathlib import Path
+from typing import cast
+from unittest import mock
 from zipfile import ZipFile
 
 import idem
@@ -94,6 +96,30 @@ class ClientTest(unittest.TestCase):
         with chdir(self.folder / "in"), self.assertRaisesRegex(idem.BadInputError, "model.jar is neither a jar file"):
             self.client.submit("model.jar", entry="Pricing")
 
+    def test_relative_paths_follow_the_caller_into_a_new_folder_with_the_old_name(self) -> None:
+        tonight = self.folder / "tonight"
+        receipts = []
+        for total in (10, 20):
+            (tonight / "in").mkdir(parents=True)
+            (tonight / "in/settings.csv").write_text(f"key,value\ntotal,{total}\n")
+            with chdir(tonight):
+                receipts.append(self.client.submit(JAR, entry="Pricing", input="in").wait().receipt)
+            tonight.rename(self.folder / f"night-{total}")
+        self.assertEqual(receipts, [self.submit(total=total).wait().receipt for total in (10, 20)])
+
+    def test_a_call_has_the_callers_present_environment(self) -> None:
+        self.client.runs()
+        with mock.patch.dict(os.environ, XDG_STATE_HOME=str(self.folder)):
+            self.client.runs()
+        self.assertTrue((self.folder / "idem").is_dir())
+
+    def test_results_for_s3_go_to_no_local_folder(self) -> None:
+        run = self.submit()
+        no_keys = {name: value for name, value in os.environ.items() if not name.startswith("AWS_") or "METADATA" in name}
+        with chdir(self.folder), mock.patch.dict(os.environ, no_keys, clear=True), self.assertRaisesRegex(idem.BadInputError, "AWS_"):
+            run.wait(out="s3://runs/totals")
+        self.assertEqual(list(self.folder.iterdir()), [])
+
     def test_failures_and_refusals_carry_the_report(self) -> None:
         run = self.submit(shares=0)
         with self.assertRaisesRegex(idem.RunFailedError, r"(?s)pricer halted.*ArithmeticException.*Pricing.java:\d+") as failed:
@@ -159,6 +185,11 @@ class ClientTest(unittest.TestCase):
         budget.wait()
         done = idem.sweep(self.client, JAR, idem.grid(shares=[2, 3]), entry="Pricing", input_from=budget, out=self.folder)
         self.assertEqual([variant.outcome.files["price.txt"].read_text() for variant in done], ["450", "300"])
+        runs = cast("list[idem.Run]", iter([budget]))
+        again = idem.sweep(self.client, JAR, idem.grid(shares=[2, 3]), entry="Pricing", input_from=runs, out=self.folder / "again")
+        self.assertEqual([variant.outcome.receipt for variant in again], [variant.outcome.receipt for variant in done])
+        with self.assertRaisesRegex(idem.BadInputError, "reuse is 7"):
+            idem.sweep(self.client, JAR, [{}], reuse=cast("idem.Run", 7), out=self.folder)
 
     def test_a_run_takes_the_results_of_several(self) -> None:
         first, second = (self.client.submit("hello") for _ in range(2))

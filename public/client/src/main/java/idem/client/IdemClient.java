@@ -77,7 +77,7 @@ public final class IdemClient implements AutoCloseable {
     }
 
     List<JsonObject> call(String command, List<String> arguments) throws InterruptedException {
-        List<String> line = new ArrayList<>(List.of(command, "--json", "--cluster=" + cluster));
+        List<String> line = new ArrayList<>(List.of(command, "--json", "--cluster=" + Places.absolute(cluster)));
         line.addAll(arguments);
         return processes.call(line);
     }

@@ -53,7 +53,7 @@ public final class Run {
     public Outcome await(@Nullable Path out, @Nullable Duration timeout) throws InterruptedException {
         List<String> arguments = new ArrayList<>(List.of(identity));
         if (out != null) {
-            arguments.add("--out=" + out);
+            arguments.add("--out=" + Places.absolute(out));
         }
         if (timeout != null) {
             long seconds = Math.min(timeout.toSeconds(), Integer.MAX_VALUE - 1) + (timeout.toNanosPart() > 0 ? 1 : 0);
@@ -77,7 +77,7 @@ public final class Run {
      * fetches them and then throws, since they may not be all.
      */
     public Map<String, Path> fetch(Path out) throws InterruptedException {
-        JsonObject listing = client.answer("results", List.of(identity, "--out=" + out));
+        JsonObject listing = client.answer("results", List.of(identity, "--out=" + Places.absolute(out)));
         return files(out, Answers.objects(listing, "results").stream().map(result -> Answers.text(result, "name")));
     }
 
@@ -124,7 +124,8 @@ public final class Run {
 
     private static Map<String, Path> files(Path out, Stream<String> names) {
         Map<String, Path> files = new LinkedHashMap<>();
-        names.forEachOrdered(name -> files.put(name, out.toAbsolutePath().resolve(name)));
+        Path folder = Places.absolute(out);
+        names.forEachOrdered(name -> files.put(name, folder.resolve(name)));
         return Collections.unmodifiableMap(files);
     }
 }

@@ -11,19 +11,22 @@ import java.util.stream.Stream;
 
 /** A program, with what it is to be run on. It is immutable, so one can be the base of many variants. */
 public final class Submission {
-    private final String program;
+    private static final String INPUT_FROM = "--input-from";
+
+    /** A path or a name. */
+    private final Object program;
 
     /** Each value by what comes before its {@code =} on the command line. */
-    private final Map<String, String> options;
+    private final Map<String, Object> options;
 
-    private Submission(String program, Map<String, String> options) {
+    private Submission(Object program, Map<String, Object> options) {
         this.program = program;
         this.options = options;
     }
 
     /** Takes the program in a jar. */
     public static Submission ofJar(Path jar) {
-        return new Submission(jar.toAbsolutePath().toString(), Map.of());
+        return new Submission(Objects.requireNonNull(jar), Map.of());
     }
 
     /** Takes a bundled example, such as {@code hello} or {@code catloss}. */
@@ -38,21 +41,19 @@ public final class Submission {
 
     /** Names the folder of files that the program reads. */
     public Submission input(Path folder) {
-        return with("--input", folder.toString());
+        return with("--input", folder);
     }
 
     /** Adds the results of runs that are done to the input, under their own names. They are read where they lie, in the cluster. */
     public Submission inputFrom(Run earlier, Run... others) {
-        return with(
-                "--input-from",
-                Stream.concat(Stream.of(earlier), Stream.of(others))
-                        .map(Run::identity)
-                        .collect(Collectors.joining(",")));
+        return adding(Stream.concat(Stream.of(earlier), Stream.of(others))
+                .map(Run::identity)
+                .collect(Collectors.joining(",")));
     }
 
     /** Adds a run's results in a folder of the input, so that they may have the same names as another run's. */
     public Submission inputFrom(String folder, Run earlier) {
-        return with("--input-from=" + folder, earlier.identity());
+        return adding(folder + "=" + earlier.identity());
     }
 
     /** Takes from a finished run the work that no edit has touched. The results are those of a run from scratch. */
@@ -100,13 +101,21 @@ public final class Submission {
 
     List<String> arguments() {
         List<String> arguments = new ArrayList<>();
-        options.forEach((option, value) -> arguments.add(option + "=" + value));
-        arguments.addAll(List.of("--detach", "--", program));
+        options.forEach((option, value) -> arguments.add(option + "=" + word(value)));
+        arguments.addAll(List.of("--detach", "--", word(program)));
         return arguments;
     }
 
-    private Submission with(String option, String value) {
-        Map<String, String> changed = new LinkedHashMap<>(options);
+    private Submission adding(String runs) {
+        return with(INPUT_FROM, options.containsKey(INPUT_FROM) ? options.get(INPUT_FROM) + "," + runs : runs);
+    }
+
+    private static String word(Object value) {
+        return (value instanceof Path path ? Places.absolute(path) : value).toString();
+    }
+
+    private Submission with(String option, Object value) {
+        Map<String, Object> changed = new LinkedHashMap<>(options);
         changed.put(option, Objects.requireNonNull(value));
         return new Submission(program, changed);
     }

@@ -15,11 +15,14 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
+import software.amazon.awssdk.services.s3.model.ChecksumMode;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
@@ -41,7 +44,7 @@ public final class Bucket {
     /** The object or its version is missing, has another ETag, or is shorter than it was. */
     private static final Set<Integer> GONE = Set.of(404, 412, 416);
 
-    /** An object. Its {@code version} is its ETag, which changes with its bytes but need not be a hash of them, or empty if it has none. */
+    /** An object. Its {@code version} is its ETag, which need not be a hash of its bytes, or empty if it has none. */
     public record Entry(String key, long size, String version) {}
 
     /**
@@ -50,6 +53,9 @@ public final class Bucket {
      * @param writtenMs when each key was last written, if the server says so
      */
     public record Page(List<Entry> entries, Map<String, Long> writtenMs, String next) {}
+
+    /** The ID of an object's version, and the server's checksum of its bytes. Either is empty if the server keeps none. */
+    public record Revision(String versionId, String checksum) {}
 
     /** A part that the server has taken. */
     public record Part(int number, String tag, byte[] sha256) {}
@@ -105,16 +111,24 @@ public final class Bucket {
 
     /** Also finds nothing if there is no such bucket. */
     public Optional<Entry> find(String key) throws IOException {
-        return head(key).map(head -> new Entry(key, head.contentLength(), versionOf(head.eTag())));
+        return head(key, null).map(head -> new Entry(key, head.contentLength(), versionOf(head.eTag())));
     }
 
-    /** Returns the ID of an object's version, which is empty if the bucket keeps none, or nothing if it is no longer as listed. */
-    public Optional<String> versionIdOf(Entry listed) throws IOException {
-        return head(listed.key)
+    /** Returns what tells an object's bytes from any others that it has had, or nothing if it is no longer as listed. */
+    public Optional<Revision> revisionOf(Entry listed) throws IOException {
+        return head(listed.key, ChecksumMode.ENABLED)
                 .filter(head -> head.contentLength() == listed.size && hasTag(head.eTag(), listed.version))
-                .map(head -> Objects.requireNonNullElse(head.versionId(), ""))
-                // S3 gives this to an object that the next write replaces.
-                .map(id -> id.equals("null") ? "" : id);
+                .map(head -> new Revision(
+                        // S3 gives this to an object that the next write replaces.
+                        head.versionId() == null || head.versionId().equals("null") ? "" : head.versionId(),
+                        Stream.of(
+                                        head.checksumSHA256(),
+                                        head.checksumSHA1(),
+                                        head.checksumCRC64NVME(),
+                                        head.checksumCRC32C(),
+                                        head.checksumCRC32())
+                                .filter(Objects::nonNull)
+                                .collect(Collectors.joining())));
     }
 
     /**
@@ -153,10 +167,11 @@ public final class Bucket {
         return versionOf(given).replaceFirst("^W/", "").equals(tag);
     }
 
-    private Optional<HeadObjectResponse> head(String key) throws IOException {
+    private Optional<HeadObjectResponse> head(String key, @Nullable ChecksumMode mode) throws IOException {
         return server.send("look for " + nameOf(key), s3 -> {
             try {
-                return Optional.of(s3.headObject(request -> request.bucket(name).key(key)));
+                return Optional.of(
+                        s3.headObject(request -> request.bucket(name).key(key).checksumMode(mode)));
             } catch (S3Exception e) {
                 if (e.statusCode() != HttpStatusCode.NOT_FOUND) {
                     throw e;

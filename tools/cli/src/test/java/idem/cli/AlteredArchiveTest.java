@@ -8,8 +8,10 @@ import idem.cluster.store.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Comparator;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +22,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AlteredArchiveTest {
     @TempDir
     Path folder;
+
+    @Test
+    void aResultThatWasOverwrittenWithItsSizeAndTimeKeptIsArchivedAgain() throws IOException {
+        Path archive = Files.createDirectory(folder.resolve("archive"));
+        try (var node = new OneNode(folder)) {
+            node.idem(0, "submit", "hello", "--archive", archive);
+            Path result = archive.resolve("runs/"
+                    + ArchiveOption.open(archive.toString()).runs().getFirst().identity() + "/results/hello.txt");
+            byte[] sound = Files.readAllBytes(result);
+            FileTime written = Files.getLastModifiedTime(result);
+            Files.setLastModifiedTime(Files.write(result, new byte[sound.length]), written);
+
+            node.idem(0, "archive", "--archive", archive);
+
+            assertThat(result).hasBinaryContent(sound);
+        }
+    }
 
     @ParameterizedTest
     @ValueSource(strings = {"another run's record", "a shorter list", "a larger count"})

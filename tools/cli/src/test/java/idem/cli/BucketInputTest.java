@@ -184,19 +184,30 @@ class BucketInputTest {
     }
 
     @Test
-    void otherBytesWithTheSameETagAndTimeFailTheRunThatReadsThem() throws Exception {
+    void andSoTheyAreWithTheSameTimeToo() throws Exception {
+        assertThatOtherBytesAreNoticed(false);
+    }
+
+    @Test
+    void evenIfTheServerKeepsNoChecksum() throws Exception {
+        assertThatOtherBytesAreNoticed(true);
+    }
+
+    private void assertThatOtherBytesAreNoticed(boolean hidesChecksums) throws Exception {
         var _ = bucket.put("in/claims", ONE_MD5.formatted("A").getBytes(ISO_8859_1), false);
         proxy.stopClock();
+        proxy.hideChecksums(hidesChecksums);
         found(1);
         as("ann", 0, "submit", jar, "--input=s3://runs/in", "--key=tonight");
 
-        var _ = bucket.put("in/claims", ONE_MD5.formatted("E").getBytes(ISO_8859_1), true);
+        byte[] edited = put("in/claims", ONE_MD5.formatted("E").getBytes(ISO_8859_1));
 
-        assertThat(as("ann", 0, "submit", jar, "--input=s3://runs/in", "--key=tonight"))
-                .as("the limit in docs/input.md")
-                .contains("had that key already");
-        assertThat(as("ann", 1, "submit", jar, "--input=s3://runs/in"))
-                .contains("s3://runs/in/claims has other bytes than were hashed");
+        assertThat(as("ann", 2, "submit", jar, "--input=s3://runs/in", "--key=tonight"))
+                .contains("has another input");
+        as("ann", 0, "submit", jar, "--input=s3://runs/in", "--reuse=1", "--out", root.resolve("out"));
+        assertThat(root.resolve("out.manifest")).content().contains(Sha256.of(edited));
+        Invocation verified = Invocation.of("verify", jar, "--input", root.resolve("in"), "--out", root.resolve("out"));
+        assertThat(verified.out()).as(verified.toString()).contains("identical");
     }
 
     @Test

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cli.archive.Minio;
 import idem.cli.manifest.LoadedManifest;
+import idem.s3.Bucket;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -82,6 +84,19 @@ class BucketOutTest {
         assertThat(finish(2, start("reference", "hello", "--input=s3://runs/totals/", OUT + "/monday")))
                 .contains("would become part of the input");
         finish(0, start("reference", "hello", "--input=s3://runs/totals", OUT + "-monday"));
+    }
+
+    @Test
+    void anObjectOfTheUsersInTheManifestsPlaceStays() throws Exception {
+        var bucket = new Bucket("runs", minio.environment());
+        byte[] own = "{\"entries\": []}".getBytes(StandardCharsets.UTF_8);
+        Process slow = startSlowRun();
+        var _ = bucket.put("totals.manifest", own, false);
+        node.idem(0, "cancel", 1);
+
+        assertThat(finish(1, slow)).contains("s3://runs/totals.manifest exists and is not a manifest");
+        assertThat(finish(2, start("results", "1", OUT))).contains("exists and is not a manifest");
+        assertThat(bucket.read("totals.manifest", 0, own.length)).isEqualTo(own);
     }
 
     private Map<String, String> filesUnderThePrefix(String out) throws IOException, InterruptedException {

@@ -73,6 +73,44 @@ class JavaClientTest {
     }
 
     @Test
+    void relativePathsMeanWhatTheyDoToTheCaller() throws Exception {
+        Path tonight = Files.createDirectories(folder.resolve("tonight/in")).getParent();
+        Files.writeString(tonight.resolve("in/settings.csv"), "key,value\ntotal,60\n");
+        Path elsewhere = Files.createDirectories(folder.resolve("elsewhere/in")).getParent();
+        Files.writeString(elsewhere.resolve("in/settings.csv"), "key,value\ntotal,7\n");
+        Process caller = new ProcessBuilder(
+                        System.getProperty("java.home") + "/bin/java",
+                        "-Duser.dir=" + tonight,
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Nightly.class.getName(),
+                        fixture.cluster().folder().toString(),
+                        fixture.command().toString(),
+                        fixture.jar().toString())
+                .directory(elsewhere.toFile())
+                .redirectErrorStream(true)
+                .start();
+
+        String said = new String(caller.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+        assertThat(said).contains(idem.submit(pricing).await().receipt());
+        assertThat(tonight.resolve("out.manifest")).exists();
+    }
+
+    /** Prints the receipt of a run on the folder {@code in}. */
+    static final class Nightly {
+        private Nightly() {}
+
+        public static void main(String[] words) throws InterruptedException {
+            try (var client = new IdemClient(Path.of(words[0]), words[1], _ -> {})) {
+                Run run = client.submit(
+                        Submission.ofJar(Path.of(words[2])).entry("Pricing").input(Path.of("in")));
+                System.out.println(run.await(Path.of("out")).receipt());
+            }
+        }
+    }
+
+    @Test
     void aRunReadsTheResultsOfAnEarlierOne() throws Exception {
         Run earlier = idem.submit(pricing.set("shares", "4"));
         var _ = earlier.await(folder.resolve("prices"));
@@ -112,6 +150,11 @@ class JavaClientTest {
                 .isZero();
         assertThatThrownBy(() -> idem.submit(hello.inputFrom(first, second)))
                 .hasMessageContaining("give each a folder");
+        for (Submission both : List.of(
+                hello.inputFrom(first).inputFrom(second),
+                hello.inputFrom("day", first).inputFrom("day", second))) {
+            assertThatThrownBy(() -> idem.submit(both)).hasMessageContaining("both have a result");
+        }
         assertThatThrownBy(() -> idem.submit(hello.inputFrom("../up", first))).hasMessageContaining("one is ../up");
     }
 

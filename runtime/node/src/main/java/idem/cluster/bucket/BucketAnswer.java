@@ -2,6 +2,7 @@ package idem.cluster.bucket;
 
 import idem.engine.ports.ChunkedBlob;
 import idem.engine.wire.RecordCodec;
+import idem.s3.Bucket;
 import java.util.List;
 
 /** What a node answers to a {@link BucketRequest}. */
@@ -11,8 +12,14 @@ sealed interface BucketAnswer {
     /** A page, and the token of the next, which is empty after the last. */
     record Listed(List<BucketRequest.Hash> objects, String next) implements BucketAnswer {}
 
-    /** The hashes of one version, whose ID is empty if the bucket keeps none, and the time that it was listed with. It may be cut in several ways, the coarsest first. */
-    record Hashed(String version, long writtenMs, List<ChunkedBlob> cuts) implements BucketAnswer {}
+    /** The hashes of one revision, and the time that it was listed with. It may be cut in several ways, the coarsest first. */
+    record Hashed(Bucket.Revision revision, long writtenMs, List<ChunkedBlob> cuts) implements BucketAnswer {
+        /** A name, a size, an ETag and a time may all stay as they were, so an object with neither a version nor a checksum is never taken as unchanged. */
+        boolean isSurelyOf(Bucket.Revision now) {
+            return revision.equals(now)
+                    && !(now.versionId().isEmpty() && now.checksum().isEmpty());
+        }
+    }
 
     record Piece(byte[] bytes) implements BucketAnswer {}
 

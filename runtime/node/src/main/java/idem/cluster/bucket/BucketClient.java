@@ -92,7 +92,7 @@ public final class BucketClient {
         return new Pinned(
                 hashed.cuts().getFirst().sha256(),
                 hashed.cuts().stream()
-                        .map(cut -> chunksOf(cut, object, hashed.version()))
+                        .map(cut -> chunksOf(cut, object, hashed.revision().versionId()))
                         .toList());
     }
 

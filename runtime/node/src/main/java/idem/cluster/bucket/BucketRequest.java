@@ -11,12 +11,13 @@ sealed interface BucketRequest {
     record ListFolder(Place folder, String token) implements BucketRequest {}
 
     /**
-     * Hashes an object that has this size and ETag, unless the node remembers it.
+     * Hashes an object that has this size and ETag, unless the node remembers it, and the server shows that it is unchanged.
      *
-     * @param writtenMs tells apart two writes with one ETag, which is often only an MD5
+     * @param writtenMs as it was listed. With {@link #ANY_TIME}, a node that checks a plan asks what was last hashed.
      */
     record Hash(Place place, long size, String tag, long writtenMs) implements BucketRequest {
         static final long ANY_TIME = 0;
+        static final long NO_TIME = -1;
 
         Hash(Place place, long size, String tag) {
             this(place, size, tag, ANY_TIME);

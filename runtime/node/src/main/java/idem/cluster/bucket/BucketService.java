@@ -7,6 +7,7 @@ import idem.cluster.transport.Transport;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.BucketRange;
 import idem.engine.ports.ChunkedBlob;
+import idem.s3.Bucket;
 import idem.verifier.input.FileContent;
 import idem.verifier.input.UnreadableInputError;
 import java.io.IOException;
@@ -21,7 +22,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 
 /**
  * Lists, hashes and reads objects for submitters. Each request is held to the places of this node and of its sender first, so nothing that this node has cached
@@ -38,6 +38,7 @@ public final class BucketService implements AutoCloseable {
     private static final int MOST_REMEMBERED = 100_000;
     private static final int MOST_CHUNKS_PER_OBJECT = 4;
     private static final int SHORT_JOBS_AT_ONCE = 4;
+    private static final int LOOKUPS_AT_ONCE = 16;
     private static final int HEAP_SHARE = 8;
 
     /** The cache of the node's input. A read fails if the chunk has been evicted or damaged, and it should then be dropped. */
@@ -58,6 +59,7 @@ public final class BucketService implements AutoCloseable {
     private final ObjectHasher hasher;
     private final ExecutorService hashing;
     private final ExecutorService shortJobs = threads("bucket-", SHORT_JOBS_AT_ONCE);
+    private final ExecutorService lookups = threads("lookup-", LOOKUPS_AT_ONCE);
     private final Map<BucketRequest, CompletableFuture<BucketAnswer>> jobs = new ConcurrentHashMap<>();
 
     public BucketService(
@@ -80,6 +82,7 @@ public final class BucketService implements AutoCloseable {
     public void close() {
         hashing.shutdownNow();
         shortJobs.shutdownNow();
+        lookups.shutdownNow();
     }
 
     private CompletableFuture<BucketAnswer> answer(Principal who, BucketRequest request) {
@@ -128,14 +131,26 @@ public final class BucketService implements AutoCloseable {
     }
 
     private CompletableFuture<BucketAnswer> recallOrHash(BucketRequest.Hash object) {
-        Function<Optional<BucketAnswer>, CompletableFuture<BucketAnswer>> unlessKnown =
-                known -> known.map(CompletableFuture::completedFuture).orElseGet(() -> on(hashing, () -> hash(object)));
-        return CompletableFuture.supplyAsync(() -> memory.find(object), shortJobs)
-                .thenCompose(unlessKnown);
+        return CompletableFuture.supplyAsync(() -> recall(object), lookups).thenCompose(answer -> answer);
     }
 
-    private BucketAnswer hash(BucketRequest.Hash object) throws IOException {
-        BucketAnswer.Hashed hashed = hasher.hash(object);
+    private CompletableFuture<BucketAnswer> recall(BucketRequest.Hash object) {
+        Optional<BucketAnswer.Hashed> known = memory.find(object);
+        if (known.isPresent() && object.writtenMs() == BucketRequest.Hash.ANY_TIME) {
+            return CompletableFuture.completedFuture(known.get());
+        }
+        try {
+            Bucket.Revision now = buckets.revisionOf(object);
+            return known.filter(hashed -> hashed.isSurelyOf(now))
+                    .map(CompletableFuture::<BucketAnswer>completedFuture)
+                    .orElseGet(() -> on(hashing, () -> hash(object, now)));
+        } catch (IOException e) {
+            return CompletableFuture.completedFuture(new BucketAnswer.Failed(String.valueOf(e.getMessage())));
+        }
+    }
+
+    private BucketAnswer hash(BucketRequest.Hash object, Bucket.Revision revision) throws IOException {
+        BucketAnswer.Hashed hashed = hasher.hash(object, revision);
         memory.keep(object, hashed);
         return hashed;
     }

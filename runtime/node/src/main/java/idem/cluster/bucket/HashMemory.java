@@ -20,11 +20,14 @@ import java.util.stream.Stream;
  * is damaged counts as missing. It is thread-safe, and blocks on the disk.
  *
  * <pre>
- * the SHA-256, in hex, of the request without its time, and the answer | the answer
+ * the SHA-256, in hex, of the layout, the request without its time, and the answer | the answer
  * </pre>
  */
 final class HashMemory {
     private static final int SEAL_BYTES = 64;
+
+    /** Changes with the answer's fields, so that another build's files count as missing. */
+    private static final byte[] LAYOUT = {2};
 
     private final Path folder;
     private final int mostObjects;
@@ -37,12 +40,14 @@ final class HashMemory {
         this.mostObjects = mostObjects;
     }
 
-    Optional<BucketAnswer> find(BucketRequest.Hash object) {
+    Optional<BucketAnswer.Hashed> find(BucketRequest.Hash object) {
         try {
             byte[] file = Files.readAllBytes(pathOf(object));
             byte[] answer = Arrays.copyOfRange(file, Math.min(SEAL_BYTES, file.length), file.length);
             return Arrays.equals(Arrays.copyOf(file, SEAL_BYTES), seal(object, answer))
-                    ? Optional.of(BucketAnswer.CODEC.decode(answer)).filter(known -> isOfTheSameWrite(known, object))
+                    ? Optional.of((BucketAnswer.Hashed) BucketAnswer.CODEC.decode(answer))
+                            .filter(known -> object.writtenMs() == BucketRequest.Hash.ANY_TIME
+                                    || object.writtenMs() == known.writtenMs())
                     : Optional.empty();
         } catch (IOException absent) {
             return Optional.empty();
@@ -76,17 +81,12 @@ final class HashMemory {
         return folder.resolve(Sha256.of(nameOf(object)));
     }
 
-    private static boolean isOfTheSameWrite(BucketAnswer known, BucketRequest.Hash object) {
-        return known instanceof BucketAnswer.Hashed hashed
-                && (object.writtenMs() == BucketRequest.Hash.ANY_TIME || object.writtenMs() == hashed.writtenMs());
-    }
-
     /** It leaves out the time, which a node that checks a plan does not know. */
     private static byte[] nameOf(BucketRequest.Hash object) {
         return BucketRequest.CODEC.encode(new BucketRequest.Hash(object.place(), object.size(), object.tag()));
     }
 
     private static byte[] seal(BucketRequest.Hash object, byte[] answer) {
-        return Sha256.ofAll(List.of(nameOf(object), answer)).getBytes(US_ASCII);
+        return Sha256.ofAll(List.of(LAYOUT, nameOf(object), answer)).getBytes(US_ASCII);
     }
 }

@@ -106,20 +106,26 @@ public final class NodeBuckets {
                                 new Place(folder.bucket(), entry.key()),
                                 entry.size(),
                                 entry.version(),
-                                page.writtenMs().getOrDefault(entry.key(), BucketRequest.Hash.ANY_TIME)))
+                                timeOf(entry, page)))
                         .toList(),
                 page.next());
     }
 
-    /** Returns the version of an object that is still as it was listed, or an empty string if its bucket keeps none. */
-    String versionOf(BucketRequest.Hash object) throws IOException {
+    /** A gateway may give the start of 1970 for a time that it does not know. */
+    private static long timeOf(Bucket.Entry entry, Bucket.Page page) {
+        long writtenMs = page.writtenMs().getOrDefault(entry.key(), BucketRequest.Hash.NO_TIME);
+        return writtenMs == BucketRequest.Hash.ANY_TIME ? BucketRequest.Hash.NO_TIME : writtenMs;
+    }
+
+    /** Fails unless the object is still as it was listed. */
+    Bucket.Revision revisionOf(BucketRequest.Hash object) throws IOException {
         Place place = object.place();
         if (object.tag().isEmpty()) {
             throw new IOException("the server gives " + place
                     + " no ETag, so nodes can't tell when it changes; take it out of " + ALLOWED);
         }
         return bucketOf(place)
-                .versionIdOf(new Bucket.Entry(place.key(), object.size(), object.tag()))
+                .revisionOf(new Bucket.Entry(place.key(), object.size(), object.tag()))
                 .orElseThrow(() -> new IOException(
                         place + " is not the version that the server listed; try again once it is written"));
     }

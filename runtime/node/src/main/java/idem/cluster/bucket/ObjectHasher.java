@@ -3,6 +3,7 @@ package idem.cluster.bucket;
 import idem.cluster.transport.Sha256;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.ChunkedBlob;
+import idem.s3.Bucket;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.MessageDigest;
@@ -40,8 +41,8 @@ record ObjectHasher(NodeBuckets buckets, int chunksAtOnce) {
         }
     }
 
-    BucketAnswer.Hashed hash(BucketRequest.Hash object) throws IOException {
-        String version = buckets.versionOf(object);
+    BucketAnswer.Hashed hash(BucketRequest.Hash object, Bucket.Revision revision) throws IOException {
+        String version = revision.versionId();
         var columns = new Pieces(ColumnCuts.endsIn(
                 object.size(), (start, length) -> buckets.read(object.place(), object.tag(), version, start, length)));
         MessageDigest whole = Sha256.digest();
@@ -60,7 +61,7 @@ record ObjectHasher(NodeBuckets buckets, int chunksAtOnce) {
         }
         ChunkedBlob plain = ChunkedBlob.of(Sha256.of(whole), chunks);
         return new BucketAnswer.Hashed(
-                version,
+                revision,
                 object.writtenMs(),
                 columns.hashed.isEmpty()
                         ? List.of(plain)

@@ -3,6 +3,7 @@ package idem.cluster.bucket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.ports.ChunkedBlob;
+import idem.s3.Bucket;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +16,9 @@ class HashMemoryTest {
     private static final Place PLACE = new Place("runs", "in/claims");
     private static final BucketRequest.Hash OBJECT = new BucketRequest.Hash(PLACE, 10, "tag", 1_000);
     private static final BucketAnswer.Hashed HASHED = new BucketAnswer.Hashed(
-            "v1", 1_000, List.of(new ChunkedBlob("whole", List.of(new ChunkedBlob.Chunk("chunk", 10)))));
+            new Bucket.Revision("v1", ""),
+            1_000,
+            List.of(new ChunkedBlob("whole", List.of(new ChunkedBlob.Chunk("chunk", 10)))));
 
     @TempDir
     Path folder;

@@ -56,10 +56,10 @@ final class CheckedVersions {
         store.put(noteKey, text());
     }
 
-    /** Without a version, nothing shows that an object is still the one that was noted. */
+    /** Without a true version, nothing shows that an object is still the one that was noted. */
     private boolean areNoted() throws IOException {
         String text = text();
-        return items.stream().noneMatch(item -> item.version().isEmpty())
+        return items.stream().allMatch(store::showsEveryChangeOf)
                 && store.find(noteKey)
                         .filter(note -> note.size() == text.length())
                         .isPresent()

@@ -50,6 +50,11 @@ record FolderStore(Path root) implements ObjectStore {
     }
 
     @Override
+    public boolean showsEveryChangeOf(Item item) {
+        return !item.version().isEmpty();
+    }
+
+    @Override
     public void delete(String key) throws IOException {
         Files.deleteIfExists(fileOf(key));
     }
@@ -77,8 +82,16 @@ record FolderStore(Path root) implements ObjectStore {
         return items;
     }
 
+    /** The version is the time of the last change, which no program can set back, unlike the time of writing. */
     private static Item describe(String key, File file) {
-        return new Item(key, file.length(), Long.toString(file.lastModified()));
+        try {
+            return new Item(
+                    key,
+                    file.length(),
+                    Files.getAttribute(file.toPath(), "unix:ctime").toString());
+        } catch (IOException gone) {
+            return new Item(key, file.length(), "");
+        }
     }
 
     private Path fileOf(String key) throws StoreException {

@@ -12,7 +12,7 @@ import java.util.Optional;
  * place. It is thread-safe, and blocks.
  */
 public interface ObjectStore {
-    /** An object, whose {@code version} changes when it is given other bytes. It is empty if the store can't tell. */
+    /** An object. Its {@code version} is empty if the store has none. */
     record Item(String key, long size, String version) {}
 
     static ObjectStore at(String place) throws IOException {
@@ -44,6 +44,9 @@ public interface ObjectStore {
 
     /** Writes an object durably, and whole or not at all. Returns the version that is known to have these very bytes. */
     Item put(String key, FileContent content) throws IOException;
+
+    /** Says whether the object is sure to have another version once it has other bytes. */
+    boolean showsEveryChangeOf(Item item);
 
     void delete(String key) throws IOException;
 

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 /** The objects under {@code s3://BUCKET/PREFIX}. A write is done once the server has answered with its checksum, or given its bytes back. */
 final class S3Store implements ObjectStore {
     private static final Pattern PLACE = Pattern.compile("s3://?([^/]+)/?(.*?)/*");
+    private static final Pattern DIGEST = Pattern.compile("\\p{XDigit}{32}(-\\d+)?");
     private static final int MOST_PARTS = 10_000;
 
     /** The request that makes an object. It returns the object's version if the server has confirmed its bytes. */
@@ -80,6 +81,12 @@ final class S3Store implements ObjectStore {
                     piece -> upload.put((int) (piece.start / partBytes) + 1, piece.bytes));
             return confirm(key, content, () -> upload.complete(parts, overwrites));
         }
+    }
+
+    /** A gateway to a file system may make its ETags of a file's time and size, and those have another form. */
+    @Override
+    public boolean showsEveryChangeOf(Item item) {
+        return DIGEST.matcher(item.version()).matches();
     }
 
     @Override

@@ -26,6 +26,9 @@ import picocli.CommandLine.Spec;
 
 /** {@code --manifest FILE}. The folder of results holds nothing else, so by default the manifest goes beside it. */
 public final class ManifestOption {
+    private static final Path STDOUT = Path.of("/dev/stdout");
+    private static final Path STDERR = Path.of("/dev/stderr");
+
     @Spec(Spec.Target.MIXEE)
     @SuppressWarnings("NullAway.Init") // picocli sets it.
     private CommandSpec command;
@@ -63,6 +66,9 @@ public final class ManifestOption {
         if (out != null) {
             out.prepare();
             remote = out.remote().filter(_ -> named == null).orElse(null);
+            if (remote != null && Setup.attempt(this::isTaken)) {
+                throw CommandException.badUsage(taken(place()));
+            }
             if (named == null) {
                 Setup.attempt(this::read).ifPresent(earlier -> out.beforeTheFirstResult(() -> dropIfForeign(earlier)));
             }
@@ -92,10 +98,8 @@ public final class ManifestOption {
                     out.folder() + " is for results only; give --manifest a file outside that folder");
         }
         try {
-            // Reading a pipe or a terminal would wait for ever, and writing to one destroys nothing.
-            if (Files.isDirectory(file) || (Files.isRegularFile(file) && !ManifestText.isManifest(file))) {
-                throw CommandException.badUsage(
-                        file + " exists and is not a manifest; remove it, or give --manifest another file");
+            if (isTaken(file)) {
+                throw CommandException.badUsage(taken(file.toString()));
             }
             Path folder = Files.createDirectories(absolute.resolve("..").normalize());
             if ((Files.exists(file) && !Files.isWritable(file)) || (isPlainFile(file) && !Files.isWritable(folder))) {
@@ -123,6 +127,9 @@ public final class ManifestOption {
         }
         String text = manifest.get();
         try {
+            if (isTaken()) {
+                throw CommandException.runFailed(taken(place()));
+            }
             if (read().flatMap(this::ofThisRun)
                     .filter(earlier ->
                             ofThisRun(text).filter(earlier::outweighs).isPresent())
@@ -155,6 +162,24 @@ public final class ManifestOption {
         } else {
             Files.deleteIfExists(Objects.requireNonNull(destination));
         }
+    }
+
+    /** The user may put something of their own there at any time, so this is asked before the run and again before the write. */
+    private boolean isTaken() throws IOException {
+        return remote != null ? remote.hasOtherThanAManifest() : isTaken(Objects.requireNonNull(destination));
+    }
+
+    /** Reading a pipe or a terminal would wait for ever, and writing to one destroys nothing. Nor does adding to a stream of the command's. */
+    private static boolean isTaken(Path file) throws IOException {
+        return Files.isDirectory(file)
+                || (Files.isRegularFile(file)
+                        && !leadsTo(file, STDOUT)
+                        && !leadsTo(file, STDERR)
+                        && !ManifestText.isManifest(file));
+    }
+
+    private static String taken(String place) {
+        return place + " exists and is not a manifest; remove it, or give --manifest another file";
     }
 
     private Optional<Manifest> ofThisRun(String text) {
@@ -191,9 +216,9 @@ public final class ManifestOption {
 
     /** If a stream of the command's were opened anew, it would have two offsets, and what follows would overwrite the text. */
     private void writeThrough(Path file, String text) throws IOException {
-        if (leadsTo(file, Path.of("/dev/stdout"))) {
+        if (leadsTo(file, STDOUT)) {
             print(command.commandLine().getOut(), text);
-        } else if (leadsTo(file, Path.of("/dev/stderr"))) {
+        } else if (leadsTo(file, STDERR)) {
             print(command.commandLine().getErr(), text);
         } else {
             Files.write(file, text.getBytes(StandardCharsets.UTF_8));

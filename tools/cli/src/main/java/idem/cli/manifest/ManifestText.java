@@ -38,6 +38,7 @@ import java.util.TreeMap;
 /** A manifest as text that a person can read, and compare with {@code diff} and {@code sha256sum}. */
 public final class ManifestText {
     private static final String HEADER = "idem-manifest";
+    public static final int TELLING_BYTES = HEADER.length() + 1;
     private static final String VERSION = "2";
     private static final String WITHOUT_BUILD = "1";
     private static final String IDEM = "Idem ";
@@ -100,8 +101,13 @@ public final class ManifestText {
     /** Tells whether a file is empty or begins like a manifest, so that nothing else is ever overwritten by one. */
     public static boolean isManifest(Path file) throws IOException {
         try (InputStream in = Files.newInputStream(file)) {
-            return HEADER.startsWith(new String(in.readNBytes(HEADER.length()), StandardCharsets.UTF_8));
+            return isManifest(in.readNBytes(TELLING_BYTES));
         }
+    }
+
+    /** Does the same by the first {@link #TELLING_BYTES}, or by all if there are fewer. */
+    public static boolean isManifest(byte[] beginning) {
+        return beginning.length == 0 || new String(beginning, StandardCharsets.UTF_8).equals(HEADER + " ");
     }
 
     private Manifest manifest() {

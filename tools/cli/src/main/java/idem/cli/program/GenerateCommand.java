@@ -6,7 +6,9 @@ import idem.workloads.DealBook;
 import idem.workloads.Generator;
 import idem.workloads.Size;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
@@ -44,7 +46,7 @@ public final class GenerateCommand implements Runnable {
             description = "A whole number. docs/catloss.md has the answers for 1.")
     private long seed;
 
-    @Parameters(index = "2", paramLabel = "DIR", description = "The folder to write to.")
+    @Parameters(index = "2", paramLabel = "DIR", description = "The folder to write to. No file in it is overwritten.")
     private Path folder = Path.of("");
 
     @Option(names = "--edit", paramLabel = "HOW", description = "For deals: ${COMPLETION-CANDIDATES} one deal.")
@@ -56,7 +58,17 @@ public final class GenerateCommand implements Runnable {
     @Override
     public void run() {
         try {
-            Generator.write(size.startsWith(DEALS) ? deals() : mainJob(), folder);
+            Map<String, byte[]> files = size.startsWith(DEALS) ? deals() : mainJob();
+            for (Map.Entry<String, byte[]> file : files.entrySet()) {
+                Path there = folder.resolve(file.getKey());
+                if (Files.exists(there)
+                        && (Files.size(there) != file.getValue().length
+                                || !Arrays.equals(Files.readAllBytes(there), file.getValue()))) {
+                    throw CommandException.badUsage(
+                            there + " exists, with other bytes; remove it, or name another folder");
+                }
+            }
+            Generator.write(files, folder);
         } catch (IOException e) {
             throw CommandException.badUsage(
                     "can't write the input to " + folder + " (" + FileTrouble.reason(e) + "); name another folder");

@@ -3,7 +3,13 @@ package idem.cli.report;
 import idem.engine.trace.ResultTrace;
 import idem.engine.trace.RunTrace;
 import idem.engine.trace.Span;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -13,6 +19,7 @@ import java.util.stream.Collectors;
  * on a track for each node. The results take turns on a few more, each with its own waits.
  */
 public final class PerfettoTrace {
+    private static final byte[] BEGINNING = "{\"displayTimeUnit\"".getBytes(StandardCharsets.US_ASCII);
     private static final int PATH = 1;
     private static final int RESULTS = 2;
     private static final int NODES = 3;
@@ -29,6 +36,14 @@ public final class PerfettoTrace {
         name("process_name", NODES, 0, "the critical path, by node");
         addPath(trace.wholePath().spans());
         addResults(trace.results());
+    }
+
+    /** Says whether a file is empty, or begins as a trace does. */
+    public static boolean mayReplace(Path file) throws IOException {
+        try (InputStream in = Files.newInputStream(file)) {
+            byte[] beginning = in.readNBytes(BEGINNING.length);
+            return beginning.length == 0 || Arrays.equals(beginning, BEGINNING);
+        }
     }
 
     public Json json() {

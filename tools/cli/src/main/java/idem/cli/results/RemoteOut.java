@@ -4,6 +4,7 @@ import idem.cli.archive.ObjectStore;
 import idem.cli.archive.Transfers;
 import idem.cli.command.CommandException;
 import idem.cli.command.ScratchFolder;
+import idem.cli.manifest.ManifestText;
 import idem.cluster.transport.Sha256;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
@@ -84,6 +85,14 @@ public final class RemoteOut {
                 ? Optional.empty()
                 : Optional.of(new String(
                         parent.read(manifestKey(), 0, Math.toIntExact(item.get().size())), StandardCharsets.UTF_8));
+    }
+
+    /** Says whether the manifest's place has an object that is none. */
+    public boolean hasOtherThanAManifest() throws IOException {
+        Optional<ObjectStore.Item> item = parent.find(manifestKey());
+        return item.isPresent()
+                && !ManifestText.isManifest(
+                        parent.read(manifestKey(), 0, (int) Math.min(item.get().size(), ManifestText.TELLING_BYTES)));
     }
 
     public void deleteManifest() throws IOException {

@@ -74,6 +74,10 @@ public final class TraceCommand extends ClientCommand {
 
     private static void export(PerfettoTrace trace, Path file) {
         try {
+            if (Files.isRegularFile(file) && !PerfettoTrace.mayReplace(file)) {
+                throw CommandException.badUsage(
+                        file + " exists and is not a trace; remove it, or give --out another file");
+            }
             Files.writeString(file, trace.json().toString());
         } catch (IOException e) {
             throw CommandException.badUsage("can't write " + file + ": " + FileTrouble.reason(e));

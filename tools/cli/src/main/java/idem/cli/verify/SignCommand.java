@@ -7,6 +7,7 @@ import idem.cli.command.FileTrouble;
 import idem.cli.command.Subcommand;
 import idem.cli.manifest.LoadedManifest;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,6 +28,9 @@ public final class SignCommand extends Subcommand {
         LoadedManifest file = LoadedManifest.read(manifest);
         byte[] signature = Signatures.sign(file, key);
         try {
+            if (Files.exists(file.signature()) && Files.size(file.signature()) != signature.length) {
+                throw CommandException.badUsage(file.signature() + " exists and is no such signature; move it away");
+            }
             DraftFile.replace(file.signature(), signature);
         } catch (IOException e) {
             throw CommandException.badUsage("can't write " + file.signature() + " (" + FileTrouble.reason(e) + ")");

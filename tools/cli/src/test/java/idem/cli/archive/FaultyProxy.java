@@ -28,6 +28,7 @@ public final class FaultyProxy implements AutoCloseable {
     private final Address server;
     private volatile boolean refusesReads;
     private volatile boolean hasStoppedClock;
+    private volatile boolean hidesChecksums;
 
     public FaultyProxy(Address server) throws IOException {
         this.server = server;
@@ -56,6 +57,11 @@ public final class FaultyProxy implements AutoCloseable {
     /** Has it list every object with the same time of writing. */
     public void stopClock() {
         hasStoppedClock = true;
+    }
+
+    /** Has it answer as a server does that keeps no checksums. */
+    public void hideChecksums(boolean hides) {
+        hidesChecksums = hides;
     }
 
     int brokenOff() {
@@ -101,6 +107,11 @@ public final class FaultyProxy implements AutoCloseable {
             if (hasStoppedClock && !isRead) {
                 answer = new String(answer, StandardCharsets.ISO_8859_1)
                         .replaceAll("<LastModified>.{23}Z", "<LastModified>2027-01-01T00:00:00.000Z")
+                        .getBytes(StandardCharsets.ISO_8859_1);
+            }
+            if (hidesChecksums && request.startsWith("HEAD")) {
+                answer = new String(answer, StandardCharsets.ISO_8859_1)
+                        .replaceAll("(?i)\r\nx-amz-checksum-.*", "")
                         .getBytes(StandardCharsets.ISO_8859_1);
             }
             if (attempt == 3 && request.startsWith("GET")) {

@@ -164,11 +164,11 @@ class S3StoreTest {
         var bucket = new Bucket("versioned", minio.environment());
         var _ = bucket.put("claims", new byte[] {1, 2, 3}, true);
         Bucket.Entry listed = bucket.list("").getFirst();
-        String version = bucket.versionIdOf(listed).orElseThrow();
+        String version = bucket.revisionOf(listed).orElseThrow().versionId();
 
         var _ = bucket.put("claims", new byte[] {4, 5, 6}, true);
 
-        assertThat(bucket.versionIdOf(listed)).isEmpty();
+        assertThat(bucket.revisionOf(listed)).isEmpty();
         assertThat(bucket.readPinned("claims", listed.version(), "", 1, new byte[2]))
                 .isFalse();
         assertThat(readPinned(bucket, listed, version)).containsExactly(2, 3);
