@@ -114,7 +114,7 @@ class ClientTest(unittest.TestCase):
         self.assertTrue((self.folder / "idem").is_dir())
 
     def test_results_for_s3_go_to_no_local_folder(self) -> None:
-        run = self.submit()
+        run = self.client.submit("hello")
         no_keys = {name: value for name, value in os.environ.items() if not name.startswith("AWS_") or "METADATA" in name}
         with chdir(self.folder), mock.patch.dict(os.environ, no_keys, clear=True), self.assertRaisesRegex(idem.BadInputError, "AWS_"):
             run.wait(out="s3://runs/totals")
