@@ -42,7 +42,17 @@ final class Backups {
     }
 
     static void becomeANewClient(Path cluster) throws IOException {
+        loseTheHome(cluster);
+        try (var notes = Files.newDirectoryStream(cluster, "seen-*")) {
+            for (Path note : notes) {
+                Files.delete(note);
+            }
+        }
+    }
+
+    static void loseTheHome(Path cluster) throws IOException {
         Folders.delete(memoryOf(cluster));
+        Folders.delete(stateOf(cluster).resolve("holds"));
     }
 
     static Path memoryOf(Path cluster) throws IOException {

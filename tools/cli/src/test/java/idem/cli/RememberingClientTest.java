@@ -3,6 +3,7 @@ package idem.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.client.ClusterClient;
+import idem.cluster.store.Folders;
 import idem.cluster.transport.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,6 +47,32 @@ class RememberingClientTest extends ArchivedClusterFixture {
         idem(0, "cluster", "recover");
         assertThat(idem(0, "runs")).contains("hello");
         assertThat(idem(0, "status", "--json")).doesNotContain("behind");
+    }
+
+    @Test
+    void soItIsByAJobWithAnEmptyHomeWhoseFolderHasSeenMore() throws IOException {
+        Path jobs = Files.createDirectory(folder.resolve("jobs"));
+        Files.copy(cluster().resolve("cluster.properties"), jobs.resolve("cluster.properties"));
+        assertThat(Invocation.of("submit", "hello", "--cluster", jobs).exitCode())
+                .isZero();
+        restoreTheMachines();
+        Backups.loseTheHome(cluster());
+
+        assertThat(Invocation.of("runs", "--cluster", jobs).err()).contains(BEHIND);
+    }
+
+    @Test
+    void aRecoveryTakesTheHoldsAndCancelsThatItsUserHasMade() throws IOException {
+        idem(0, "submit", "rally", "--set=rounds=1000000000", "--detach");
+        Folders.delete(folder.resolve("backup"));
+        backUp();
+        start(0, 1, 2);
+        idem(0, "hold", 1, "--reason=audit");
+        idem(0, "cancel", 2);
+        restoreTheMachines();
+
+        assertThat(idem(0, "cluster", "recover")).contains("rally: cancelled");
+        assertThat(idem(0, "retention")).contains("run 1 is held (audit)");
     }
 
     @Test

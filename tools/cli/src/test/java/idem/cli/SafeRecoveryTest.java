@@ -35,6 +35,9 @@ class SafeRecoveryTest extends ArchivedClusterFixture {
         assertThat(idem(1, "cluster", "recover", "--destroyed", nodes.get(1)))
                 .contains("refused, since " + nodes.get(2) + " did not answer", "--destroyed " + both);
 
+        assertThat(idem(1, "cluster", "recover", "--destroyed", nodes.get(0) + "," + both))
+                .contains(nodes.get(0) + " answers, and so is not destroyed");
+
         assertThat(idem(0, "cluster", "recover", "--destroyed", both))
                 .contains("made a new control group", "hello: finished");
     }

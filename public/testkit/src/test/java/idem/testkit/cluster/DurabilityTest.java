@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.IndexUpdate;
+import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunStart;
 import idem.cluster.protocol.ClusterStatus;
@@ -99,6 +100,31 @@ class DurabilityTest {
                                                 .count()
                                         == 4));
         assertThat(world.coverage.of("trims")).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void aDrainThatIsAskedAgainWaitsForWhatWasSavedWhileAMachineThatStaysWasDown(long seed) {
+        var scene = new Scene(Periods.on(2, 2_000), 3, seed);
+        World world = scene.world;
+        Server leaving = scene.followers().getFirst();
+        Server absent = scene.followers().getLast();
+        Client client = scene.simulation.client;
+        scene.await("the command", 30, client.ask(new Request.Drain(leaving.address, true), Reply.Done.class)::isDone);
+        scene.await("the drain", 120, client.ask(new Request.Drained(leaving.address), Reply.Done.class)::isDone);
+        world.partition(List.of(absent), seconds(20));
+        scene.pass(19);
+        scene.await(
+                "its return",
+                30,
+                () -> world.history.ledger().roster().disks().stream().allMatch(NodeRecord::isLive));
+        List<SavedResult> saved = List.copyOf(client.results);
+
+        Scene.stepUntil(world, client.ask(new Request.Drained(leaving.address), Reply.Done.class)::isDone);
+
+        assertThat(saved.stream().flatMap(result -> result.chunks().stream()))
+                .allMatch(blob -> world.others(List.of(leaving)).stream()
+                        .allMatch(staying -> staying.disk.hasDurable(blob.sha256())));
     }
 
     @Test

@@ -17,6 +17,7 @@ import idem.cluster.leader.copies.FallbackKeeper;
 import idem.cluster.leader.copies.LayerLocations;
 import idem.cluster.leader.copies.MoveBatcher;
 import idem.cluster.leader.copies.ReplicationCheck;
+import idem.cluster.leader.copies.ResultMender;
 import idem.cluster.leader.copies.SaveConfirmer;
 import idem.cluster.leader.nodes.DrainAudit;
 import idem.cluster.leader.nodes.NodeHandler;
@@ -94,6 +95,7 @@ public final class Leadership implements BlobCatalogue {
     private final BlobTracker blobs = new BlobTracker();
     private final DeletedBlobs deletedBlobs;
     private final CopyCensus census;
+    private final ResultMender mender;
     private final MoveBatcher moves;
     private final SaveConfirmer confirmations;
     private final Coordinators coordinators;
@@ -147,6 +149,7 @@ public final class Leadership implements BlobCatalogue {
         this.moves = new MoveBatcher(term);
 
         this.replicationCheck = new ReplicationCheck(term, holders, policy);
+        this.mender = new ResultMender(term, census, blobs, replicationCheck);
         this.recovery = new RecoveryHandler(term, calls.generation());
         this.notes = new VoterNotes(term, calls, recovery);
         var changeAudit = new ChangeAudit(term, policy, blobs, census, replicationCheck, recovery);
@@ -228,6 +231,7 @@ public final class Leadership implements BlobCatalogue {
             oldOutcomes.tick(ledger, clock.millis());
             rewirer.tick(ledger, clock.millis());
             missingTwins.tick(ledger, clock.millis());
+            mender.tick(ledger, clock.millis());
             deletions.tick(ledger, clock.millis(), recovery);
         }
         runs.tick(ledger);

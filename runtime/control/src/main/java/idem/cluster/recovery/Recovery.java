@@ -90,6 +90,7 @@ public final class Recovery implements AutoCloseable {
 
     private final Set<Address> destroyed = new HashSet<>();
     private RecoveryWitness witness = RecoveryWitness.NONE;
+    private HoldsAndCancels remembered = HoldsAndCancels.NONE;
 
     /** Whether the group, though it may work, is known to lack changes that other voters may have gone on from. */
     private boolean lossIsKnown;
@@ -290,6 +291,11 @@ public final class Recovery implements AutoCloseable {
         }
     }
 
+    /** Takes the holds and cancels that the caller has made, which the disks may be too old to know. */
+    public void recall(HoldsAndCancels own) {
+        remembered = own;
+    }
+
     /** Takes the states that the caller has seen. A group that lacks one may work, while later voters of it serve elsewhere. */
     public void compareWith(List<LedgerPosition> seen) throws InterruptedException {
         seenRecoveryAtMs =
@@ -448,7 +454,7 @@ public final class Recovery implements AutoCloseable {
                         ? LAST_CALL
                         : Timeouts.SLOW_ANSWER,
                 joined,
-                witness.holdsAndCancels());
+                witness.holdsAndCancels().plus(remembered));
         found = needsNewGroup() ? found.withDamageOf(survivors) : found;
         long lastRun = NUMBERS_SKIPPED
                 + found.runs().stream()

@@ -13,11 +13,13 @@ import idem.cluster.recovery.DiskInventory;
 import idem.cluster.recovery.Recovery;
 import idem.cluster.store.Folders;
 import idem.cluster.transport.Address;
+import idem.cluster.transport.Sha256;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -54,6 +56,22 @@ class FoundResultsTest {
                     .singleElement()
                     .extracting(SavedResult::name, SavedResult::content)
                     .containsExactly("twice", same.content());
+        }
+    }
+
+    @Test
+    void runningAProgramAgainBringsBackALostPacksResult() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            byte[] square = "1".getBytes(StandardCharsets.US_ASCII);
+            var lost = new SavedResult("earlier", LOST, List.of(), Sha256.of(square), new SavedResult.Slice(7, 1));
+            cluster.carryOut(new Request.Restore(cancelled(List.of(lost))));
+            cluster.awaitStatus(_ -> cluster.client.seekCopies(7).names().equals(List.of("earlier")));
+
+            LeavingDisksTest.squares(cluster);
+
+            cluster.awaitStatus(_ -> cluster.client.seekCopies(7).names().isEmpty());
+            assertThat(cluster.client.fetch(cluster.client.results(7).getFirst()))
+                    .isEqualTo(square);
         }
     }
 

@@ -56,6 +56,7 @@ public final class ReplicationPolicy {
     private final CopyRule nextQuorum;
     private final CopyRule target;
     private final CopyRule drained;
+    private final CopyRule surviving;
     private final CopyRule checkpointQuorum;
     private final CopyRule checkpointTarget;
     private final CopyRule undrainedCheckpoint;
@@ -123,6 +124,7 @@ public final class ReplicationPolicy {
         // A machine that is only down for now stays too.
         Goal survivors = goal(stayingServer, Math.clamp(count(stayingServer, domainOf), 1, 2), STAYING_LACK);
         drained = rule(inZones(stayingVoter, 2), ofLive(stayingVoter, majority, VOTER_LACK), survivors);
+        surviving = rule(survivors);
         thin = survivors.reachable() < survivors.domains();
 
         int layerCopies = Math.clamp(count(_ -> true, domainOf) + awaitedMachines, 1, LEAST_COPIES);
@@ -165,6 +167,11 @@ public final class ReplicationPolicy {
     /** Returns what must have read back a durable blob before a draining node that holds it may stop. */
     public CopyRule afterDrains() {
         return drained;
+    }
+
+    /** Says whether a blob's live holders include two machines that stay. Every new result's do, unless the cluster {@link #isThin}. */
+    public boolean outlastsDrains(List<Integer> holders) {
+        return surviving.isMetBy(holders.stream().filter(this::isLive).toList());
     }
 
     /** Returns what must hold a checkpoint's layer before a draining node that holds it may stop. */

@@ -20,15 +20,18 @@ public final class UserState {
 
     /** Returns a cluster's folder there, which need not exist, or nothing if the user has no home. Its name does not give the cluster's id away. */
     public static Optional<Path> folderFor(ClusterConfig config) {
-        String name = Sha256.of(("state " + config.id()).getBytes(StandardCharsets.UTF_8))
-                .substring(0, NAME_DIGITS);
         return absolute(System.getenv("XDG_STATE_HOME"))
                 .findFirst()
                 .or(() -> absolute(System.getenv("HOME"), System.getProperty("user.home"))
                         .filter(Files::isDirectory)
                         .findFirst()
                         .map(home -> home.resolve(".local", "state")))
-                .map(state -> state.resolve("idem", name));
+                .map(state -> state.resolve("idem", nameOf(config)));
+    }
+
+    public static String nameOf(ClusterConfig config) {
+        return Sha256.of(("state " + config.id()).getBytes(StandardCharsets.UTF_8))
+                .substring(0, NAME_DIGITS);
     }
 
     private static Stream<Path> absolute(@Nullable String... candidates) {

@@ -15,11 +15,14 @@ import idem.cluster.ledger.RunListing;
 import idem.cluster.local.FoundingMark;
 import idem.cluster.local.LocalCluster;
 import idem.cluster.local.LocalRoll;
+import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
+import idem.cluster.protocol.Request;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.recovery.FoundRun;
 import idem.cluster.recovery.Recovery;
 import idem.cluster.recovery.UnfencedServersException;
+import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
@@ -81,15 +84,20 @@ final class ClusterRecoverCommand extends Subcommand {
         ClusterConfig config = cluster.load();
         cluster.require(Role.NODE);
         List<Address> gone = Setup.attempt(this::nodesThatCannotGoOn);
+        List<Address> named = Setup.attempt(this::namedAsDestroyed);
         List<Address> nodes = Setup.attempt(() -> nodesToAsk(config));
         try {
             SubmissionLog submitted = new SubmissionLog(cluster.folder());
-            try (Recovery recovery = Recovery.inspect(config, nodes, Setup.attempt(this::namedAsDestroyed))) {
+            try (Recovery recovery = Recovery.inspect(config, nodes, named)) {
+                if (!startsNodes()) {
+                    refuseIfAnyAnswers(recovery.survivors().nodes());
+                }
                 var archive = new ArchiveInRecovery(
                         cluster.safeguards(),
                         recovery.survivors().tombstones().safeguards().archive(),
                         stderr());
                 recovery.consult(archive);
+                recovery.recall(cluster.rememberedHolds().read());
                 recovery.countAsDestroyed(gone);
                 recovery.compareWith(cluster.memory().read());
                 return dryRun ? foretell(recovery) : carryOut(recovery, archive, config, submitted);
@@ -107,9 +115,15 @@ final class ClusterRecoverCommand extends Subcommand {
         nodes.addAll(new UnfinishedRecovery(cluster.folder()).nodes());
         if (FoundingMark.hasBeenUp(cluster.folder())) {
             nodes.addAll(LocalRoll.members(cluster.folder()));
-            if (!dryRun) {
+            if (startsNodes()) {
                 try (Transport transport = Transport.client(config.in(ClusterGeneration.FIRST))) {
                     ConnectivityCheck.requireThisProtocol(transport, nodes);
+                    var calls = new Calls(transport);
+                    refuseIfAnyAnswers(namedAsDestroyed().stream()
+                            .filter(node -> calls.send(node, new Request.Identify(), Timeouts.ANSWER)
+                                    .handle((_, silence) -> silence == null)
+                                    .join())
+                            .toList());
                 }
                 var options = new LocalOptions();
                 options.recallSizeFrom(cluster.folder());
@@ -122,6 +136,18 @@ final class ClusterRecoverCommand extends Subcommand {
             nodes.addAll(KnownNodes.forCommand(cluster.folder(), config).all());
         }
         return nodes;
+    }
+
+    private boolean startsNodes() {
+        return !dryRun && FoundingMark.hasBeenUp(cluster.folder());
+    }
+
+    /** The operator is wrong about that node, and so may be about the others. */
+    private void refuseIfAnyAnswers(List<Address> answering) {
+        namedAsDestroyed().stream().filter(answering::contains).findFirst().ifPresent(node -> {
+            throw CommandException.runFailed("the recovery is refused, since " + node
+                    + " answers, and so is not destroyed; leave it out of --destroyed, or stop it for good");
+        });
     }
 
     private List<Address> namedAsDestroyed() {

@@ -1,5 +1,6 @@
 package idem.cli.connection;
 
+import idem.cli.archive.RememberedHolds;
 import idem.cli.command.CommandException;
 import idem.cli.command.Errors;
 import idem.cli.command.Setup;
@@ -110,9 +111,13 @@ public final class ClusterOption {
     public synchronized ClientMemory memory() {
         if (memory == null) {
             memory = ClientMemory.of(
-                    load(), why -> Errors.warn(command.commandLine().getErr(), why));
+                    load(), folder, why -> Errors.warn(command.commandLine().getErr(), why));
         }
         return memory;
+    }
+
+    public RememberedHolds rememberedHolds() {
+        return new RememberedHolds(load(), command.commandLine().getErr());
     }
 
     /** Has clients {@link ClusterClient#waitThroughOutages wait through outages} from the start, even if no node is up. */

@@ -26,6 +26,7 @@ public final class CancelCommand extends ClientCommand {
         client.cancel(id);
         RunStatus status =
                 Errors.afterChange(() -> client.watch(id, 0, Duration.ZERO).status());
+        cluster.rememberedHolds().note(client, found.identity());
         json.print(StatusReport.line(status), StatusReport.json(status));
         return ExitCode.DONE;
     }

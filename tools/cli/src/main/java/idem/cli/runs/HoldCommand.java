@@ -36,6 +36,7 @@ public final class HoldCommand extends ClientCommand {
         RunStatus found = cluster.checkedRun(client, run, stderr());
         json.nameRun(found.id(), found.identity());
         client.hold(found.identity(), hold);
+        cluster.rememberedHolds().note(client, found.identity());
         json.print("run " + found.id() + (release ? " is not held" : " is held"), new Json().put("hold", hold));
         return ExitCode.DONE;
     }

@@ -86,7 +86,8 @@ public final class RunCommand extends Subcommand {
                 ClusterClient client = ClusterClient.connect(cluster.config())) {
             cluster.temporaryFolder().ifPresent(own -> own.keptByKilled().forEach(this::warnOfKilledRun));
             if (keep != null) {
-                client.rememberIn(ClientMemory.of(cluster.config(), why -> Errors.warn(stderr(), why)));
+                client.rememberIn(
+                        ClientMemory.of(cluster.config(), cluster.folder(), why -> Errors.warn(stderr(), why)));
             }
             SubmissionLog submitted = new SubmissionLog(cluster.folder());
             submitted.passOverForgottenNumbers(client, stderr());

@@ -59,9 +59,6 @@ public final class DrainAudit {
         final Set<Integer> reading = new HashSet<>();
         long askedNs;
         boolean passed;
-
-        /** See {@link ReplicationPolicy#isThin}. */
-        boolean thin;
     }
 
     public DrainAudit(
@@ -131,11 +128,6 @@ public final class DrainAudit {
             round = new Round();
         }
         round.askedNs = nowNs;
-        boolean thin = policy.of(ledger.roster()).isThin();
-        if (round.thin && !thin) {
-            round.firstAskedNs.clear();
-        }
-        round.thin = thin;
         long sinceNs = round.firstAskedNs.computeIfAbsent(node.node(), _ -> nowNs);
         Optional<String> obstacle = recovery.obstacle(node, ledger).or(() -> shortage(node, ledger, sinceNs));
         round.passed = obstacle.isEmpty();
@@ -147,9 +139,16 @@ public final class DrainAudit {
         return obstacle;
     }
 
-    /** What reaches the disk after its scan is left to {@link ReplicationCheck}, or a drain could last as long as a run does. */
+    /**
+     * What reaches the disk after its scan is left to {@link ReplicationCheck}, or a drain could last as long as a run does. That asks
+     * for fewer copies on the machines that stay while one is down, so such results count here too.
+     */
     private Optional<String> shortage(NodeRecord node, Ledger ledger, long sinceNs) {
-        if (replicationCheck.isNamingFromBefore(node.changedAt())) {
+        long serversChangedAt = ledger.roster().disks().stream()
+                .filter(NodeRecord::isServer)
+                .mapToLong(NodeRecord::changedAt)
+                .reduce(node.changedAt(), Math::max);
+        if (replicationCheck.isNamingFromBefore(serversChangedAt)) {
             return Optional.of("what it has just stored is still being recorded");
         }
         if (!node.isLive()) {
@@ -159,9 +158,13 @@ public final class DrainAudit {
                     : shortage(ledger, blob -> blob.holders().contains(node.disk()));
         }
         Scan scan = scansByDisk.get(node.disk());
+        ReplicationPolicy now = policy.of(ledger.roster());
         return scan == null || scan.begunNs() - sinceNs < 0
                 ? Optional.of("its disk has not been surveyed yet")
-                : shortage(ledger, blob -> scan.held().contains(blob.sha256()));
+                : shortage(
+                        ledger,
+                        blob -> scan.held().contains(blob.sha256())
+                                || (blob.holders().contains(node.disk()) && !now.outlastsDrains(blob.holders())));
     }
 
     private Optional<String> shortage(Ledger ledger, Predicate<BlobRef> isOnNode) {
