@@ -131,7 +131,7 @@ public final class BucketService implements AutoCloseable {
     }
 
     private CompletableFuture<BucketAnswer> recallOrHash(BucketRequest.Hash object) {
-        return CompletableFuture.supplyAsync(() -> recall(object), lookups).thenCompose(answer -> answer);
+        return CompletableFuture.completedFuture(object).thenComposeAsync(this::recall, lookups);
     }
 
     private CompletableFuture<BucketAnswer> recall(BucketRequest.Hash object) {
