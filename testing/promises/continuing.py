@@ -26,14 +26,13 @@ class Continuing:
         self.lab.ask("wait", run, out=True, job=job, must=promise, why=why)
 
     def three_voters(self: Any, minutes: float) -> None:
-        """One of three voters stays dead while another is down for long, and then through a power cut. At last two are lost."""
-        self.say("long_kill", [2])
-        self.lab.kill(2)
-        with self.under_way("D126", "a second voter had been down, beside one that kept running"):
+        """One of three voters dies as another returns from a long stop, and stays dead through a power cut. At last two are lost."""
+        self.say("kill", [1])
+        self.lab.kill(1)
+        with self.under_way("D126", "a voter had been down for long, and returned just as a second died"):
             time.sleep(BEYOND_A_QUICK_RESTART_SECONDS)
-            self.say("kill", [1])
-            self.lab.kill(1)
-            time.sleep(BEYOND_A_QUICK_RESTART_SECONDS)
+            self.say("long_kill", [2])
+            self.lab.kill(2)
             self.lab.start(1)
         roles = [node["role"] for node in self.lab.ask("status", must="D126", why="two voters were up")["json"].get("nodes", [])]
         self.observe("D126", "the voters, with one dead", len(roles) - roles.count("worker"), 3)

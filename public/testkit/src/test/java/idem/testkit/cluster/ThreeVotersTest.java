@@ -3,10 +3,12 @@ package idem.testkit.cluster;
 import static idem.testkit.cluster.Scene.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cluster.consensus.CachedHardState;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,14 +26,13 @@ class ThreeVotersTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, false, 0", "false, true, 0", "false, false, 0", "false, false, 100"})
-    void theFirstStandsInForTheSecond(boolean firstLed, boolean secondLed, int gapS) {
+    @CsvSource({"true, false", "false, true", "false, false"})
+    void theFirstStandsInForTheSecond(boolean firstLed, boolean secondLed) {
         Server first = firstLed ? world.leader() : scene.followers().getFirst();
         world.kill(first, true);
         scene.pass(80);
         assertThat(scene.voters()).hasSize(3);
         world.kill(secondLed ? world.leader() : otherFollower(first), false);
-        scene.pass(gapS);
 
         world.boot(first);
 
@@ -53,6 +54,25 @@ class ThreeVotersTest {
         scene.pass(10);
 
         scene.await("a commit", 15, commit()::isDone);
+    }
+
+    /** The third may have been recovered meanwhile, by an operator who took the one that is cut off for destroyed. */
+    @Test
+    void itDoesNotOnceTheSecondHasBeenOutOfReachForAsLongAsARecoveryTakes() {
+        Server running = world.leader();
+        Server stopped = scene.followers().getFirst();
+        Server beyond = scene.followers().getLast();
+        world.kill(stopped, true);
+        world.cut(List.of(beyond), List.of(running, stopped), seconds(100));
+        world.cut(List.of(running, stopped), List.of(beyond), seconds(100));
+        scene.pass(CachedHardState.LENGTH.toSeconds() + 1);
+
+        world.boot(stopped);
+
+        CompletableFuture<?> committed = commit();
+        scene.pass(60);
+        assertThat(committed).isNotDone();
+        scene.await("a commit", 60, committed::isDone);
     }
 
     /** The voter that kept running lacks an entry, which the first has forgotten. Its machine may or may not have stayed up. */

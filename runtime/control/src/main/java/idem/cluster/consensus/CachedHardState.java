@@ -6,7 +6,7 @@ import java.util.Map;
 /**
  * What a node's replicas have promised, kept in its machine's memory, where no restore of a disk takes it back. With it a quick
  * restart is no worse than a pause. It must lapse, since a group whose nodes stay down may be recovered without them.
- * One that has lapsed counts only beside a voter that has kept running.
+ * One that has lapsed counts only beside a voter that has had a leader within that time.
  *
  * @param floors for each replica, by its id, one that covers all that it has promised
  * @param nonce that of the disk's watermark, which tells the history that the floors are of

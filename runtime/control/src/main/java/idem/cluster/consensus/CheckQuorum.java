@@ -36,8 +36,8 @@ final class CheckQuorum {
         renewedNs = loop.nanoTime();
     }
 
-    /** Completes within the time that a call between replicas may take. */
-    CompletableFuture<?> renewOrResign(Replica voter) {
+    /** Completes within the time that a call between replicas may take. It calls {@code onBacked} if a majority has confirmed that the replica leads. */
+    CompletableFuture<?> renewOrResign(Replica voter, Runnable onBacked) {
         if (!isOlderThan(RENEW_AFTER)) {
             return CompletableFuture.completedFuture(null);
         }
@@ -49,6 +49,9 @@ final class CheckQuorum {
         return backed.thenAccept(renewed -> {
             if (renewed) {
                 renewedNs = loop.nanoTime();
+                if (term >= 0) {
+                    onBacked.run();
+                }
             } else if (isOlderThan(
                     LAPSES_AFTER.plus(voter.allowance()).plus(grace.lasts() ? StallGrace.LENGTH : Duration.ZERO))) {
                 resign(voter, neglected);

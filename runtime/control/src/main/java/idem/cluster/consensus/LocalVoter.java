@@ -191,7 +191,7 @@ final class LocalVoter {
     synchronized void recall(Fence surveyed, SurveyReplies survey) {
         if (replica != null) {
             hardStateCache
-                    .floorOf(id(), survey.showsARunningVoter())
+                    .floorOf(id(), survey.rulesOutARecovery())
                     .ifPresent(floor -> lower(surveyed, floor, survey.electorate()));
         }
     }

@@ -78,6 +78,7 @@ public final class LocalVoters implements AutoCloseable {
     private volatile List<Address> awaited = List.of();
     private volatile Set<Address> gone = Set.of();
     private volatile long ledAtNs;
+    private volatile long inMajorityAtNs;
     private volatile boolean everLed;
     private volatile boolean reopenedSinceLed;
     private volatile boolean closed;
@@ -101,6 +102,7 @@ public final class LocalVoters implements AutoCloseable {
         pairLink = new PairLink(address, firstVoters, calls, loop);
         grace = new StallGrace(loop::nanoTime);
         ledAtNs = loop.nanoTime();
+        inMajorityAtNs = ledAtNs - CachedHardState.LENGTH.toNanos();
         disk.found().forEach(id -> held.put(id, heldReplica(id)));
     }
 
@@ -229,6 +231,10 @@ public final class LocalVoters implements AutoCloseable {
         awaited = List.of();
         gone = Set.of();
         ledAtNs = loop.nanoTime();
+        // A leader that is cut off goes on answering itself for seconds.
+        if (leading().isEmpty()) {
+            noteMajority();
+        }
         everLed = true;
         reopenedSinceLed = false;
         retired.stream().map(held::get).filter(Objects::nonNull).forEach(LocalVoter::retire);
@@ -351,7 +357,7 @@ public final class LocalVoters implements AutoCloseable {
         local.replica().ifPresent(this::noteReconfiguration);
         local.restartIfMistimed();
         return local.replica()
-                .<CompletableFuture<?>>map(checkQuorum::renewOrResign)
+                .<CompletableFuture<?>>map(voter -> checkQuorum.renewOrResign(voter, this::noteMajority))
                 .orElse(CompletableFuture.completedFuture(null));
     }
 
@@ -389,6 +395,10 @@ public final class LocalVoters implements AutoCloseable {
 
     private void reviewPairLink() {
         pairLink.review(loaded().map(Replica::configuration).toList(), isLeaderlessFor(PATIENCE));
+    }
+
+    private void noteMajority() {
+        inMajorityAtNs = loop.nanoTime();
     }
 
     private boolean isLeaderlessFor(Duration time) {
@@ -431,7 +441,8 @@ public final class LocalVoters implements AutoCloseable {
                 watermark.position(),
                 watermark.noncesUpTo(now),
                 unusedIds,
-                watermark.progress().required());
+                watermark.progress().required(),
+                loop.nanoTime() - inMajorityAtNs < CachedHardState.LENGTH.toNanos());
     }
 
     private CompletableFuture<Void> conclude(SurveyReplies survey, Map<LocalVoter, Fence> fences) {
@@ -448,7 +459,7 @@ public final class LocalVoters implements AutoCloseable {
         found.ifPresent(floor -> fences.forEach((local, fence) -> local.lower(fence, floor, survey.electorate())));
         boolean overdue = isLeaderlessFor(PATIENCE);
         if (found.isEmpty() && overdue && survey.showsHistory() && !survey.isContradicted()) {
-            hardStateCache.restoreWatermark(survey.floorLog(), survey.showsARunningVoter());
+            hardStateCache.restoreWatermark(survey.floorLog(), survey.rulesOutARecovery());
             fences.forEach((local, fence) -> local.recall(fence, survey));
         }
         if (!held.isEmpty()) {

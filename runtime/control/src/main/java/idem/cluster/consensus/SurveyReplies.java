@@ -178,15 +178,17 @@ final class SurveyReplies {
     }
 
     /**
-     * Says whether a voter has neither stopped nor stood still since it last had a leader. No recovery can have passed that one over, unless
-     * a witness has fenced the group, or an operator has named a running node as destroyed.
+     * Says whether a voter has had a leader too lately for a recovery to have passed it over since, and has neither stopped nor stood still.
+     * It is not enough that it has kept running: it may have been cut off, and be named as destroyed. See journal/bugs/one-false-destroyed-gives-two-groups.md.
      */
-    boolean showsARunningVoter() {
-        return electorate().stream()
-                .map(reports::get)
-                .anyMatch(held -> held != null
-                        && held.report().current()
-                        && !held.report().log().equals(LogPosition.EMPTY));
+    boolean rulesOutARecovery() {
+        return electorate().stream().anyMatch(voter -> {
+            NodeReport.Held held = reports.get(voter);
+            return held != null
+                    && held.report().current()
+                    && !held.report().log().equals(LogPosition.EMPTY)
+                    && Objects.requireNonNull(answers.get(voter.address())).hadLeaderLately();
+        });
     }
 
     boolean showsHistory() {

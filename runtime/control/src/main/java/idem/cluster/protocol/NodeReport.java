@@ -12,6 +12,7 @@ import java.util.Set;
  * @param nonces of all the leaders up to the watermark, or none if they are not known
  * @param unused the replicas, held or not, that have promised nothing beyond the watermark
  * @param progress the last watermark of an earlier process, as noted apart from the data folder
+ * @param hadLeaderLately whether this process has heard from another leader, or led a majority, within less time than any recovery takes
  */
 public record NodeReport(
         List<Held> replicas,
@@ -19,9 +20,10 @@ public record NodeReport(
         LogPosition committed,
         Set<Long> nonces,
         Set<String> unused,
-        LogPosition progress) {
+        LogPosition progress,
+        boolean hadLeaderLately) {
     public NodeReport(List<Held> replicas, CommitWatermark watermark, LogPosition committed) {
-        this(replicas, watermark, committed, Set.of(), Set.of(), LogPosition.EMPTY);
+        this(replicas, watermark, committed, Set.of(), Set.of(), LogPosition.EMPTY, false);
     }
 
     /**
