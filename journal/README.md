@@ -126,6 +126,7 @@ describes the code as it was then. For how it is now, read [ARCHITECTURE.md](../
 - [restores-and-fences](restores-and-fences.md): why a recovery must fence the old group, suspends deletions, and takes holds and cancels from the witness.
 - [review-of-restores-and-fences](review-of-restores-and-fences.md): five gaps that an independent review found in those guards, and what held.
 - [workers-certificates](workers-certificates.md): six ways round a role for workers, and what a worker's key can still do.
+- [the-known-losses](the-known-losses.md): each way to lose saved data that the manual had admitted, and what became of it.
 - [clients-remember](clients-remember.md): how a client notices that a whole cluster has gone back, and how a recovery tells it to go on.
 - [founding-permit](founding-permit.md): why `--found` counts for an hour.
 - [an-archive](an-archive.md): why clients archive, which library speaks S3, and how the archive witnesses a cluster's history.

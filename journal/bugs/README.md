@@ -276,7 +276,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [one-bad-folder-stops-results-data](one-bad-folder-stops-results-data.md): One damaged folder kept `results --data` from the others.
 - [one-bad-node-stops-cluster-up](one-bad-node-stops-cluster-up.md): `cluster up` killed every node if one could not start.
 - [one-change-leaves-for-each-sync](one-change-leaves-for-each-sync.md): The log of changes let one caller go for each sync.
+- [one-copy-after-a-drain](one-copy-after-a-drain.md): A drain or a removal could pass with a result on only one machine that stays.
 - [one-dead-one-restarted-stops-cluster](one-dead-one-restarted-stops-cluster.md): With one of three dead, restarting another stopped the cluster.
+- [one-false-destroyed-gives-two-groups](one-false-destroyed-gives-two-groups.md): The `recover --destroyed` that Idem printed gave two groups, if one of the named voters was only cut off.
 - [one-large-object-takes-node-after-node](one-large-object-takes-node-after-node.md): An object that was too large filled node after node.
 - [one-machine-holds-a-majority-of-seats](one-machine-holds-a-majority-of-seats.md): One machine of three held a majority of the seats.
 - [one-nodes-refusal-to-wire-is-final](one-nodes-refusal-to-wire-is-final.md): One node that could not wire a program refused it for all.
@@ -386,12 +388,14 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [replays-ignore-credit](replays-ignore-credit.md): A replay arrived all at once, whatever the credit.
 - [report-differs-without-line-numbers](report-differs-without-line-numbers.md): The report differed between the executors for classes without line numbers.
 - [request-over-frame-limit-hangs](request-over-frame-limit-hangs.md): A request of over half its receiver's heap was sent for ever.
+- [rerun-no-longer-mends-packed-results](rerun-no-longer-mends-packed-results.md): Running a program again no longer brought back an earlier run's packed results.
 - [resent-change-undoes-a-later-one](resent-change-undoes-a-later-one.md): A change that was sent again undid a later one.
 - [resent-release-lifts-a-later-hold](resent-release-lifts-a-later-hold.md): A release that is sent again lifts a later hold.
 - [restart-fails-a-run-that-fitted](restart-fails-a-run-that-fitted.md): A run that fitted its heap failed for memory when its node restarted.
 - [restless-placement-and-slow-detours](restless-placement-and-slow-detours.md): Placement is restless, and detours are slow.
 - [restore-changes-decoded-text](restore-changes-decoded-text.md): A restored reader of Shift_JIS decoded the same bytes to other text.
 - [restore-copies-shared-value](restore-copies-shared-value.md): A restore copied a shared value for each holder.
+- [restored-cluster-serves-a-new-client](restored-cluster-serves-a-new-client.md): Machines that are restored whole serve their older state to a client with no record.
 - [restored-objects-look-at-every-borrowed-value](restored-objects-look-at-every-borrowed-value.md): After a restore, each object looked at every borrowed value.
 - [restored-results-with-gaps-fail-the-run](restored-results-with-gaps-fail-the-run.md): Results that a recovery found with gaps failed a sound run.
 - [restored-rule-deletes-a-held-run](restored-rule-deletes-a-held-run.md): Machines that were restored whole deleted a held run.

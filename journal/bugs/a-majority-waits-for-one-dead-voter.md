@@ -1,6 +1,6 @@
 # A majority with sound disks waited for one dead voter
 
-**This is fixed for restarts of up to 15 s.** After a reboot or a longer stop no fix is possible, and [one command ends the wait](../outages.md#one-command).
+**This is open, but for restarts of up to 15 s.** After a reboot or a longer stop no fix is possible, and [one command ends the wait](../outages.md#one-command).
 
 **Found by** a tester of the promises.
 
@@ -57,5 +57,7 @@ and two that are now. `GroupSchedulesTest.inTheEndABareMajorityMayRestart` has r
 **A lone voter** that had only offered a replica also waited for that node after a restart, which neither proof covers. It now goes on if it has its note of progress, and the notes show nothing that its disk lacks.
 A pair commits nothing until its first voter has synced the mark of growth, so an old disk from before the pair still waits. `OpenGroupBugsTest.aLoneVoterGoesOnAfterAPowerCutWithoutTheNodeThatItHadOnlyOfferedAReplica` fails without that, and the next case guards the other side.
 Once the change is in its log, it is one of a pair, and needs the other.
+
+**A running voter no longer vouches for a long stop,** unless it has had a leader within 15 s. [That has its own proof](one-false-destroyed-gives-two-groups.md#no-rule-ends-both). The cases of `OpenGroupBugsTest` that bear this name ask for the majority to go on, and are expected to fail.
 
 **A pause** of 15 s [now counts as a stop](recovery-cannot-fence-a-cut-off-majority.md). The first proof holds for it word for word.

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,7 +104,7 @@ class DurabilityTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4})
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
     void aDrainThatIsAskedAgainWaitsForWhatWasSavedWhileAMachineThatStaysWasDown(long seed) {
         var scene = new Scene(Periods.on(2, 2_000), 3, seed);
         World world = scene.world;
@@ -112,12 +113,14 @@ class DurabilityTest {
         Client client = scene.simulation.client;
         scene.await("the command", 30, client.ask(new Request.Drain(leaving.address, true), Reply.Done.class)::isDone);
         scene.await("the drain", 120, client.ask(new Request.Drained(leaving.address), Reply.Done.class)::isDone);
-        world.partition(List.of(absent), seconds(20));
-        scene.pass(19);
-        scene.await(
-                "its return",
-                30,
-                () -> world.history.ledger().roster().disks().stream().allMatch(NodeRecord::isLive));
+        world.kill(absent, true);
+        BooleanSupplier allAreLive =
+                () -> world.history.ledger().roster().disks().stream().allMatch(NodeRecord::isLive);
+        Scene.stepUntil(world, () -> !allAreLive.getAsBoolean());
+        int before = client.results.size();
+        Scene.stepUntil(world, () -> client.results.size() > before);
+        world.boot(absent);
+        Scene.stepUntil(world, allAreLive);
         List<SavedResult> saved = List.copyOf(client.results);
 
         Scene.stepUntil(world, client.ask(new Request.Drained(leaving.address), Reply.Done.class)::isDone);

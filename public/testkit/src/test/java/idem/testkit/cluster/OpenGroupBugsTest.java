@@ -36,6 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** States in which the control group forgot, or waited with a sound majority. Those that are marked still do. */
 @Execution(ExecutionMode.CONCURRENT)
 class OpenGroupBugsTest {
+    private static final String SERVED = "the older state is served";
     private static final String COMMITTED = "an entry was committed within two minutes";
 
     @Test
@@ -149,7 +150,7 @@ class OpenGroupBugsTest {
         Scene scene = idle(3);
         LedgerPosition seen = restoreEveryVoter(scene, 3, OpenGroupBugsTest::takeBackTheClustersFolder);
 
-        assertOnlyANewClientIsServed(scene, seen);
+        assertRefusesWhoHasSeen(scene, seen);
     }
 
     @Test
@@ -215,11 +216,35 @@ class OpenGroupBugsTest {
         return seen;
     }
 
-    /** A client that has no record of the later state can't be told from one that comes after a power cut. */
-    private static void assertOnlyANewClientIsServed(Scene scene, LedgerPosition seen) {
+    @Test
+    @OpenBug(name = "restored-cluster-serves-a-new-client", symptom = SERVED)
+    void norDoTheyServeAClientThatHasSeenNothing() {
+        Scene scene = idle(3);
+        var _ = restoreEveryVoter(scene, 3, OpenGroupBugsTest::takeBackTheClustersFolder);
+
+        assertThat(servesANewClient(scene)).as(SERVED).isFalse();
+    }
+
+    @Test
+    @OpenBug(name = "restored-cluster-serves-a-new-client", symptom = SERVED)
+    void norDoTwoMachinesOfAGroupThatHasGrownSince() {
+        Scene scene = idle(3);
+        var _ = startTheFoundersOfAGrownGroupWithTwoMachinesGoneBack(scene);
+
+        assertThat(servesANewClient(scene)).as(SERVED).isFalse();
+    }
+
+    private static boolean servesANewClient(Scene scene) {
+        var served = scene.simulation.client.ask(new Request.Since(List.of(), new Request.Status()), Reply.At.class);
+        long untilNs = scene.world.timeline.nowNs() + seconds(100);
+        stepUntil(scene.world, () -> served.isDone() || scene.world.timeline.nowNs() > untilNs);
+        return served.isDone();
+    }
+
+    private static void assertRefusesWhoHasSeen(Scene scene, LedgerPosition seen) {
         Client client = scene.simulation.client;
-        var served = client.ask(new Request.Since(List.of(), new Request.Status()), Reply.At.class);
-        stepUntil(scene.world, served::isDone);
+        // That takes as long as the group needs for its election.
+        var _ = servesANewClient(scene);
 
         var answer = client.ask(new Request.Since(List.of(seen), new Request.Status()), Reply.class);
         stepUntil(scene.world, answer::isDone);
@@ -232,7 +257,7 @@ class OpenGroupBugsTest {
         Scene scene = idle(3);
         var _ = startTheFoundersOfAGrownGroupWithTwoMachinesGoneBack(scene);
 
-        assertOnlyANewClientIsServed(scene, LedgerPosition.of(scene.world.history.ledger()));
+        assertRefusesWhoHasSeen(scene, LedgerPosition.of(scene.world.history.ledger()));
     }
 
     @Test
@@ -308,6 +333,34 @@ class OpenGroupBugsTest {
         stepUntil(world, () -> logOf(incoming).compareTo(logOf(told)) > 0);
 
         world.kill(leader.getFirst(), false);
+
+        assertCommits(scene);
+    }
+
+    @Test
+    @OpenBug(name = "a-majority-waits-for-one-dead-voter", symptom = COMMITTED)
+    void fourOfFiveVotersGoOnAfterAPowerCut() {
+        Scene scene = idle(5);
+        List<Server> returning = scene.followers();
+
+        scene.cutPower();
+        returning.forEach(scene.world::boot);
+
+        assertCommits(scene);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    @OpenBug(name = "a-majority-waits-for-one-dead-voter", symptom = COMMITTED)
+    void twoOfThreeGoOnAfterOneOfThemHasRebootedOrStoppedForAMinute(boolean rebooted) {
+        Scene scene = idle(3);
+        List<Server> followers = scene.followers();
+        scene.world.kill(followers.getFirst(), false);
+        scene.pass(30);
+
+        scene.world.kill(followers.getLast(), !rebooted);
+        scene.pass(rebooted ? 0 : 60);
+        scene.world.boot(followers.getLast());
 
         assertCommits(scene);
     }

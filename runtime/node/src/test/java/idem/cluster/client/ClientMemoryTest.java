@@ -2,7 +2,11 @@ package idem.cluster.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
+import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.Ledger;
 import idem.cluster.protocol.LedgerPosition;
+import idem.cluster.transport.ClusterGeneration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ClientMemoryTest {
+    private static final String FOOLED = "the client accepts the older state";
+
     private final List<String> warnings = new CopyOnWriteArrayList<>();
 
     @TempDir
@@ -74,6 +80,29 @@ class ClientMemoryTest {
         }
 
         assertThat(warnings).hasSize(2).allMatch(warning -> warning.contains("XDG_STATE_HOME"));
+    }
+
+    @Test
+    @OpenBug(name = "restore-passes-for-a-later-state", symptom = FOOLED)
+    void aLeaderThatGoesBackWithItsMemoryDoesNotReachWhatItHadShown() {
+        Ledger snapshot = Ledger.EMPTY.apply(new Entry.TermBegun(1));
+        var seen = LedgerPosition.of(snapshot.apply(new Entry.SkipRuns(5)));
+
+        assertThat(seen.isReachedBy(snapshot.apply(new Entry.SkipRuns(0))))
+                .as(FOOLED)
+                .isFalse();
+    }
+
+    @Test
+    @OpenBug(name = "restore-passes-for-a-later-state", symptom = FOOLED)
+    void norDoesABackupOfAnEarlierRecoveryWhoseClockWasAhead() {
+        Ledger common = Ledger.EMPTY.apply(new Entry.TermBegun(1));
+        Ledger abandoned = common.apply(new Entry.TermBegun(3))
+                .apply(new Entry.EndRecovery(ClusterGeneration.FIRST, false, 9_000));
+        var seen = LedgerPosition.of(common.apply(new Entry.TermBegun(5))
+                .apply(new Entry.EndRecovery(ClusterGeneration.FIRST, false, 2_000)));
+
+        assertThat(seen.isReachedBy(abandoned)).as(FOOLED).isFalse();
     }
 
     private ClientMemory memory() {

@@ -3,6 +3,7 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.bugs.OpenBug;
 import idem.cluster.consensus.ratis.OfflineVoterReader;
 import idem.cluster.index.IndexFollower;
 import idem.cluster.index.ResultIndex;
@@ -278,8 +279,22 @@ class DeletedRunsTest {
             assertThatThrownBy(() -> cluster.client.delete(run)).hasMessage(Deletions.WHILE_SUSPENDED);
 
             confirm(cluster);
-            cluster.client.delete(run);
-            assertThat(cluster.client.status().runs()).isEmpty();
+            cluster.record("later");
+            cluster.client.delete("later");
+            assertThat(cluster.recorded()).doesNotContain("later");
+        }
+    }
+
+    /** Whoever recovers has no archive, and did not make the hold. */
+    @Test
+    @OpenBug(name = "recovery-forgets-holds-and-cancels", symptom = "the run's hold")
+    void aHoldOutlivesEveryDiskThatKnewIt() throws Exception {
+        try (var cluster = new InProcessCluster(root, 3)) {
+            recoverWithout(cluster, _ -> {}, identity -> cluster.client.hold(identity, "audit"));
+
+            assertThat(cluster.client.status().runs().getFirst().hold())
+                    .as("the run's hold")
+                    .isEqualTo("audit");
         }
     }
 

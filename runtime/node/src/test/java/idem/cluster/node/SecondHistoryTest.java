@@ -3,6 +3,7 @@ package idem.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import idem.bugs.OpenBug;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.consensus.ratis.MirroredFile;
 import idem.cluster.ledger.LeaderHistory;
@@ -374,6 +375,29 @@ class SecondHistoryTest {
             try (Recovery recovery = Recovery.inspect(cluster.config, List.of(other))) {
                 assertThatThrownBy(() -> recovery.carryOut(0)).hasMessageEndingWith("--destroyed " + old);
             }
+        }
+    }
+
+    /** The recovered node is stopped, which to the old voter is the same as a cut. */
+    @Test
+    @OpenBug(name = "false-destroyed-gives-two-groups", symptom = "the old group serves")
+    void aVoterThatWasFalselyNamedAsDestroyedServesNobody() throws Exception {
+        try (var cluster = new InProcessCluster(root, 1)) {
+            Address old = cluster.addresses().getFirst();
+            Address other = cluster.newAddress();
+            cluster.kill(List.of(old));
+            Folders.copy(cluster.data(old), cluster.data(other));
+            cluster.start(List.of(other));
+            recover(cluster, List.of(other));
+            cluster.record("saved by the new group");
+            cluster.kill(List.of(other));
+            restoreTheClustersFolder();
+
+            cluster.start(List.of(old));
+
+            assertThat(cluster.answersWithin(Duration.ofSeconds(60)))
+                    .as("the old group serves")
+                    .isFalse();
         }
     }
 
