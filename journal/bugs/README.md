@@ -10,6 +10,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [absent-nodes-shards-fill-a-survivor](absent-nodes-shards-fill-a-survivor.md): The shards of absent nodes filled the nodes that were up.
 - [archive-keeps-other-bytes-and-the-rule-deletes-the-run](archive-keeps-other-bytes-and-the-rule-deletes-the-run.md): A run counted as archived, though the archive had other bytes.
 - [archived-run-with-a-spaced-set-fails-verify](archived-run-with-a-spaced-set-fails-verify.md): An archived run failed `verify` if a key of `--set` had a space around it.
+- [archiving-packed-results-fetches-a-pack-for-each](archiving-packed-results-fetches-a-pack-for-each.md): Archiving small results fetched a whole pack for each.
 - [asking-for-loans-starves-a-task](asking-for-loans-starves-a-task.md): A shard that had nothing to lend was asked so often that its task never ran.
 - [backup-copied-over-a-folder](backup-copied-over-a-folder.md): A backup that was copied over a newer data folder left a node that could not join, or a seat that could not log.
 - [borrowed-tasks-fill-a-heap-and-fail-the-run](borrowed-tasks-fill-a-heap-and-fail-the-run.md): Borrowed tasks filled a heap, and failed their run.
@@ -117,6 +118,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [full-heap-taken-for-a-lost-checkpoint](full-heap-taken-for-a-lost-checkpoint.md): A fetch that ran out of memory was taken for a lost checkpoint.
 - [full-out-folder-destroys-saved-results](full-out-folder-destroys-saved-results.md): With `--out` full, `idem run` deleted the only copies of the other results.
 - [full-voter-keeps-a-dead-voter](full-voter-keeps-a-dead-voter.md): Beside a full voter, a dead one was never dropped.
+- [gate-shortcut-is-unproved](gate-shortcut-is-unproved.md): Three rules about one history had no test.
 - [gathered-ring-is-spread-again](gathered-ring-is-spread-again.md): A ring that has been gathered is spread again.
 - [gossip-dials-out-of-turn](gossip-dials-out-of-turn.md): Gossip opened a second connection after a reset.
 - [greedy-run-stays-queued](greedy-run-stays-queued.md): A run that fits no heap stays queued beside a large one.
@@ -494,6 +496,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [substitute-skips-an-override](substitute-skips-an-override.md): A rewrite skipped the program's own override of a JDK method.
 - [successor-and-founder-evict-each-other](successor-and-founder-evict-each-other.md): Two nodes under one host name replaced each other without end.
 - [successor-loses-its-seat-at-a-drain](successor-loses-its-seat-at-a-drain.md): A node at a removed one's address lost its replica at a mere drain.
+- [sums-pass-a-missing-inner-list](sums-pass-a-missing-inner-list.md): A `SHA256SUMS` that named only an inner list passed without it.
 - [surplus-copies-are-never-dropped](surplus-copies-are-never-dropped.md): A copy that stood in for an absent holder stayed when that was back.
 - [surviving-disk-stops-the-recomputing](surviving-disk-stops-the-recomputing.md): Any surviving disk kept a restored run from computing its lost results.
 - [sweep-repeats-a-run-for-reordered-settings](sweep-repeats-a-run-for-reordered-settings.md): A keyed sweep started a second run for the same settings in another order.
