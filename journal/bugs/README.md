@@ -447,6 +447,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [second-restore-lets-a-disk-halt-the-cluster](second-restore-lets-a-disk-halt-the-cluster.md): After a second restore, a returning disk halted the recovered cluster.
 - [second-task-fills-the-heap-unexcused](second-task-fills-the-heap-unexcused.md): A second task that filled the heap in its first slice failed the run.
 - [sending-foreach-differs-from-java](sending-foreach-differs-from-java.md): A `forEach` that sends could give another answer than Java.
+- [serve-keeps-every-fetched-results-path](serve-keeps-every-fetched-results-path.md): A client leaked heap for each result that it fetched.
 - [set-archive-passes-a-restored-cluster](set-archive-passes-a-restored-cluster.md): Naming another archive made a restored cluster pass for sound.
 - [set-changes-how-other-rows-are-read](set-changes-how-other-rows-are-read.md): `--set` of one row made another a thousand times smaller.
 - [set-from-an-older-folder-passes-a-restored-cluster](set-from-an-older-folder-passes-a-restored-cluster.md): An outdated folder let a restored cluster leave its witness.

@@ -45,7 +45,11 @@ final class LineStream extends OutputStream {
     }
 
     private void endLine() {
-        onLine.accept(line.toString(StandardCharsets.UTF_8));
-        line.reset();
+        try {
+            onLine.accept(line.toString(StandardCharsets.UTF_8));
+        } finally {
+            // If the heap has run out, the error's line must not be added to this one.
+            line.reset();
+        }
     }
 }

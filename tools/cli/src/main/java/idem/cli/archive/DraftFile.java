@@ -9,6 +9,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import idem.verifier.input.FileContent;
 import java.io.ByteArrayOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -38,6 +39,15 @@ public final class DraftFile implements AutoCloseable {
     /** The drafts that this process has locked. It must not open one again, since closing any descriptor of a file drops the lock. */
     private static final Set<Path> RESUMED = ConcurrentHashMap.newKeySet();
 
+    /** The drafts to delete if the process exits. The JDK's own list would keep every path for as long as the process lives. */
+    private static final Set<Path> OPEN = ConcurrentHashMap.newKeySet();
+
+    static {
+        Runtime.getRuntime()
+                .addShutdownHook(
+                        new Thread(() -> OPEN.stream().map(Path::toFile).forEach(File::delete)));
+    }
+
     private final Path path;
     private final ByteArrayOutputStream unwritten = new ByteArrayOutputStream();
     private FileChannel channel;
@@ -52,8 +62,9 @@ public final class DraftFile implements AutoCloseable {
     /** Begins a draft that goes when it is closed, or when the process exits. */
     public static DraftFile in(Path folder) throws IOException {
         Path path = folder.resolve(PREFIX + UUID.randomUUID() + SUFFIX);
-        path.toFile().deleteOnExit();
-        return new DraftFile(path, FileChannel.open(path, CREATE_NEW, WRITE), false);
+        var draft = new DraftFile(path, FileChannel.open(path, CREATE_NEW, WRITE), false);
+        OPEN.add(path);
+        return draft;
     }
 
     /** Opens a draft that stays until it has been given its name, with whatever an earlier process wrote under the same key. */
@@ -154,6 +165,7 @@ public final class DraftFile implements AutoCloseable {
             }
             if (!outlivesClose || Files.size(path) == 0) {
                 Files.deleteIfExists(path);
+                OPEN.remove(path);
             }
         } finally {
             try {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,23 +25,44 @@ class DraftLockTest {
         }
     }
 
+    /** The paths of all its drafts would take twice its heap. */
+    static final class LongLived {
+        private LongLived() {}
+
+        static void main(String[] arguments) throws IOException {
+            Path deep = Files.createDirectories(Path.of(arguments[0], ("d".repeat(199) + "/").repeat(4)));
+            for (int result = 0; result < 40_000; result++) {
+                DraftFile.in(deep).close();
+            }
+            DraftFile.in(Path.of(arguments[0])).write(new byte[1]);
+            System.out.print("done");
+        }
+    }
+
+    @Test
+    void aProcessKeepsNothingOfClosedDraftsAndDeletesAnOpenOneAsItExits() throws IOException {
+        assertThat(outputOf(LongLived.class)).isEqualTo("done");
+        assertThat(folder.toFile().list()).noneMatch(DraftFile::isDraft);
+    }
+
     @Test
     void aRefusedCommandOfTheSameProcessLeavesTheDraftLocked() throws IOException {
         try (var _ = DraftFile.resumable(folder, "key")) {
             assertThatThrownBy(() -> DraftFile.resumable(folder.resolve("."), "key"))
                     .hasMessageContaining(REFUSAL);
 
-            assertThat(outputOfOtherProcess()).contains(REFUSAL);
+            assertThat(outputOf(OtherProcess.class)).contains(REFUSAL);
         }
         DraftFile.resumable(folder, "key").close();
     }
 
-    private String outputOfOtherProcess() throws IOException {
+    private String outputOf(Class<?> main) throws IOException {
         Process other = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx16m",
                         "-cp",
                         System.getProperty("java.class.path"),
-                        OtherProcess.class.getName(),
+                        main.getName(),
                         folder.toString())
                 .redirectErrorStream(true)
                 .start();
