@@ -330,10 +330,7 @@ class SecondHistoryTest {
         try (var cluster = new InProcessCluster(root, 1)) {
             cluster.record("saved");
             Address old = cluster.addresses().getFirst();
-            Address other = cluster.newAddress();
-            cluster.kill(List.of(old));
-            Folders.copy(cluster.data(old), cluster.data(other));
-            cluster.start(List.of(other));
+            Address other = replaceByACopy(old, cluster);
             recover(cluster, List.of(other));
 
             cluster.start(List.of(old));
@@ -367,10 +364,7 @@ class SecondHistoryTest {
     void aCopyIsNotRecoveredWhileTheOldVoterIsSilent() throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
             Address old = cluster.addresses().getFirst();
-            Address other = cluster.newAddress();
-            cluster.kill(List.of(old));
-            Folders.copy(cluster.data(old), cluster.data(other));
-            cluster.start(List.of(other));
+            Address other = replaceByACopy(old, cluster);
 
             try (Recovery recovery = Recovery.inspect(cluster.config, List.of(other))) {
                 assertThatThrownBy(() -> recovery.carryOut(0)).hasMessageEndingWith("--destroyed " + old);
@@ -384,10 +378,7 @@ class SecondHistoryTest {
     void aVoterThatWasFalselyNamedAsDestroyedServesNobody() throws Exception {
         try (var cluster = new InProcessCluster(root, 1)) {
             Address old = cluster.addresses().getFirst();
-            Address other = cluster.newAddress();
-            cluster.kill(List.of(old));
-            Folders.copy(cluster.data(old), cluster.data(other));
-            cluster.start(List.of(other));
+            Address other = replaceByACopy(old, cluster);
             recover(cluster, List.of(other));
             cluster.record("saved by the new group");
             cluster.kill(List.of(other));
@@ -517,6 +508,14 @@ class SecondHistoryTest {
         cluster.start(founders);
         cluster.awaitSettled(3);
         return founders;
+    }
+
+    private static Address replaceByACopy(Address old, InProcessCluster cluster) throws IOException {
+        Address other = cluster.newAddress();
+        cluster.kill(List.of(old));
+        Folders.copy(cluster.data(old), cluster.data(other));
+        cluster.start(List.of(other));
+        return other;
     }
 
     private void restoreTheClustersFolder() throws IOException {
