@@ -40,6 +40,7 @@ import idem.cluster.leader.voters.VoterReconfigurer;
 import idem.cluster.ledger.BlobTracker;
 import idem.cluster.ledger.CommandId;
 import idem.cluster.ledger.Entry;
+import idem.cluster.ledger.KeptSerials;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.Roster;
 import idem.cluster.ledger.RunRecord;
@@ -63,6 +64,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -93,6 +95,7 @@ public final class Leadership implements BlobCatalogue {
     private final ReplicationCheck replicationCheck;
     private final CurrentPolicy policy;
     private final BlobTracker blobs = new BlobTracker();
+    private final KeptSerials keptSerials = new KeptSerials();
     private final DeletedBlobs deletedBlobs;
     private final CopyCensus census;
     private final ResultMender mender;
@@ -225,6 +228,7 @@ public final class Leadership implements BlobCatalogue {
         registrar.tick(ledger, shares);
         coordinators.tick(ledger, replicas.addresses(), shares, clock.millis());
         confirmations.tick(ledger);
+        replicationCheck.tick(ledger.roster());
         var _ = notes.read();
         if (hasAskedAround() && !recovery.isUnderWay()) {
             queue.tick(ledger);
@@ -334,9 +338,8 @@ public final class Leadership implements BlobCatalogue {
             case Request.Remove remove -> nodes.remove(remove.node(), remove.id());
             case Request.UpdateIndex update -> recovery.updateIndex(update);
             case Request.SkipRuns skip -> recovery.commit(new Entry.SkipRuns(skip.lastRun()));
-            case Request.Restore restore ->
-                recovery.commit(
-                        new Entry.Restore(restore.run(), null, restore.start(), restore.moreFollows(), true, true));
+            case Request.Restore restore -> recovery.restore(restore.parts());
+            case Request.SmallListings asked -> recovery.listSmall(asked.identities());
             case Request.Mend mend -> recovery.commit(mend.change());
             case Request.Listing listing -> recovery.list(listing);
             case Request.SuspendDeletions _ -> deletions.suspend();
@@ -493,25 +496,24 @@ public final class Leadership implements BlobCatalogue {
         return census.count(ledger)
                 .thenCombine(
                         confirmations.ofNewResults(ledger),
-                        (count, _) -> status(ledger, voters, next, groupIsWhole, count.status(), _ -> true));
+                        (count, _) -> status(ledger, voters, next, groupIsWhole, count.status(), ledger.runs()));
     }
 
     private CompletableFuture<Reply> outline(Ledger ledger, List<String> names) {
-        Predicate<RunRecord> isNamed = run -> names.stream()
-                .anyMatch(name -> name.equals(run.identity())
-                        || name.equals(Long.toString(run.id()))
-                        || run.origin().booking().hasKey(name));
+        List<RunRecord> named = names.stream()
+                .flatMap(name -> ledger.table().named(name))
+                .collect(Collectors.toMap(RunRecord::id, run -> run, (one, _) -> one, TreeMap::new))
+                .values()
+                .stream()
+                .toList();
         Reply outline = status(
                 ledger,
                 replicas.addresses(),
                 replicas.nextAddresses(),
                 replicas.isSettled(ledger.roster()),
                 CopyStatus.SOUND,
-                isNamed);
-        return CompletableFuture.allOf(ledger.runs().stream()
-                        .filter(isNamed)
-                        .map(confirmations::of)
-                        .toArray(CompletableFuture<?>[]::new))
+                named);
+        return CompletableFuture.allOf(named.stream().map(confirmations::of).toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> outline);
     }
 
@@ -521,7 +523,7 @@ public final class Leadership implements BlobCatalogue {
             List<Address> next,
             boolean groupIsWhole,
             CopyStatus copies,
-            Predicate<RunRecord> isListed) {
+            List<RunRecord> listed) {
         Map<String, Long> lacking = recovery.forgottenOn(ledger, _ -> true);
         // A run counts as forgotten until a recovery has added all of it, since a part would seem to have failed.
         Predicate<RunRecord> isKnown = run -> !(run.isArriving() && lacking.containsKey(run.identity()));
@@ -533,14 +535,11 @@ public final class Leadership implements BlobCatalogue {
                 next,
                 groupIsWhole,
                 copies,
-                ledger.runs().stream()
-                        .filter(isKnown.and(isListed))
+                listed.stream()
+                        .filter(isKnown)
                         .map(run -> runs.status(run, ledger))
                         .toList(),
-                ledger.runs().stream()
-                        .filter(isKnown.and(isListed.negate()))
-                        .map(RunRecord::identity)
-                        .toList(),
+                keptSerials.of(ledger),
                 ledger.lastRun(),
                 lacking.keySet().stream()
                         .filter(run ->

@@ -7,6 +7,7 @@ import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.NumberRanges;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.RunSerials;
 import idem.cluster.ledger.Safeguards;
 import idem.cluster.ledger.SubmitStamp;
 import idem.cluster.ledger.Tombstones;
@@ -27,7 +28,7 @@ import java.util.TreeMap;
  * @param voters where the control group's replicas are
  * @param nextVoters see {@link View#nextVoters}
  * @param groupIsWhole whether every replica is serving, with no change under way
- * @param otherRuns the identities of the runs that an outline leaves out
+ * @param keptRuns all the runs that have serials, of which an outline describes only some
  * @param lastRun the highest number that a run has had
  * @param forgottenRuns the runs that some disk knows, and the control group does not
  * @param behind the identities of runs that the control group knows, but with fewer results than a disk, or without their end
@@ -46,7 +47,7 @@ public record ClusterStatus(
         boolean groupIsWhole,
         CopyStatus copies,
         List<RunStatus> runs,
-        List<String> otherRuns,
+        RunSerials keptRuns,
         long lastRun,
         List<Forgotten> forgottenRuns,
         List<String> behind,

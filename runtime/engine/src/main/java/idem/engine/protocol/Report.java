@@ -7,10 +7,12 @@ import idem.engine.replay.Verdict;
 import idem.engine.run.Progress;
 import idem.engine.run.SavedResult;
 import idem.engine.trace.ResultTrace;
+import idem.engine.wire.MalformedException;
 import idem.engine.wire.RecordCodec;
 import idem.verifier.outcome.Outcome;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.Predicate;
 
 /** What a host tells the coordinator. It repeats a report until it sees the effect. */
@@ -27,6 +29,17 @@ public sealed interface Report {
                 || CODEC.isOfKind(packet, ChunksStored.class)
                 || CODEC.isOfKind(packet, Handover.class)
                 || CODEC.isOfKind(packet, Agreed.class);
+    }
+
+    /** Finds, without decoding the rest, the shard whose results a packet offers, if it does. Only a shard's latest offer matters. */
+    static OptionalInt publisherOf(byte[] packet) {
+        try {
+            return CODEC.isOfKind(packet, Published.class)
+                    ? OptionalInt.of(CODEC.firstIntIn(packet))
+                    : OptionalInt.empty();
+        } catch (MalformedException _) {
+            return OptionalInt.empty();
+        }
     }
 
     /** Says, without decoding it, whether a packet is one of those that each host repeats, so that only its latest matters. */

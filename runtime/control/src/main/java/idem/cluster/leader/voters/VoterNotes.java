@@ -86,6 +86,7 @@ public final class VoterNotes {
                     Request.AdmitOtherFoundings _,
                     Request.Restore _,
                     Request.Mend _,
+                    Request.SmallListings _,
                     Request.Listing _ -> answer;
             default -> answer.thenComposeAsync(this::onceNoted, term.loop());
         };
