@@ -117,6 +117,26 @@ class SafeRecoveryTest extends ArchivedClusterFixture {
     }
 
     @Test
+    void itTakesThemFromAnArchiveThatHasReplacedTheBackups() throws IOException {
+        found(3, archive());
+        idem(0, "cluster", "set", "--archive", archive());
+        idem(0, "submit", "hello");
+        backUp();
+        start(0, 1, 2);
+        Path later = folder.resolve("later");
+        idem(0, "cluster", "set", "--archive", later);
+        idem(0, "hold", 1, "--reason=audit");
+        restore();
+
+        assertThat(idem(0, "cluster", "recover")).contains("was replaced", "name the later archive");
+        ClusterConfig.archiveIn(cluster(), later.toString());
+        assertThat(idem(0, "cluster", "recover")).contains("was replaced").doesNotContain("name the later archive");
+        idem(0, "cluster", "set", "--archive", later);
+
+        assertThat(idem(0, "retention")).contains("run 1 is held (audit)");
+    }
+
+    @Test
     void aDamagedRecordOfHoldsIsReportedAndReplaced() throws IOException {
         found(1, archive());
         idem(0, "submit", "hello");

@@ -119,10 +119,11 @@ public final class ArchiveWitness {
 
     /** Says whether every client is sure to look here: the cluster must know this archive, and must not have replaced it. */
     public boolean canFence() throws IOException {
-        return setting.isSet()
-                && !setting.isDisputed()
-                && isLabelled()
-                && store.find(replacedKey()).isEmpty();
+        return setting.isSet() && !setting.isDisputed() && isLabelled() && !isReplaced();
+    }
+
+    public boolean isReplaced() throws IOException {
+        return store.find(replacedKey()).isPresent();
     }
 
     /** Returns all those that any client has been told of, but for those in a damaged object, whose key it gives to {@code onDamage}. */

@@ -66,6 +66,10 @@ final class ArchiveInRecovery implements RecoveryWitness {
                 witness -> parts.add(witness.holdsAndCancels(key -> Errors.warn(
                         err, "the archive's " + key + " is damaged, so repeat any hold or cancel that is missing"))),
                 "the archive's holds and cancels were not read, and it does not know of this recovery, so recover again once it can be reached");
+        if (holdsAreRead) {
+            var _ = withEach(
+                    found, witness -> warnIfReplaced(witness, parts.size() > 1), "the archive was not read to its end");
+        }
         return parts.stream().reduce(HoldsAndCancels.NONE, HoldsAndCancels::plus);
     }
 
@@ -79,9 +83,22 @@ final class ArchiveInRecovery implements RecoveryWitness {
         }
     }
 
+    private void warnIfReplaced(ArchiveWitness witness, boolean folderNamesAnother) throws IOException {
+        if (witness.isReplaced()) {
+            Errors.warn(
+                    err,
+                    "the cluster is back on the archive " + found.value()
+                            + ", which was replaced after the time of these disks; "
+                            + (folderNamesAnother
+                                    ? ""
+                                    : "for the later holds and cancels, name the later archive in the line archive= of cluster.properties, and recover again; then ")
+                            + "choose again with `idem cluster set --archive`");
+        }
+    }
+
     private boolean withEach(Setting setting, Step step, String otherwise) {
         try {
-            for (ArchiveWitness witness : safeguards.choiceFor(setting).witnesses()) {
+            for (ArchiveWitness witness : safeguards.witnessesOfARecovery(setting)) {
                 step.take(witness);
             }
             return true;

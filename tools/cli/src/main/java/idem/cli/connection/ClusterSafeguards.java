@@ -160,6 +160,14 @@ public final class ClusterSafeguards implements Witness {
         return now;
     }
 
+    /** The disks may be from before the archive was replaced, so a recovery also takes the one that the folder names, which other commands would refuse. */
+    public List<ArchiveWitness> witnessesOfARecovery(Setting found) throws IOException {
+        Optional<String> another = otherThan(found).filter(_ -> found.isDeliberate());
+        return another.isPresent()
+                ? bothWitnesses(ObjectStore.at(another.get()), found)
+                : choiceFor(found).witnesses();
+    }
+
     /** Labels a place, and returns the setting that makes it the cluster's archive. */
     public static Setting label(String place, ClusterConfig config) throws IOException {
         Setting setting = draw(place);
@@ -187,11 +195,9 @@ public final class ClusterSafeguards implements Witness {
                             + " keeps this command from using the cluster's archive, and from checking the answers against it");
             return new Choice(setting, Optional.empty(), false, List.of());
         }
-        if (setting.isSet()
-                && named.isPresent()
-                && !named.equals(own)
-                && labelled(named.get(), setting).isEmpty()) {
-            return disagreeing(named.get(), setting);
+        Optional<String> another = otherThan(setting);
+        if (another.isPresent()) {
+            return disagreeing(another.get(), setting);
         }
         Optional<String> place = named.or(() -> own);
         Optional<ObjectStore> store = place.map(this::openOrRefuse);
@@ -212,14 +218,22 @@ public final class ClusterSafeguards implements Witness {
         }
         Errors.warn(err, difference + "have an operator choose with `idem cluster set --archive`");
         ObjectStore store = openOrRefuse(place);
-        return new Choice(
-                setting,
-                Optional.of(store),
-                true,
-                Stream.concat(
-                                labelled(setting.value(), setting).stream(),
-                                Stream.of(new ArchiveWitness(store, config, Setting.UNSET)))
-                        .toList());
+        return new Choice(setting, Optional.of(store), true, bothWitnesses(store, setting));
+    }
+
+    /** Returns the place that the folder names, unless that is the cluster's archive, perhaps as mounted elsewhere. */
+    private Optional<String> otherThan(Setting setting) {
+        return named.filter(place -> setting.isSet()
+                && !isRelative(place)
+                && !place.equals(setting.value())
+                && labelled(place, setting).isEmpty());
+    }
+
+    private List<ArchiveWitness> bothWitnesses(ObjectStore folders, Setting setting) {
+        return Stream.concat(
+                        labelled(setting.value(), setting).stream(),
+                        Stream.of(new ArchiveWitness(folders, config, Setting.UNSET)))
+                .toList();
     }
 
     private Optional<ArchiveWitness> labelled(String place, Setting setting) {
