@@ -97,6 +97,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [empty-seat-never-votes](empty-seat-never-votes.md): A new seat with an empty log refused every candidate.
 - [endless-recursion-fills-the-heap](endless-recursion-fills-the-heap.md): An endless recursion fills the heap before the stack.
 - [equal-deferreds-become-one](equal-deferreds-become-one.md): Two Deferreds of equal values became one.
+- [expired-s3-keys-fail-a-run](expired-s3-keys-fail-a-run.md): Temporary keys that expired failed a run for good.
 - [failed-add-leaves-its-address](failed-add-leaves-its-address.md): A failed `cluster add` left its address on the roll, and killed the nodes that had started.
 - [failed-download-is-never-tried-again](failed-download-is-never-tried-again.md): After one outage, `submit --out` never asked again for results whose listed holders were down.
 - [failed-initializer-disables-the-node](failed-initializer-disables-the-node.md): An overflow in one of the JDK's initializers failed all later runs.
@@ -316,6 +317,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [own-code-taken-for-a-library](own-code-taken-for-a-library.md): A program's own call of Math.random was accepted in another root package.
 - [pair-with-a-broken-link-waits](pair-with-a-broken-link-waits.md): One broken link stopped three nodes, if it broke while the third restarted.
 - [parquet-calls-sparks-zstd-damaged](parquet-calls-sparks-zstd-damaged.md): A sound Zstandard page was called damaged.
+- [parquet-new-encoding-called-damaged](parquet-new-encoding-called-damaged.md): A Parquet file with a newer encoding is refused whole.
 - [parquet-shifts-sparks-legacy-dates](parquet-shifts-sparks-legacy-dates.md): Early dates in Spark's legacy calendar were shifted.
 - [part-fails-a-sound-run-with-many-failures](part-fails-a-sound-run-with-many-failures.md): A part failed a sound record with over 1,000 failures of a class whose name is not ASCII.
 - [parts-miss-a-circle-of-waits](parts-miss-a-circle-of-waits.md): An audit in parts missed a circle of waits.
@@ -397,6 +399,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [remove-trusts-a-rotten-copy](remove-trusts-a-rotten-copy.md): `remove` retired both sound copies, since the node that stayed had a file of that name.
 - [removed-disk-keeps-the-cluster-stale](removed-disk-keeps-the-cluster-stale.md): After `remove --lost`, commands still asked for a recovery.
 - [removed-node-keeps-its-seat](removed-node-keeps-its-seat.md): A dead voter that was removed kept its seat.
+- [removed-node-returns-with-an-earlier-disk](removed-node-returns-with-an-earlier-disk.md): A removed node joined again with an earlier disk.
 - [removing-a-dead-node-fails-a-waiting-run](removing-a-dead-node-fails-a-waiting-run.md): Removing a dead node failed a waiting run that fitted the rest.
 - [renumbered-run-is-called-lost](renumbered-run-is-called-lost.md): Commands advised submitting again a run that a recovery had only renumbered.
 - [reopened-empty-replica-is-no-witness](reopened-empty-replica-is-no-witness.md): An empty replica that had been reopened was no witness after its node had joined.
@@ -461,12 +464,16 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [run-waits-for-ever-for-a-forgotten-worker](run-waits-for-ever-for-a-forgotten-worker.md): A run that fitted the rest waited without end for a forgotten worker.
 - [runs-share-one-heap](runs-share-one-heap.md): Runs share one heap.
 - [runs-wait-for-holders-or-space](runs-wait-for-holders-or-space.md): A run waited minutes for a checkpoint that took seconds to compute.
+- [s3-gzip-with-empty-members-overflows-a-nodes-stack](s3-gzip-with-empty-members-overflows-a-nodes-stack.md): A gzip object with many empty members failed its run.
 - [s3-input-unpacks-unread-gzip-results](s3-input-unpacks-unread-gzip-results.md): With input in S3, a `.gz` result that nobody opened refused the run.
 - [s3-loser-leaves-results-in-the-winners-prefix](s3-loser-leaves-results-in-the-winners-prefix.md): A run that lost a shared prefix left its other results there.
 - [s3-lost-reply-fails-a-finished-upload](s3-lost-reply-fails-a-finished-upload.md): One lost reply from S3 failed an upload that had succeeded.
 - [s3-lost-reply-still-fails-a-medium-result](s3-lost-reply-still-fails-a-medium-result.md): One lost reply from S3 still failed the upload of a result of a few MB.
+- [s3-one-throttled-read-fails-the-run](s3-one-throttled-read-fails-the-run.md): One throttled read failed a run.
 - [s3-out-deletes-a-users-object-named-manifest](s3-out-deletes-a-users-object-named-manifest.md): `--out s3://BUCKET/PREFIX` deleted whatever lay at `PREFIX.manifest`.
 - [s3-out-overwrites-another-runs-results](s3-out-overwrites-another-runs-results.md): `--out s3://` overwrote another run's results.
+- [s3-run-fails-on-a-node-whose-clock-is-off](s3-run-fails-on-a-node-whose-clock-is-off.md): One node with a wrong clock failed a run that read S3.
+- [s3-run-fails-though-the-bucket-keeps-the-null-version](s3-run-fails-though-the-bucket-keeps-the-null-version.md): A replaced object failed a run, though the bucket had kept it.
 - [s3-same-etag-is-stale](s3-same-etag-is-stale.md): `--reuse` and `--key` gave the old result for an object with new bytes.
 - [s3-upload-hangs-on-a-silent-server](s3-upload-hangs-on-a-silent-server.md): An upload to S3 had no timeout while it sent.
 - [saved-after-its-copies-are-gone](saved-after-its-copies-are-gone.md): A result was recorded as saved after its copies had been destroyed.
@@ -494,6 +501,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [shared-tasks-fill-the-heap](shared-tasks-fill-the-heap.md): Large tasks that followed small ones ran on all cores at once, and failed their run.
 - [short-lived-run-keeps-its-bytes](short-lived-run-keeps-its-bytes.md): A run that was deleted as it ended kept its bytes for half an hour.
 - [short-outage-restarts-the-whole-run](short-outage-restarts-the-whole-run.md): An outage of 31 s sent a run back to its beginning.
+- [silent-s3-stalls-runs-that-read-a-folder](silent-s3-stalls-runs-that-read-a-folder.md): A silent S3 server stalled runs that did not use it.
 - [slow-link-never-gets-results](slow-link-never-gets-results.md): A client on a slow link gave up on results that were arriving.
 - [slow-link-never-seats-a-voter](slow-link-never-seats-a-voter.md): On a slow network a restarted node never became a voter again.
 - [slow-submission-is-collected](slow-submission-is-collected.md): A slow submission was accepted after its first blobs had been collected.

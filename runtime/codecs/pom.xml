@@ -8,6 +8,7 @@
   <!-- These versions decide the bytes of users' results. WrittenBytesTest fails if a new one changes them. -->
   <dependencies>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-api</artifactId></dependency>
+    <dependency><groupId>dev.idem</groupId><artifactId>idem-bugs</artifactId><scope>test</scope></dependency>
     <dependency>
       <groupId>org.apache.parquet</groupId><artifactId>parquet-column</artifactId><version>1.18.2</version>
       <exclusions>

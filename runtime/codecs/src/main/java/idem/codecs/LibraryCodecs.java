@@ -23,7 +23,9 @@ public final class LibraryCodecs implements TableCodecs {
         } catch (InvalidInputException e) {
             throw e;
         } catch (IOException | RuntimeException _) {
-            throw new InvalidInputException(file.name(), "the footer of this Parquet file is damaged");
+            throw new InvalidInputException(
+                    file.name(),
+                    "the footer of this Parquet file is damaged, or names an encoding that is newer than Idem");
         }
     }
 

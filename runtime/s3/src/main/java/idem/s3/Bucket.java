@@ -41,6 +41,9 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 public final class Bucket {
     private static final String BYTES = "application/octet-stream";
 
+    /** The ID of whatever was written while the bucket kept no versions, so it tells no bytes from others. */
+    private static final String NO_VERSION = "null";
+
     /** The object or its version is missing, has another ETag, or is shorter than it was. */
     private static final Set<Integer> GONE = Set.of(404, 412, 416);
 
@@ -119,8 +122,7 @@ public final class Bucket {
         return head(listed.key, ChecksumMode.ENABLED)
                 .filter(head -> head.contentLength() == listed.size && hasTag(head.eTag(), listed.version))
                 .map(head -> new Revision(
-                        // S3 gives this to an object that the next write replaces.
-                        head.versionId() == null || head.versionId().equals("null") ? "" : head.versionId(),
+                        head.versionId() == null || head.versionId().equals(NO_VERSION) ? "" : head.versionId(),
                         Stream.of(
                                         head.checksumSHA256(),
                                         head.checksumSHA1(),
@@ -139,7 +141,21 @@ public final class Bucket {
      */
     public boolean readPinned(String key, String tag, String versionId, long position, byte[] into) throws IOException {
         return readIfTagged(key, tag, null, position, into)
-                || (!versionId.isEmpty() && readIfTagged(key, tag, versionId, position, into));
+                || (versionId.isEmpty()
+                        ? readFromBeforeVersions(key, tag, position, into)
+                        : readIfTagged(key, tag, versionId, position, into));
+    }
+
+    /** A bucket that has begun to keep versions also keeps what it had by then. One that keeps none may refuse the question in any way. */
+    private boolean readFromBeforeVersions(String key, String tag, long position, byte[] into) throws IOException {
+        try {
+            return readIfTagged(key, tag, NO_VERSION, position, into);
+        } catch (BucketException e) {
+            if (e.mayPass()) {
+                throw e;
+            }
+            return false;
+        }
     }
 
     private boolean readIfTagged(String key, String tag, @Nullable String versionId, long position, byte[] bytes)

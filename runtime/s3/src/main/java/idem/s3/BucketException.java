@@ -27,7 +27,7 @@ public final class BucketException extends IOException {
         this.kind = kind;
     }
 
-    /** Says whether the server was silent or in trouble, rather than refusing. */
+    /** Says whether the server was silent or in trouble, or the keys have expired. Any other refusal is final. */
     public boolean mayPass() {
         return mayPass;
     }

@@ -41,7 +41,11 @@ final class Endpoint {
     /** The completion of an upload may fail after its status of 200 has been sent. */
     private static final Set<Integer> PASSING_STATUSES = Set.of(200, 408, 429, 500, 502, 503, 504);
 
-    private static final Set<String> PASSING_CODES = Set.of("RequestTimeout", "ConditionalRequestConflict");
+    private static final Set<String> PASSING_CODES =
+            Set.of("RequestTimeout", "PriorRequestNotComplete", "ConditionalRequestConflict");
+
+    /** A process that is started with new keys gets further, so a run may wait for that. */
+    private static final Set<String> EXPIRED_KEYS = Set.of("ExpiredToken", "TokenRefreshRequired");
 
     private final URI address;
     private final AwsCredentials keys;
@@ -82,12 +86,19 @@ final class Endpoint {
             }
             throw new BucketException(
                     "could not " + purpose + " at " + address.getAuthority() + " (" + withoutKeys(troubleIn(e)) + "); "
-                            + (mayPass(e) && Objects.equals(e.numAttempts(), MOST_ATTEMPTS)
-                                    ? "it was tried " + MOST_ATTEMPTS + " times, so try again later"
-                                    : "check the bucket's name, and the AWS_ variables"),
+                            + adviceOn(e),
                     kindOf(e),
                     mayPass(e));
         }
+    }
+
+    private static String adviceOn(SdkException failure) {
+        if (failure instanceof AwsServiceException answer && EXPIRED_KEYS.contains(codeOf(answer))) {
+            return "the temporary keys have expired, so start the process that asked again with new ones";
+        }
+        return mayPass(failure) && Objects.equals(failure.numAttempts(), MOST_ATTEMPTS)
+                ? "it was tried " + MOST_ATTEMPTS + " times, so try again later"
+                : "check the bucket's name, and the AWS_ variables";
     }
 
     /** The SDK's circuit breaker would give a command with many requests fewer tries for each. */
@@ -101,8 +112,13 @@ final class Endpoint {
                 .build();
     }
 
+    /** After a refusal for this machine's clock, the SDK signs with the server's time. */
     private static boolean mayPass(Throwable failure) {
         return !(failure instanceof AwsServiceException answer)
+                || answer.isRetryableException()
+                || answer.isThrottlingException()
+                || answer.isClockSkewException()
+                || EXPIRED_KEYS.contains(codeOf(answer))
                 || PASSING_STATUSES.contains(answer.statusCode())
                 || PASSING_CODES.contains(codeOf(answer));
     }

@@ -84,6 +84,55 @@ class BucketTest {
         assertThat(received).extracting(request -> request.body.length).containsExactly(1 << 20, 1 << 20);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"ThrottlingException", "RequestLimitExceeded", "RequestTimeout", "PriorRequestNotComplete"})
+    void soIsAReadThatIsThrottledWhateverItsStatus(String code) throws IOException {
+        answer(400, "<Error><Code>" + code + "</Code></Error>");
+        answer(206, "abc");
+
+        assertThat(bucket().read("a", 0, 3)).isEqualTo(ABC);
+    }
+
+    @Test
+    void aRequestThatIsRefusedForThisMachinesClockIsSignedAgain() throws IOException {
+        answer(403, "<Error><Code>RequestTimeTooSkewed</Code></Error>");
+        answer(206, "abc");
+
+        assertThat(bucket().read("a", 0, 3)).isEqualTo(ABC);
+    }
+
+    @Test
+    void keysThatHaveExpiredAreNoFinalRefusal() {
+        for (int attempt = 0; attempt < 6; attempt++) {
+            answer(400, "<Error><Code>ExpiredToken</Code></Error>");
+        }
+
+        assertThatThrownBy(() -> bucket().read("a", 0, 3))
+                .hasMessageContaining("keys have expired")
+                .isInstanceOfSatisfying(
+                        BucketException.class, e -> assertThat(e.mayPass()).isTrue());
+    }
+
+    @Test
+    void anObjectFromBeforeTheBucketKeptVersionsIsReadAfterItWasReplaced() throws IOException {
+        answer(412, "");
+        answer(206, "abc", "ETag", "t");
+        byte[] read = new byte[3];
+
+        assertThat(bucket().readPinned("a", "t", "", 0, read)).isTrue();
+        assertThat(read).isEqualTo(ABC);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {400, 403, 404, 412, 501})
+    void itIsGoneHoweverAServerWithoutVersionsRefuses(int status) throws IOException {
+        answer(412, "");
+        answer(status, "");
+
+        assertThat(bucket().readPinned("a", "t", "", 0, new byte[3])).isFalse();
+        assertThat(answers).isEmpty();
+    }
+
     @Test
     void everyBodyGoesAsItIsWithItsChecksumInAHeader() throws IOException {
         answer(200, "");

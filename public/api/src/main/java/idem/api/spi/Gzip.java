@@ -10,7 +10,7 @@ import java.util.zip.Inflater;
 //
 //   1f 8b 08 | flags | 6 bytes | extra? | name? | comment? | header's CRC-16? | deflated data | CRC-32 | length
 /** Unpacks every byte of a gzip file. The JDK's stream takes a member whose header it can't read for the file's end. */
-public final class Gzip {
+public final class Gzip implements AutoCloseable {
     /** The first three bytes: the format's mark, and the number of the deflate method. */
     public static final int MAGIC = 0x088b1f;
 
@@ -38,23 +38,24 @@ public final class Gzip {
         void write(byte[] bytes, int offset, int length);
     }
 
+    private final String name;
     private final long zippedBytes;
     private final Source zipped;
-    private final ByteBuffer window = ByteBuffer.allocate(1 << 16).limit(0);
+    private final ByteBuffer window;
     private final CRC32 checksum = new CRC32();
+    private final Inflater inflater = new Inflater(true);
     private long windowEnd;
+    private boolean isInMember;
 
     /** Of the writers of several members, only bgzip marks the end, with an empty one. */
     private boolean awaitsEndMarker;
 
-    private final Sink content;
-    private final byte[] piece = new byte[1 << 18];
-    private int filled;
-
-    private Gzip(long zippedBytes, Source zipped, Sink content) {
+    /** Reads nothing yet, and later at most {@code windowBytes} at a time. */
+    public Gzip(String name, long zippedBytes, Source zipped, int windowBytes) {
+        this.name = name;
         this.zippedBytes = zippedBytes;
         this.zipped = zipped;
-        this.content = content;
+        window = ByteBuffer.allocate(windowBytes).limit(0);
     }
 
     /** {@return whether a file of that name is unpacked when it is opened} */
@@ -68,17 +69,49 @@ public final class Gzip {
      * @throws InvalidInputException if it is damaged
      */
     public static void unpack(String name, long zippedBytes, Source zipped, Sink content) {
-        Gzip gzip = new Gzip(zippedBytes, zipped, content);
-        try {
+        byte[] piece = new byte[1 << 18];
+        try (Gzip gzip = new Gzip(name, zippedBytes, zipped, 1 << 16)) {
+            int filled;
             do {
-                gzip.skipHeader();
-                gzip.inflate();
-            } while (gzip.window.hasRemaining() || gzip.windowEnd < zippedBytes);
-            require(!gzip.awaitsEndMarker);
+                filled = gzip.read(piece, piece.length);
+                content.write(piece, 0, filled);
+            } while (filled == piece.length);
+        }
+    }
+
+    /**
+     * Unpacks the next bytes into the start of an array.
+     *
+     * @return how many, which is less than {@code length} only at the file's end
+     * @throws InvalidInputException if the file is damaged
+     */
+    public int read(byte[] into, int length) {
+        int filled = 0;
+        try {
+            while (filled < length && (isInMember || beginsMember())) {
+                filled += inflate(into, filled, length - filled);
+            }
         } catch (DataFormatException _) {
             throw new InvalidInputException(name, "this is not a whole gzip file");
         }
-        content.write(gzip.piece, 0, gzip.filled);
+        return filled;
+    }
+
+    @Override
+    public void close() {
+        inflater.close();
+    }
+
+    private boolean beginsMember() throws DataFormatException {
+        if (windowEnd > 0 && windowEnd == zippedBytes && !window.hasRemaining()) {
+            require(!awaitsEndMarker);
+            return false;
+        }
+        skipHeader();
+        checksum.reset();
+        inflater.reset();
+        isInMember = true;
+        return true;
     }
 
     private void skipHeader() throws DataFormatException {
@@ -99,23 +132,17 @@ public final class Gzip {
         }
     }
 
-    private void inflate() throws DataFormatException {
-        checksum.reset();
-        try (Inflater inflater = new Inflater(true)) {
-            while (!inflater.finished()) {
-                inflater.setInput(unread());
-                int length = inflater.inflate(piece, filled, piece.length - filled);
-                checksum.update(piece, filled, length);
-                filled += length;
-                if (filled == piece.length) {
-                    content.write(piece, 0, filled);
-                    filled = 0;
-                }
-            }
+    private int inflate(byte[] into, int offset, int most) throws DataFormatException {
+        inflater.setInput(unread());
+        int length = inflater.inflate(into, offset, most);
+        checksum.update(into, offset, length);
+        if (inflater.finished()) {
             require((int) checksum.getValue() == number(4));
             require((int) inflater.getBytesWritten() == number(4));
             awaitsEndMarker &= inflater.getBytesWritten() > 0;
+            isInMember = false;
         }
+        return length;
     }
 
     private void skip(int bytes) throws DataFormatException {

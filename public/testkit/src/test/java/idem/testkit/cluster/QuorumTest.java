@@ -250,7 +250,7 @@ class QuorumTest {
         scene.await("a leader", 30, () -> scene.term() > term);
     }
 
-    private static Scene idle(int nodes) {
+    static Scene idle(int nodes) {
         var scene = new Scene(Periods.on(2, 2), nodes, 1);
         scene.finish();
         return scene;

@@ -70,6 +70,20 @@ public record Roster(
                         .max(Comparator.comparingInt(NodeRecord::node)));
     }
 
+    /** Says whether a disk returns to an address where another had taken its place, and where the operator has since removed the node. */
+    public boolean returnsToRemovedNode(NodeIdentity who) {
+        return withFolder(who.folder())
+                        .filter(old -> old.standing() == NodeState.REPLACED
+                                && old.address().equals(who.address())
+                                && !old.vanishedAhead())
+                        .isPresent()
+                && disks.stream()
+                        .filter(disk -> disk.address().equals(who.address()))
+                        .max(Comparator.comparingInt(NodeRecord::node))
+                        .filter(latest -> latest.standing() == NodeState.REMOVED)
+                        .isPresent();
+    }
+
     /** As {@link #at}, but passes over a worker, which may have been given the address of a voter that is gone. */
     public Optional<NodeRecord> serverAt(Address address) {
         return at(address).filter(NodeRecord::isServer);

@@ -79,7 +79,8 @@ public final class NodeBuckets {
         } catch (IOException e) {
             boolean mayPass = e instanceof BucketException failure && failure.mayPass();
             if (mayPass) {
-                log.report("a run is waiting for s3://" + place.bucket() + ", whose server fails or does not answer");
+                log.report("a run is waiting for s3://" + place.bucket()
+                        + ", whose server fails or does not answer, or finds the keys expired");
             }
             throw new UnreadableObjectException(String.valueOf(e.getMessage()), mayPass);
         }

@@ -1,17 +1,15 @@
 package idem.cluster.bucket;
 
+import idem.api.InvalidInputException;
+import idem.api.spi.Gzip;
 import idem.engine.ports.BucketRange;
-import java.io.ByteArrayInputStream;
-import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.zip.GZIPInputStream;
 
 /**
  * Reads ranges of what gzip objects unpack to, so that the cluster need keep no unpacked copy. Such a file can only be read from its start,
@@ -27,7 +25,7 @@ final class Unpacker {
         byte[] read(BucketRange object, long start, int length) throws IOException;
     }
 
-    private record Idle(BucketRange position, InputStream stream) {}
+    private record Idle(BucketRange position, Gzip stream) {}
 
     private final Stored objects;
     private final Deque<Idle> idle = new ArrayDeque<>();
@@ -37,29 +35,30 @@ final class Unpacker {
     }
 
     void read(BucketRange from, byte[] into) throws IOException {
+        Idle nearest = takeNearest(from).orElseGet(() -> new Idle(from.unpackedAt(0, from.packedSize()), open(from)));
         try {
-            unpack(from, into);
+            byte[] skipped = new byte[SKIP_BYTES];
+            for (long left = from.start() - nearest.position.start(); left > 0; left -= SKIP_BYTES) {
+                readFully(nearest, skipped, (int) Math.min(SKIP_BYTES, left));
+            }
+            readFully(nearest, into, into.length);
         } catch (UncheckedIOException e) {
+            nearest.stream.close();
             throw Objects.requireNonNull(e.getCause());
-        } catch (IOException e) {
+        } catch (InvalidInputException e) {
+            nearest.stream.close();
             throw new IOException(
                     NodeBuckets.placeOf(from)
                             + " no longer unpacks as it did; write it again, and submit the run again",
                     e);
         }
+        keep(new Idle(from.unpackedAt(from.start() + into.length, from.packedSize()), nearest.stream));
     }
 
-    private void unpack(BucketRange from, byte[] into) throws IOException {
-        Idle nearest = takeNearest(from).orElse(null);
-        InputStream stream = nearest != null ? nearest.stream : new GZIPInputStream(new Packed(from), 1 << 16);
-        byte[] skipped = new byte[SKIP_BYTES];
-        for (long left = from.start() - (nearest == null ? 0 : nearest.position.start());
-                left > 0;
-                left -= SKIP_BYTES) {
-            new DataInputStream(stream).readFully(skipped, 0, (int) Math.min(SKIP_BYTES, left));
+    private static void readFully(Idle from, byte[] into, int length) {
+        if (from.stream.read(into, length) < length) {
+            throw new InvalidInputException(from.position.key(), "it has become shorter");
         }
-        new DataInputStream(stream).readFully(into);
-        keep(new Idle(from.unpackedAt(from.start() + into.length, from.packedSize()), stream));
     }
 
     private synchronized Optional<Idle> takeNearest(BucketRange wanted) {
@@ -73,44 +72,22 @@ final class Unpacker {
         return nearest;
     }
 
-    private synchronized void keep(Idle one) throws IOException {
+    private synchronized void keep(Idle one) {
         idle.addLast(one);
         if (idle.size() > MOST_IDLE_STREAMS) {
             idle.removeFirst().stream.close();
         }
     }
 
-    /** It holds no connection between reads. The JDK's stream would take a failure between two members for the end, so those pass it unchecked. */
-    private final class Packed extends InputStream {
-        private final BucketRange object;
-        private ByteArrayInputStream fetched = new ByteArrayInputStream(new byte[0]);
-        private long next;
-
-        Packed(BucketRange object) {
-            this.object = object;
-        }
-
-        @Override
-        public int read() {
-            return unread().read();
-        }
-
-        @Override
-        public int read(byte[] into, int offset, int length) {
-            return unread().read(into, offset, length);
-        }
-
-        private ByteArrayInputStream unread() {
-            if (fetched.available() == 0 && next < object.packedSize()) {
-                int length = (int) Math.min(FETCH_BYTES, object.packedSize() - next);
-                try {
-                    fetched = new ByteArrayInputStream(objects.read(object, next, length));
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                }
-                next += length;
+    /** The stream holds no connection between reads. */
+    private Gzip open(BucketRange object) {
+        Gzip.Source packed = (position, into, offset, length) -> {
+            try {
+                System.arraycopy(objects.read(object, position, length), 0, into, offset, length);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
             }
-            return fetched;
-        }
+        };
+        return new Gzip(object.key(), object.packedSize(), packed, FETCH_BYTES);
     }
 }

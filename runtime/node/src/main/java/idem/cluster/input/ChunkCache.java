@@ -66,6 +66,10 @@ public final class ChunkCache implements AutoCloseable {
     private final LongSupplier freeDiskBytes;
     private final long heapBytes;
     private final Semaphore fetches;
+
+    /** A silent server keeps its turns for minutes, which must not hold up what comes from the cluster. */
+    private final Semaphore bucketFetches;
+
     private final PassingChunks passing;
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("input-", 0).daemon().factory());
@@ -77,15 +81,16 @@ public final class ChunkCache implements AutoCloseable {
     /**
      * Deletes what an earlier process left in {@code folder}.
      *
-     * @param heapBytes how much may be on its way at once, and how much is kept in the heap if the disk takes nothing; twice as much may be passing
+     * @param heapBytes how much may be on its way at once from the cluster, and from buckets, and how much is kept in the heap if the disk takes nothing; twice as much may be passing
      */
     public ChunkCache(Path folder, DurableFiles durable, LongSupplier freeDiskBytes, long heapBytes) {
         this.folder = folder;
         this.durable = durable;
         this.freeDiskBytes = freeDiskBytes;
         this.heapBytes = heapBytes;
-        fetches = new Semaphore(
-                Math.clamp(heapBytes / ChunkedBlob.CHUNK_BYTES, 1, 64) * turnsFor(ChunkedBlob.CHUNK_BYTES), true);
+        int turns = Math.clamp(heapBytes / ChunkedBlob.CHUNK_BYTES, 1, 64) * turnsFor(ChunkedBlob.CHUNK_BYTES);
+        fetches = new Semaphore(turns, true);
+        bucketFetches = new Semaphore(turns, true);
         passing = new PassingChunks(2 * heapBytes);
         Stream.ofNullable(folder.toFile().listFiles()).flatMap(Stream::of).forEach(left -> delete(left.toPath()));
     }
@@ -213,11 +218,12 @@ public final class ChunkCache implements AutoCloseable {
     }
 
     private <T> T inTurn(BlobRef chunk, Supplier<T> fetch) {
-        fetches.acquireUninterruptibly(turnsFor(chunk.size()));
+        Semaphore turns = chunk.isInBucket() ? bucketFetches : fetches;
+        turns.acquireUninterruptibly(turnsFor(chunk.size()));
         try {
             return fetch.get();
         } finally {
-            fetches.release(turnsFor(chunk.size()));
+            turns.release(turnsFor(chunk.size()));
         }
     }
 

@@ -39,7 +39,7 @@ public final class NodeInput implements BucketService.Chunks, AutoCloseable {
     /** A split may straddle two chunks, so only a third shows that a file is being read from end to end. */
     private static final int CHUNKS_BEFORE_READING_AHEAD = 2;
 
-    private record Wait(String file, boolean isForBucket, long sinceNs) {}
+    private record Wait(String file, String why, long sinceNs) {}
 
     private final ChunkCache cache;
     private final ChunkPeers peers;
@@ -71,10 +71,7 @@ public final class NodeInput implements BucketService.Chunks, AutoCloseable {
     public Optional<String> longWait() {
         return waits.values().stream()
                 .filter(wait -> System.nanoTime() - wait.sinceNs() > LONG_WAIT_NS)
-                .map(wait -> "a part of its input " + wait.file()
-                        + (wait.isForBucket()
-                                ? " has not come from S3; check the bucket's server"
-                                : " is on no node that answers; start those that are down"))
+                .map(wait -> "a part of its input " + wait.file() + " " + wait.why())
                 .findAny();
     }
 
@@ -188,10 +185,14 @@ public final class NodeInput implements BucketService.Chunks, AutoCloseable {
 
             private FileContent contentOf(BlobRef chunk) {
                 long sinceNs = System.nanoTime();
+                String why = chunk.isInBucket()
+                        ? "has not come from S3; check the bucket's server"
+                        : "is on no node that answers; start those that are down";
                 while (true) {
                     CompletableFuture<FileContent> load = load(chunk);
                     if (!load.isDone()) {
-                        blocking.accept(() -> await(load, new Wait(file, chunk.isInBucket(), sinceNs)));
+                        var wait = new Wait(file, why, sinceNs);
+                        blocking.accept(() -> await(load, wait));
                     }
                     try {
                         return load.join();
@@ -201,9 +202,10 @@ public final class NodeInput implements BucketService.Chunks, AutoCloseable {
                             case CancellationException _ -> requireWanted();
                             case UnreadableObjectException unread
                             when !unread.mayPass() -> throw new UnreadableInputError(file, unread);
-                            // The server may recover.
-                            case UnreadableObjectException _ -> requireWanted();
-
+                            case UnreadableObjectException passing -> {
+                                why = "has not come from S3: " + passing.getMessage();
+                                requireWanted();
+                            }
                             case BlobGoneException gone ->
                                 throw new UnreadableInputError(
                                         file,

@@ -15,10 +15,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class ChunkCacheTest {
@@ -100,6 +103,27 @@ class ChunkCacheTest {
 
             assertThat(fetched).containsExactly(1, 2, 3, 4, 5, 6, 7, 8, 9, 1);
             assertThat(files()).hasSize(1);
+        }
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aSilentBucketHoldsUpNoChunkOfTheCluster() {
+        var asked = new Semaphore(0);
+        var answered = new CompletableFuture<Void>();
+        try (ChunkCache cache = onDiskOf(64L * BYTES)) {
+            for (int chunk = 0; chunk < 4; chunk++) {
+                var blob = new BlobRef("" + chunk, BYTES, List.of(), new BucketRange("runs", "in", "tag", "", chunk));
+                var _ = cache.getFromBucket(blob, _ -> {
+                    asked.release();
+                    answered.join();
+                });
+            }
+            asked.acquireUninterruptibly(2);
+
+            assertSound(cache, 1);
+        } finally {
+            answered.cancel(false);
         }
     }
 

@@ -147,6 +147,9 @@ public final class Registrar {
         boolean ahead = join.index().mayExceed(term.ledger());
         // Every disk is ahead of a ledger that is still being filled, and is in doubt afterwards anyway.
         boolean filling = calls.generation().isAfter(term.ledger().generation());
+        if (!ahead && !filling && roster.returnsToRemovedNode(join.who())) {
+            return term.read().thenApply(_ -> removed(true));
+        }
         if (twin.isPresent()
                 && (replicas.isNeededAt(join.who().address())
                         || replicas.isToBeDroppedAt(join.who().address(), roster))) {
@@ -207,8 +210,7 @@ public final class Registrar {
         return (member ? term.read() : term.commit(entry)).thenApply(ledger -> {
             NodeRecord node = ledger.roster().withFolder(join.who().folder()).orElseThrow();
             if (node.standing() == NodeState.REMOVED) {
-                return new Reply.Refused("it was removed from the cluster; "
-                        + (ahead ? KEEP_THE_FOLDER : "give it an empty data folder to join again"));
+                return removed(ahead);
             }
             tick(ledger, shares);
             return new Reply.Joined(
@@ -218,6 +220,11 @@ public final class Registrar {
                     term.ledger().roster().leaderHistory().nonces(),
                     term.voter().configuration().all());
         });
+    }
+
+    private static Reply removed(boolean mayHaveMore) {
+        return new Reply.Refused("it was removed from the cluster; "
+                + (mayHaveMore ? KEEP_THE_FOLDER : "give it an empty data folder to join again"));
     }
 
     /** Only a view that this leader has issued is sure to be of its history. */

@@ -1,0 +1,29 @@
+package idem.testkit.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class RemovedNodeTest {
+    @Test
+    void itIsTurnedAwayWithAnEarlierDiskToo() {
+        Scene scene = QuorumTest.idle(4);
+        World world = scene.world;
+        Server retired = scene.followers().getFirst();
+        ModelDisk first = retired.disk;
+        restartWith(world.newDisk(), retired, scene);
+        scene.remove(retired);
+        world.violations.clear();
+
+        restartWith(first, retired, scene);
+
+        assertThat(world.violations).singleElement().asString().contains("it was removed from the cluster");
+    }
+
+    private static void restartWith(ModelDisk disk, Server server, Scene scene) {
+        scene.world.kill(server, true);
+        server.disk = disk;
+        scene.world.boot(server);
+        scene.pass(30);
+    }
+}
