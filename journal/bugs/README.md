@@ -11,6 +11,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [abandoned-history-is-elected-after-a-recovery](abandoned-history-is-elected-after-a-recovery.md): A disk of an abandoned history was elected, and denied a saved run.
 - [absent-nodes-shards-fill-a-survivor](absent-nodes-shards-fill-a-survivor.md): The shards of absent nodes filled the nodes that were up.
 - [archive-keeps-other-bytes-and-the-rule-deletes-the-run](archive-keeps-other-bytes-and-the-rule-deletes-the-run.md): A run counted as archived, though the archive had other bytes.
+- [archive-stops-at-a-run-that-was-deleted-meanwhile](archive-stops-at-a-run-that-was-deleted-meanwhile.md): `archive` stopped at a run that the rule had just deleted.
 - [archived-run-with-a-spaced-set-fails-verify](archived-run-with-a-spaced-set-fails-verify.md): An archived run failed `verify` if a key of `--set` had a space around it.
 - [archiving-packed-results-fetches-a-pack-for-each](archiving-packed-results-fetches-a-pack-for-each.md): Archiving small results fetched a whole pack for each.
 - [asking-for-loans-starves-a-task](asking-for-loans-starves-a-task.md): A shard that had nothing to lend was asked so often that its task never ran.
@@ -97,6 +98,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [empty-seat-never-votes](empty-seat-never-votes.md): A new seat with an empty log refused every candidate.
 - [endless-recursion-fills-the-heap](endless-recursion-fills-the-heap.md): An endless recursion fills the heap before the stack.
 - [equal-deferreds-become-one](equal-deferreds-become-one.md): Two Deferreds of equal values became one.
+- [excel-title-is-refused-once-a-field-is-empty](excel-title-is-refused-once-a-field-is-empty.md): A title of one cell was refused once a row had only one field.
 - [expired-s3-keys-fail-a-run](expired-s3-keys-fail-a-run.md): Temporary keys that expired failed a run for good.
 - [failed-add-leaves-its-address](failed-add-leaves-its-address.md): A failed `cluster add` left its address on the roll, and killed the nodes that had started.
 - [failed-download-is-never-tried-again](failed-download-is-never-tried-again.md): After one outage, `submit --out` never asked again for results whose listed holders were down.
@@ -142,6 +144,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [handler-guard-names-a-hidden-class](handler-guard-names-a-hidden-class.md): A multi-catch crashed only the reference.
 - [hashmap-subclass-gains-callbacks](hashmap-subclass-gains-callbacks.md): A subclass of HashMap had callbacks that the check did not know.
 - [hashmap-subclass-sequenced-views](hashmap-subclass-sequenced-views.md): A HashMap subclass's own `sequencedKeySet` became its `keySet`.
+- [header-again-in-another-spelling-is-a-row](header-again-in-another-spelling-is-a-row.md): A second header in another spelling was read as a row.
 - [healthy-nodes-quit-at-start](healthy-nodes-quit-at-start.md): Healthy nodes exited because a stranger had a founder's address.
 - [hidden-copies-are-read-as-rows](hidden-copies-are-read-as-rows.md): Hidden copies and doubled parts were read as rows.
 - [hold-on-disks-never-upgraded-loses-to-a-tombstone](hold-on-disks-never-upgraded-loses-to-a-tombstone.md): A disk that comes straight from version 0.2.0 drops a held run.
@@ -316,6 +319,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [oversized-entry-hangs-the-run](oversized-entry-hangs-the-run.md): A long name kept a run from ever saving.
 - [own-code-taken-for-a-library](own-code-taken-for-a-library.md): A program's own call of Math.random was accepted in another root package.
 - [pair-with-a-broken-link-waits](pair-with-a-broken-link-waits.md): One broken link stopped three nodes, if it broke while the third restarted.
+- [pandas-difference-of-dates-is-read-as-microseconds](pandas-difference-of-dates-is-read-as-microseconds.md): A difference of two dates was read as a count of microseconds.
 - [parquet-calls-sparks-zstd-damaged](parquet-calls-sparks-zstd-damaged.md): A sound Zstandard page was called damaged.
 - [parquet-new-encoding-called-damaged](parquet-new-encoding-called-damaged.md): A Parquet file with a newer encoding is refused whole.
 - [parquet-shifts-sparks-legacy-dates](parquet-shifts-sparks-legacy-dates.md): Early dates in Spark's legacy calendar were shifted.
@@ -326,6 +330,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [parts-pass-forged-children](parts-pass-forged-children.md): Every part passed a forged line of children.
 - [passed-on-tasks-all-run-at-once](passed-on-tasks-all-run-at-once.md): Awaited tasks were all begun at once, and filled the heap.
 - [pattern-drops-gzipped-and-capital-parts](pattern-drops-gzipped-and-capital-parts.md): A pattern left out a part that was gzipped, or had other capitals.
+- [pattern-still-drops-packed-parts](pattern-still-drops-packed-parts.md): A pattern still left out some packed parts.
 - [pause-ends-a-healthy-run](pause-ends-a-healthy-run.md): A pause of a minute made `idem run` destroy its own run.
 - [pause-fails-tasks-that-run-in-turn](pause-fails-tasks-that-run-in-turn.md): One pause failed a run whose tasks ran in turn.
 - [pauses-leave-long-timeouts](pauses-leave-long-timeouts.md): Voters that were paused again and again had no leader for a minute afterwards.
@@ -512,7 +517,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [snapshot-takes-the-logs-room](snapshot-takes-the-logs-room.md): A snapshot that had no room took what was left for the log.
 - [some-runs-fail-in-an-upgrade](some-runs-fail-in-an-upgrade.md): A run whose wiring had read over 256 MiB failed in an upgrade.
 - [sort-by-changing-keys-fails-a-run](sort-by-changing-keys-fails-a-run.md): A sort by keys that changed meanwhile failed a run.
+- [sorted-rows-with-an-empty-field-are-dropped](sorted-rows-with-an-empty-field-are-dropped.md): After `sort`, rows with an empty field were still taken for a title.
 - [sorted-sample-quantile-one-too-high](sorted-sample-quantile-one-too-high.md): A sorted sample's quantile was one value too high.
+- [sound-parts-are-refused-by-their-names](sound-parts-are-refused-by-their-names.md): Sound parts were refused as copies, or as packed.
 - [spark-temporary-at-the-top-is-summed-as-rows](spark-temporary-at-the-top-is-summed-as-rows.md): An unfinished Spark table was read unless it was named by its folder.
 - [spawn-rules-skipped](spawn-rules-skipped.md): The rules on a child's interface were skipped when reflection threw.
 - [spill-restart-says-null](spill-restart-says-null.md): A restart for an unreadable spill gave `null` as its reason.

@@ -75,6 +75,7 @@ def write_counts(files: Path) -> None:
     frame = pandas.DataFrame(
         {"année": pandas.PeriodIndex(["2027"], freq="Y"), "delay": pandas.to_timedelta(["1 day"]), "loss": [7]}
     )
+    frame["lag"] = pandas.Series([timedelta(days=30)], dtype=object)
     frame.to_parquet(files / "pandas-counts.parquet")
 
 

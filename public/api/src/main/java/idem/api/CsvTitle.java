@@ -4,6 +4,7 @@ import idem.api.spi.Spellings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Holds the rows above a CSV file's header to be a title or notes, since they are passed over. Sorting a file, or joining two,
@@ -43,6 +44,7 @@ final class CsvTitle {
     private final List<String> required;
     private final int width;
     private final List<List<Cell>> below = new ArrayList<>();
+    private final List<List<String>> textsBelow = new ArrayList<>();
     private boolean dataMayBeSpaced;
 
     private CsvTitle(InputFile file, CsvHeader header, List<String> required) {
@@ -54,6 +56,7 @@ final class CsvTitle {
                 if (rows.fields() == width) {
                     CsvHeader row = CsvHeader.of(rows, header.separator());
                     below.add(cellsOf(row));
+                    textsBelow.add(row.columns());
                     dataMayBeSpaced |= row.columns().getLast().startsWith(" ");
                 }
             }
@@ -100,13 +103,34 @@ final class CsvTitle {
             return false;
         }
         List<Cell> cells = cellsOf(row);
+        boolean sorted = !setApart && isInOrderWithTheRest(row);
         boolean fits = required.stream()
                 .mapToInt(name -> Spellings.matching(header.columns(), name)[0])
-                .allMatch(column -> fits(cells.get(column), column));
+                .allMatch(column -> fits(cells.get(column), column) || (sorted && cells.get(column) == Cell.EMPTY));
         boolean hasFigure = IntStream.range(0, width)
                 .anyMatch(column -> cells.get(column).isFigure() && mayHold(column, cells.get(column)));
-        boolean isAlone = width > 1 && isAlone(cells) && below.stream().noneMatch(CsvTitle::isAlone);
+        // A title's one cell is at the left, and no value of the table.
+        boolean isAlone = width > 1
+                && isAlone(cells)
+                && !sorted
+                && !(hasFigure && cells.getFirst() == Cell.EMPTY)
+                && !beginsLikeARowBelow(row);
         return (setApart || isAlone) ? fits && hasFigure : fits || hasFigure;
+    }
+
+    /** Sorting brings just the rows with an empty cell to the top, so that none like them is left below. Capitals don't count, or any title would come first. */
+    private boolean isInOrderWithTheRest(CsvHeader row) {
+        List<String> firsts = Stream.concat(Stream.of(row.columns(), header.columns()), textsBelow.stream())
+                .map(List::getFirst)
+                .toList();
+        List<String> inOrder =
+                firsts.stream().sorted(String.CASE_INSENSITIVE_ORDER).toList();
+        return below.size() > 1 && (firsts.equals(inOrder) || firsts.equals(inOrder.reversed()));
+    }
+
+    private boolean beginsLikeARowBelow(CsvHeader row) {
+        String first = row.columns().getFirst();
+        return !first.isBlank() && textsBelow.stream().anyMatch(texts -> first.equals(texts.getFirst()));
     }
 
     /** {@return whether a row comes under another header of this table, in which a column is missing or has another name} */

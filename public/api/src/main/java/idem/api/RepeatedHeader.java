@@ -2,6 +2,7 @@ package idem.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import idem.api.spi.Spellings;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -9,8 +10,10 @@ import java.util.stream.IntStream;
 final class RepeatedHeader {
     private final List<String> names;
 
-    /** A bit for each name's length and its first and last letters, which rules out nearly every row at its last field. */
+    /** A bit for each name's first and last letters, which rules out nearly every row at its last field. */
     private long hints;
+
+    private int letters;
 
     RepeatedHeader(List<String> columns) {
         names = comparable(columns);
@@ -22,6 +25,7 @@ final class RepeatedHeader {
             for (String column : columns) {
                 byte[] name = column.getBytes(UTF_8);
                 hints |= hint(name, 0, name.length);
+                letters += sumOfLetters(name, 0, name.length);
             }
         }
     }
@@ -36,7 +40,26 @@ final class RepeatedHeader {
                 return false;
             }
         }
-        return is(IntStream.range(0, rows.fields()).mapToObj(rows::text).toList());
+        return hasTheLettersOfTheNames(rows)
+                && is(IntStream.range(0, rows.fields()).mapToObj(rows::text).toList());
+    }
+
+    /** It spares most rows that the hints let through from being decoded. */
+    private boolean hasTheLettersOfTheNames(CsvScanner rows) {
+        int sum = 0;
+        for (int field = 0; field < rows.fields(); field++) {
+            sum += sumOfLetters(rows.window(), rows.start(field), rows.end(field));
+        }
+        return sum == letters;
+    }
+
+    private static int sumOfLetters(byte[] bytes, int start, int end) {
+        int sum = 0;
+        for (int at = start; at < end; at++) {
+            int small = bytes[at] | ' ';
+            sum += small >= 'a' && small <= 'z' ? small : 0;
+        }
+        return sum;
     }
 
     boolean is(List<String> row) {
@@ -44,12 +67,20 @@ final class RepeatedHeader {
     }
 
     private static long hint(byte[] bytes, int start, int end) {
-        return 1L << (start == end ? 0 : (bytes[start] | ' ') + 5 * (bytes[end - 1] | ' ') + 11 * (end - start));
+        int first = start;
+        int last = end - 1;
+        while (first < last && bytes[first] == ' ') {
+            first++;
+        }
+        while (first < last && bytes[last] == ' ') {
+            last--;
+        }
+        return 1L << (start == end ? 0 : (bytes[first] | ' ') + 5 * (bytes[last] | ' '));
     }
 
     private static List<String> comparable(List<String> cells) {
         return cells.stream()
-                .map(cell -> FilePattern.folded(cell.replace("\uFEFF", "").replace("\"", "")))
+                .map(cell -> Spellings.charactersOf(cell.replace("\uFEFF", "").replace("\"", "")))
                 .sorted()
                 .toList();
     }

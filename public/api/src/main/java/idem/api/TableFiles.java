@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Finds the files of a table, in the order of its rows. It refuses what would leave rows out, or count them twice. */
 final class TableFiles {
@@ -25,26 +26,31 @@ final class TableFiles {
 
     /** What is added to a part's name while it is written, or when it is packed in a form that can't be read. */
     private static final Pattern UNREADY = Pattern.compile("(?i)\\.(?:(tmp|temp|partial|crdownload|download|filepart"
-            + "|_COPYING_|inprogress|(?<=\\.(?:csv|tsv|txt|gz|parquet)\\.)part)|zip|7z|bz2|xz|zst|lz4|snappy)$");
+            + "|_COPYING_|inprogress|(?<=\\.(?:csv|tsv|txt|gz|parquet)\\.)part)"
+            + "|(?:tar\\.)?(?:bz2|xz|zstd?|lz4|lzo|snappy|deflate|br|gzip|bgz)|tar\\.gz|tgz|tar|zip|7z|rar)$");
 
     /** The folders and files that other readers of tables pass over, and editors' backups. */
     private static final Pattern ASIDE =
             Pattern.compile("(?is)(?:\\.|~\\$|_tmp\\.).*|_[^=]*/|.*(?:~|#|\\.(?:bak|orig|old))/?");
 
     /** What file managers, browsers and converters change in the name of a copy. */
-    private static final Pattern COPY =
-            Pattern.compile("(?<=^|/)copy of |(?: - copy| copy(?: \\d+)?| ?\\((?:\\d+|copy)\\))++(?=[./]|$)"
+    private static final Pattern COPY = Pattern.compile(
+            "(?<=^|/)copy of |(?: - (?:copy|kopie|copie|copia)|[ _]copy(?: \\d+)?| ?\\((?:another )?copy\\))++(?=[./]|$)"
                     + "|(?:\\.(?:csv|tsv|txt|parquet|parq|pq|snappy|gz))++$");
+
+    /** A browser numbers the copies of what it has. Parts that all have such a number are a series. */
+    private static final Pattern COPYS_NUMBER = Pattern.compile("(?: ?\\(\\d{1,3}\\))++(?=[./]|$)");
 
     private static final Pattern NUMBER = Pattern.compile("0*([0-9]+)");
 
     private final FilePattern pattern;
     private final List<String> parts;
 
-    private TableFiles(List<String> files, String name) {
+    private TableFiles(Input input, String name) {
+        List<String> files = input.files();
         pattern = new FilePattern(name);
         parts = files.stream().filter(this::couldBePart).toList();
-        refuseUnfinished(files);
+        refuseUnfinished(input, files);
         parts.forEach(this::refuseIfAside);
         refuseCopies();
     }
@@ -53,7 +59,7 @@ final class TableFiles {
         if (input.has(name)) {
             return List.of(name);
         }
-        var table = new TableFiles(input.files(), name);
+        var table = new TableFiles(input, name);
         if (table.parts.isEmpty()) {
             throw new InvalidInputException(name, "no such file in the input");
         }
@@ -71,9 +77,10 @@ final class TableFiles {
     }
 
     /** Looks beyond the parts, since a pattern such as {@code part-*.csv} does not match what was to become one. */
-    private void refuseUnfinished(List<String> files) {
+    private void refuseUnfinished(Input input, List<String> files) {
         Set<String> tops = parts.stream().flatMap(PartitionFolder::foldersAbove).collect(Collectors.toSet());
         Set<String> found = parts.stream().map(TableFiles::identity).collect(Collectors.toSet());
+        Set<String> series = found.stream().map(TableFiles::seriesOf).collect(Collectors.toSet());
         for (String file : files) {
             Matcher staging = STAGING.matcher(file);
             if (staging.find()) {
@@ -85,14 +92,23 @@ final class TableFiles {
             Matcher unready = UNREADY.matcher(file);
             if (unready.find()) {
                 String part = file.substring(0, unready.start());
-                if (couldBePart(file) || (couldBePart(part) && !found.contains(identity(part)))) {
-                    throw unready.group(1) != null
+                boolean isPacked = unready.group(1) == null;
+                // An archive's name may lack the ending of what it holds, and Parquet's may end in its codec.
+                boolean isMissing = (couldBePart(part) || (isPacked && lacksOnlyAnEnding(part, series)))
+                        && !found.contains(identity(part));
+                if (couldBePart(file) ? !isPacked || !Parquet.isItsFormat(input.file(file)) : isMissing) {
+                    throw !isPacked
                             ? unfinished(file, "it")
                             : new InvalidInputException(
                                     file, "is packed in a form that can't be read; unpack it, or pack it with gzip");
                 }
             }
         }
+    }
+
+    private boolean lacksOnlyAnEnding(String name, Set<String> series) {
+        return series.contains(seriesOf(identity(name)))
+                && Stream.of(".csv", ".tsv", ".txt", ".parquet").anyMatch(ending -> couldBePart(name + ending));
     }
 
     private static InvalidInputException unfinished(String file, String leftOver) {
@@ -119,12 +135,25 @@ final class TableFiles {
         for (String part : parts) {
             String other = seen.putIfAbsent(identity(part), part);
             if (other != null) {
-                throw new InvalidInputException(
-                        part,
-                        "and " + other + " are named as copies of one part; keep only one, or rename one if their"
-                                + " rows differ");
+                throw copies(part, other);
             }
         }
+        for (String part : parts) {
+            String original = seen.get(identity(COPYS_NUMBER.matcher(part).replaceAll("")));
+            if (original != null && !original.equals(part)) {
+                throw copies(part, original);
+            }
+        }
+    }
+
+    private static InvalidInputException copies(String part, String other) {
+        return new InvalidInputException(
+                part,
+                "and " + other + " are named as copies of one part; keep only one, or rename one if their rows differ");
+    }
+
+    private static String seriesOf(String identity) {
+        return NUMBER.matcher(identity).replaceAll("0");
     }
 
     private static String identity(String part) {

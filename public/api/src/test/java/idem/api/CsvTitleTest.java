@@ -35,6 +35,11 @@ class CsvTitleTest {
             region date loss ! 1 ! east,2027-01-02,/nregion,date,loss/nsouth,2027-01-03,3.00
             region date loss ! 1 ! east,2027-01-02,unknown/nregion,date,loss/nsouth,2027-01-03,3.00
             region loss      ! 1 ! east,/nregion,loss/nsouth,/nwest,3
+            account loss     ! 1 ! ,500/nAccount,Loss/nClark,2/nBaker,1
+            name town land   ! 1 ! ,Leeds,UK/nname,town,land/nolga,Kiel,DE/nrui,Faro,PT
+            region loss      ! 1 ! north,/nregion,loss/nsouth,1/nwest,3
+            region loss      ! 1 ! west,/nregion,loss/nnorth,1/neast,3
+            region loss      ! 1 ! west,/nregion,loss/nsouth,/neast,3/nwest,1
             loss             ! 1 ! ,20/nregion,loss/nsouth,3
             loss             ! 1 ! 20/nloss/n3
             region           ! 1 ! east/nregion/nsouth
@@ -87,6 +92,15 @@ class CsvTitleTest {
     }
 
     @Test
+    void alsoAboveRowsWithOneCell() {
+        assertThat(open("Claims 2027,/nregion,loss/nnorth,/nsouth,3", "region loss")
+                        .texts("region"))
+                .containsExactly("north", "south");
+        assertThat(open("Settings,/nkey,value/nrate,2/nseed,", "key value").texts("key"))
+                .containsExactly("rate", "seed");
+    }
+
+    @Test
     void aTableInAnyOrderOfItsLinesIsReadWholeOrRefused() {
         List<List<String>> kinds = List.of(
                 List.of("north", "East Anglia", "\"a,b\"", "#3"),
@@ -123,6 +137,7 @@ class CsvTitleTest {
     @ValueSource(
             strings = {
                 "policy,peril/na,flood/npolicy,peril/nb,wind",
+                "policy,Peril Code/na,flood/nperil_code, policy/nwind,b",
                 "policy,peril/na,flood/nPeril,Policy/nwind,b",
                 "\uFEFFpolicy,peril\r\na,flood\r\n\uFEFFpolicy,peril\r\nb,wind",
                 "\"policy\",\"peril\"\r\na,flood\r\n\uFEFF\"policy\",\"peril\"\r\nb,wind"

@@ -1,10 +1,12 @@
 package idem.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -14,6 +16,18 @@ class TableFilesTest {
         @Override
         public byte[] bytes(String file) {
             throw new AssertionError("a listing reads no file");
+        }
+    }
+
+    private record OneFile(String name, String text) implements Input {
+        @Override
+        public List<String> files() {
+            return List.of(name);
+        }
+
+        @Override
+        public byte[] bytes(String file) {
+            return text.getBytes(UTF_8);
         }
     }
 
@@ -35,10 +49,21 @@ class TableFilesTest {
             t                  ! t/_id=1/0.csv, t/v1.0/0.csv, t/v1.1/0.csv    ! u/.hidden.csv
             t/p*.csv           ! t/p1.csv                                     ! t/p1.csv.bak, t/p1.csv.zip, t/.p1.csv.swp, t/old/_temporary/p2.csv
             .data/_raw/*.csv   ! .data/_raw/0.csv                             ! data/0.csv
+            c*                 ! c (2026).csv, c (2027).csv, c.csv            ! d.csv
+            t                  ! t/e=Storm (1)/0.csv, t/e=Storm (2)/0.csv     ! u.csv
+            c-2026-*.csv       ! c-2026-1.csv                                 ! c-2025-1.zip, c-2026-photos.zip, c-2026-1.zip
             t.csv              ! t.csv                                        ! t.csv.gz
             """)
     void listsEveryPartAndNothingElse(String name, String parts, String others) {
         assertThat(list(name, parts + ", " + others)).containsExactly(parts.split(", "));
+    }
+
+    @Test
+    void aParquetFileMayBeNamedAfterItsCodec() {
+        assertThat(Table.files(new OneFile("t/a.parquet.snappy", "PAR1....PAR1"), "t"))
+                .containsExactly("t/a.parquet.snappy");
+        assertThatThrownBy(() -> Table.files(new OneFile("t/a.parquet.snappy", "packed as a whole"), "t"))
+                .hasMessageContaining("can't be read");
     }
 
     @ParameterizedTest
@@ -56,6 +81,9 @@ class TableFilesTest {
             t/*.csv           ! t/0.csv          ! t/1.csv.part                       ! did not finish
             t/*.csv           ! t/0.csv          ! t/1.csv.gz.crdownload              ! did not finish
             t/*.csv           ! t/0.csv          ! t/1.csv.zip                        ! can't be read
+            c-*.csv           ! c-1.csv          ! c-2.zip                            ! can't be read
+            c-*.csv           ! c-1.csv          ! c-2.csv.tar.gz                     ! can't be read
+            c-*.csv           ! c-1.csv          ! c-2.csv.deflate                    ! can't be read
             t                 ! t/0.csv          ! t/.1.csv                           ! hidden
             t/*.csv           ! t/0.csv          ! t/.0.csv                           ! hidden
             t                 ! t/0.csv          ! t/y=1/.trash/0.csv                 ! hidden

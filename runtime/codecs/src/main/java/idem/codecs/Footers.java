@@ -63,7 +63,7 @@ final class Footers {
         if (metadata.isSetEncryption_algorithm()) {
             throw encrypted(file);
         }
-        var schema = new SchemaTree(metadata.getSchema(), PandasCounts.in(notesIn(metadata)));
+        var schema = new SchemaTree(metadata.getSchema(), ArrowCounts.in(notesIn(metadata)));
         List<Field> fields =
                 schema.leaves().stream().map(SchemaTree.Leaf::field).toList();
         require(!CREATED_BY.equals(metadata.getCreated_by()) || isAsWritten(metadata, fields, footer));

@@ -159,8 +159,9 @@ class PeersFilesTest {
     void aPeriodOrADurationOfPandasIsNoNumber() throws IOException {
         Table rows = Table.open(file("pandas-counts"));
         assertThat(rows.longIntegers("loss")).containsExactly(7);
-        assertThatThrownBy(() -> rows.longIntegers("année")).hasMessageContaining("pandas's period[Y-DEC]");
-        assertThatThrownBy(() -> rows.numbers("delay")).hasMessageContaining("pandas's timedelta64[us]");
+        assertThatThrownBy(() -> rows.longIntegers("année")).hasMessageContaining("pandas's period");
+        assertThatThrownBy(() -> rows.numbers("delay")).hasMessageContaining("Arrow's duration");
+        assertThatThrownBy(() -> rows.numbers("lag")).hasMessageContaining("Arrow's duration");
     }
 
     @Test

@@ -2,6 +2,12 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.cli.archive.Archive;
+import idem.cli.archive.Archiver;
+import idem.cli.archive.ObjectStore;
+import idem.cluster.protocol.RunStatus;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.transport.ClusterConfig;
 import idem.engine.trace.RunTrace;
@@ -19,6 +25,23 @@ class DeletedMeanwhileTest extends ArchivedClusterFixture {
         try (ClusterClient client = ClusterClient.connect(ClusterConfig.load(cluster()))) {
             assertThat(client.trace(1)).isEqualTo(RunTrace.EMPTY);
         }
+    }
+
+    @Test
+    void itCountsAsArchivedIfTheArchiveHasIt() throws Exception {
+        found(1, archive());
+        idem(0, "submit", "hello");
+        var archiver = new Archiver(new Archive(ObjectStore.at(archive().toString())), null, null, false);
+        var said = new StringWriter();
+
+        try (ClusterClient client = ClusterClient.connect(ClusterConfig.load(cluster()))) {
+            RunStatus listed = client.listing(1).status();
+            idem(0, "delete", 1);
+
+            archiver.addFollowed(client, listed, new PrintWriter(said, true));
+        }
+
+        assertThat(said.toString()).isEmpty();
     }
 
     @Test

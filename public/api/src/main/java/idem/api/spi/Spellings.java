@@ -47,6 +47,11 @@ public final class Spellings {
         return resembling(names, name, false);
     }
 
+    /** {@return what all the spellings of a name have in common} */
+    public static String charactersOf(String name) {
+        return spellingOf(name).characters;
+    }
+
     private static int[] resembling(List<String> names, String name, boolean withItsNumbers) {
         Spelling wanted = spellingOf(name);
         return placesOf(names, each -> {

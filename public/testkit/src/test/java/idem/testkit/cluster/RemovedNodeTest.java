@@ -11,19 +11,20 @@ class RemovedNodeTest {
         World world = scene.world;
         Server retired = scene.followers().getFirst();
         ModelDisk first = retired.disk;
-        restartWith(world.newDisk(), retired, scene);
+        restartWith(world.newDisk(), retired, world);
+        scene.pass(30);
         scene.remove(retired);
         world.violations.clear();
 
-        restartWith(first, retired, scene);
+        restartWith(first, retired, world);
+        Scene.stepUntil(world, () -> !world.violations.isEmpty());
 
         assertThat(world.violations).singleElement().asString().contains("it was removed from the cluster");
     }
 
-    private static void restartWith(ModelDisk disk, Server server, Scene scene) {
-        scene.world.kill(server, true);
+    private static void restartWith(ModelDisk disk, Server server, World world) {
+        world.kill(server, true);
         server.disk = disk;
-        scene.world.boot(server);
-        scene.pass(30);
+        world.boot(server);
     }
 }

@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +57,8 @@ public record Archiver(
         if (kept.isPresent()) {
             return new Archived(stopped, false, hasInput(stopped, kept.get(), err));
         }
-        Reply.Watched listing = client.listing(stopped.id());
+        Reply.Watched listing = unlessDeleted(client, stopped, () -> client.listing(stopped.id()))
+                .orElseThrow(() -> CommandException.runFailed("it has been deleted meanwhile"));
         RunStatus run = listing.status();
         if (!run.identity().equals(stopped.identity()) || run.phase() == Phase.RUNNING) {
             throw CommandException.runFailed("the cluster has just gone back on run " + run.id() + "; try again");
@@ -142,9 +144,22 @@ public record Archiver(
         return archive.manifestIfWhole(known.get())
                 .filter(manifest -> manifest.account() != null || run.outcome() == null)
                 .filter(manifest -> namesItsInput(manifest, client, run))
-                .filter(manifest -> client.results(run.id()).stream()
+                .filter(manifest -> unlessDeleted(client, run, () -> client.results(run.id())).stream()
+                        .flatMap(List::stream)
                         .allMatch(result ->
                                 result.sha256().equals(manifest.results().get(result.name()))));
+    }
+
+    /** The retention rule may take a run at any time after it was listed. */
+    private static <T> Optional<T> unlessDeleted(ClusterClient client, RunStatus run, Supplier<T> question) {
+        try {
+            return Optional.of(question.get());
+        } catch (ClusterException refusal) {
+            if (client.status().deleted().contains(run.id())) {
+                return Optional.empty();
+            }
+            throw refusal;
+        }
     }
 
     /** One that names no file may have been written while no disk had the input's hashes. */
