@@ -38,3 +38,13 @@ These were weighed by reasoning, and not built.
 
 A run with very many objects on small heaps keeps fewer tapes, so a what-if on it skips fewer objects. Replies that nobody ever reads come at a 25th of the heap each second, for each shard.
 A node on which a run has once filled the heap reuses nothing more for that attempt.
+
+`bench/reuse/run deals 2 --seed 1` ran on four cores of a busy machine, once for each build, so these show only that nothing large was lost.
+
+| core-seconds | 0.3.0 | with these bounds |
+| --- | --- | --- |
+| From scratch | 161 | 158, and 169 in a second cluster |
+| One deal's terms, the median of five | 9.4 | 11.3 |
+| One deal inserted | not measured | 22.3 and 14.5 |
+
+The edits took 2.4 to 5.2 s before, and 3.3 to 5.3 s after. Whether the fifth more of CPU is real was not settled.

@@ -53,4 +53,5 @@ Reading for the same mistake found more cases, which the table and its facts now
 ## Cost
 
 A run that fits nowhere is tried once more on each node that had a stopped thread. While a node is drained and not removed, such a run waits instead of failing if that node could part its shards, as it did for a dead one.
+Two storms on three real nodes of 600 MiB, each of six drains, kills or SIGTERMs beside two rival runs, failed no run. One had sparse state and one dense.
 Shards that come during a drain are fetched a sixteenth of the heap at a time. A run that never fills a heap pays one look at an empty map in each tick.
