@@ -123,6 +123,8 @@ public final class Leadership implements BlobCatalogue {
     private final FallbackKeeper fallbacks;
     private final RequestQueue requests;
     private final LayerLocations layers = new LayerLocations();
+    private final TickPace pace = new TickPace();
+    private Map<Long, RunShare> shares = Map.of();
 
     public Leadership(
             Leader self,
@@ -227,15 +229,27 @@ public final class Leadership implements BlobCatalogue {
 
     /** Is called every few milliseconds, and whenever the ledger has changed. */
     public void tick() {
-        clock.advanceTo(term.loop().nanoTime());
+        long begunNs = term.loop().nanoTime();
+        clock.advanceTo(begunNs);
         Ledger ledger = term.ledger();
+        boolean reviews = pace.isReviewDue(ledger, begunNs);
         deletedBlobs.follow(ledger);
-        replicas.tick(ledger.roster());
-        Map<Long, RunShare> shares = queue.review(ledger, replicas.addresses());
+        if (reviews) {
+            replicas.tick(ledger.roster());
+            shares = queue.review(ledger, replicas.addresses());
+        }
         registrar.tick(ledger, shares);
         coordinators.tick(ledger, readiness.of(ledger.roster()), replicas.addresses(), shares, clock.millis());
         confirmations.tick(ledger);
         replicationCheck.tick(ledger.roster());
+        watches.tick(ledger);
+        if (reviews) {
+            review(ledger);
+            pace.reviewed(ledger, begunNs, term.loop().nanoTime());
+        }
+    }
+
+    private void review(Ledger ledger) {
         var _ = notes.read();
         if (hasAskedAround() && !recovery.isUnderWay()) {
             queue.tick(ledger);
@@ -245,7 +259,6 @@ public final class Leadership implements BlobCatalogue {
             deletions.tick(ledger, clock.millis(), recovery);
         }
         runs.tick();
-        watches.tick(ledger);
         lateNodes.tick(ledger.roster(), clock.millis());
         fallbacks.tick(ledger, clock.millis());
         reaper.tick(ledger.roster(), clock.millis());

@@ -51,7 +51,7 @@ final class RequestQueue {
         CLIENTS(8, Integer.MAX_VALUE),
         /** All that share a round among the voters come back to the control thread together, and each then lists the whole cluster. */
         STATUSES(2, 32),
-        JOINS(8, 64),
+        JOINS(32, 64),
         UPKEEP(4, 32);
 
         final int mostInATurn;
@@ -154,7 +154,7 @@ final class RequestQueue {
     private static boolean isOneAct(Request request) {
         return switch (Calls.unwrap(request)) {
             case Request.Command command -> command.id() != null;
-            case Request.Join _, Request.Submit _, Request.Cancel _, Request.Delete _, Request.Restore _ -> true;
+            case Request.Join _, Request.Submit _, Request.Cancel _, Request.Delete _, Request.Restore _, Request.Mend _ -> true;
             default -> false;
         };
     }

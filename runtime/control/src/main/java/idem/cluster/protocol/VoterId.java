@@ -1,5 +1,6 @@
 package idem.cluster.protocol;
 
+import java.util.regex.Pattern;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import java.util.HashSet;
@@ -17,6 +18,8 @@ import java.util.stream.IntStream;
 public record VoterId(String id, Address address) {
     /** The size of the control group in a cluster that has enough machines. */
     public static final int MOST = 5;
+
+    private static final Pattern ID = Pattern.compile("[0-9]{1,18}-[0-9a-f]{1,16}");
 
     public VoterId {
         if (!isId(id)) {
@@ -49,7 +52,7 @@ public record VoterId(String id, Address address) {
     }
 
     public static boolean isId(String text) {
-        return text.matches("[0-9]{1,18}-[0-9a-f]{1,16}");
+        return ID.matcher(text).matches();
     }
 
     public static long termOf(String id) {

@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import idem.cluster.node.watchdog.Backlog;
 import idem.cluster.access.ChangeLog;
 import idem.cluster.access.ChangeReplicator;
 import idem.cluster.access.Permissions;
@@ -149,11 +150,10 @@ public final class ClusterMember implements AutoCloseable {
         return membership;
     }
 
-    /** See {@link ControlLoop#caughtUp} and {@link BlobStore#overdueWrites()}. */
-    CompletableFuture<?> caughtUp(Consumer<Optional<ThreadProgress>> awaits) {
-        BlobStore now = store;
-        CompletableFuture<?> written = now == null ? CompletableFuture.completedFuture(null) : now.overdueWrites();
-        return written.handle((_, _) -> awaits).thenCompose(control::caughtUp);
+    /** See {@link BlobStore#overdueWrites()} and {@link ControlLoop#backlogs}. */
+    List<Backlog> backlogs() {
+        Stream<Backlog> writes = Stream.ofNullable(store).map(blobs -> new Backlog(Optional.empty(), blobs.overdueWrites()::isDone));
+        return Stream.concat(writes, control.backlogs().stream()).toList();
     }
 
     /** See {@link BlobStore#isUnwritable()}. */

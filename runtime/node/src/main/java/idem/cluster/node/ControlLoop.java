@@ -1,5 +1,9 @@
 package idem.cluster.node;
 
+import idem.cluster.time.Tasks;
+import idem.cluster.node.watchdog.Backlog;
+import java.util.ArrayList;
+import java.util.List;
 import idem.cluster.consensus.LocalVoters;
 import idem.cluster.consensus.Replica;
 import idem.cluster.consensus.VoterDisk;
@@ -104,31 +108,21 @@ final class ControlLoop implements AutoCloseable {
     }
 
     /**
-     * Completes once this loop has had a turn, and the replicas have synced and applied all that their logs held then. Ratis sends
-     * heartbeats whatever becomes of either, so the other voters can't tell that a leader is stuck.
-     *
-     * @param awaits hears which thread is being waited for, or that none is, but the disk
+     * Lists a turn of this loop, and the syncing and applying of all that the replicas' logs hold now. Ratis sends heartbeats whatever
+     * becomes of those, so the other voters can't tell that a leader is stuck. It may block.
      */
-    CompletableFuture<?> caughtUp(Consumer<Optional<ThreadProgress>> awaits) {
-        if (!ticking) {
-            return CompletableFuture.completedFuture(null);
+    List<Backlog> backlogs() {
+        List<Backlog> all = new ArrayList<>();
+        if (ticking) {
+            all.add(new Backlog(loop.progress(), Tasks.call(() -> true, loop)::isDone));
+            for (Replica voter : replicas.loaded().toList()) {
+                long index = voter.report().log().index();
+                BooleanSupplier hasStopped = () -> replicas.loaded().noneMatch(voter::equals);
+                all.add(new Backlog(Optional.empty(), () -> hasStopped.getAsBoolean() || voter.hasSynced(index)));
+                all.add(new Backlog(voter.applying(), () -> hasStopped.getAsBoolean() || voter.hasApplied(index)));
+            }
         }
-        awaits.accept(loop.progress());
-        return CompletableFuture.completedFuture(null)
-                .thenComposeAsync(
-                        _ -> {
-                            CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
-                            for (Replica voter : replicas.loaded().toList()) {
-                                long index = voter.report().log().index();
-                                done = done.thenRun(() -> awaits.accept(Optional.empty()))
-                                        .thenCompose(_ -> until(voter, () -> voter.hasSynced(index)))
-                                        .thenRun(() -> awaits.accept(voter.applying()))
-                                        .thenCompose(_ -> until(voter, () -> voter.hasApplied(index)));
-                            }
-                            return done;
-                        },
-                        loop)
-                .whenComplete((_, _) -> awaits.accept(Optional.empty()));
+        return all;
     }
 
     @Override
@@ -139,14 +133,6 @@ final class ControlLoop implements AutoCloseable {
         coordinating.close();
         repairing.close();
         replicas.close();
-    }
-
-    /** It looks on another thread, or a wait for this loop would be put down to the replica. */
-    private CompletableFuture<Void> until(Replica voter, BooleanSupplier isDone) {
-        return loop.offload(() -> replicas.loaded().noneMatch(voter::equals) || isDone.getAsBoolean())
-                .thenCompose(done -> done
-                        ? CompletableFuture.completedFuture(null)
-                        : transport.loop().pause(Timeouts.RETRY).thenCompose(_ -> until(voter, isDone)));
     }
 
     /** Ratis calls this before it completes a proposal, so the tick comes before whatever awaits the proposal. */

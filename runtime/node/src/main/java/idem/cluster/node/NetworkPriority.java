@@ -1,5 +1,6 @@
 package idem.cluster.node;
 
+import java.util.regex.Pattern;
 import idem.cluster.node.threads.ThreadPriorities;
 import idem.cluster.store.Disk;
 import idem.cluster.transport.Address;
@@ -12,11 +13,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Puts the network's threads and the control thread first on a voter among many machines. A new leader there has half a dozen busy threads, among them the
+ * Puts the threads through which each commit passes first on a voter among many machines. A new leader there has half a dozen busy threads, among them the
  * compilers. On a small machine the network's equal share is less than it needs, and verdicts, commits and heartbeats all queue
  * behind it. See {@code journal/a-new-leader-among-hundreds.md}.
  */
 final class NetworkPriority {
+    /** Ratis names its threads after their replica. */
+    private static final Pattern SPARED = Pattern.compile("^(" + Transport.THREAD_NAME + "|" + ControlLoop.THREAD_NAME + "|replica|raft-|[0-9]+-)");
+
     private static final Logger LOG = LoggerFactory.getLogger(NetworkPriority.class);
 
     private final AtomicBoolean given = new AtomicBoolean();
@@ -32,8 +36,7 @@ final class NetworkPriority {
     /** It may block. */
     static boolean give() {
         try {
-            ThreadPriorities.lower(
-                    name -> !name.startsWith(Transport.THREAD_NAME) && !name.equals(ControlLoop.THREAD_NAME));
+            ThreadPriorities.lower(SPARED.asPredicate().negate());
             return true;
         } catch (IOException e) {
             LOG.info("the network's threads keep their usual priority: {}", e.toString());

@@ -241,7 +241,7 @@ public final class Node implements AutoCloseable {
                 transport,
                 member.membership().health(),
                 this::breakdown,
-                member::caughtUp,
+                member::backlogs,
                 workers.suspects(),
                 System::nanoTime);
         checks = new CheckQueue(settings.ownsProcess());

@@ -2,7 +2,6 @@ package idem.cluster.time;
 
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +14,8 @@ public final class ThreadProgress {
     private volatile @Nullable Thread thread;
     private long seenSteps;
     private long seenCpuNs;
+    private long computedNs;
+    private long stoodNs;
 
     public void step() {
         thread = Thread.currentThread();
@@ -22,25 +23,21 @@ public final class ThreadProgress {
     }
 
     /**
-     * Returns nothing if the thread has begun another step since the last look. Otherwise it returns how much of the {@code gap} between
-     * the looks is that step's own doing: all of it, unless the thread has been computing, and then only the time for which it had a core.
+     * Returns for how long the thread has computed in its present step, or has not computed at all, whichever is longer.
+     *
+     * @param gap the time since the last look
      */
-    public Optional<Duration> stall(Duration gap) {
+    public Duration stall(Duration gap) {
         Thread watched = thread;
-        if (watched == null) {
-            return Optional.of(gap);
-        }
         long begun = steps.get();
-        long cpuNs = ManagementFactory.getThreadMXBean().getThreadCpuTime(watched.threadId());
+        long cpuNs = watched == null ? 0 : ManagementFactory.getThreadMXBean().getThreadCpuTime(watched.threadId());
+        boolean computes = watched != null && cpuNs > seenCpuNs && watched.getState() == Thread.State.RUNNABLE;
         boolean hasStepped = begun != seenSteps;
-        long usedNs = cpuNs - seenCpuNs;
+
+        computedNs = hasStepped ? 0 : computedNs + Math.clamp(cpuNs - seenCpuNs, 0, gap.toNanos());
+        stoodNs = hasStepped || computes ? 0 : stoodNs + gap.toNanos();
         seenSteps = begun;
         seenCpuNs = cpuNs;
-
-        if (hasStepped) {
-            return Optional.empty();
-        }
-        boolean computes = usedNs > 0 && watched.getState() == Thread.State.RUNNABLE;
-        return Optional.of(computes ? Duration.ofNanos(Math.min(usedNs, gap.toNanos())) : gap);
+        return Duration.ofNanos(Math.max(computedNs, stoodNs));
     }
 }

@@ -70,6 +70,9 @@ final class RatisReplica implements Replica {
     /** Replicas are told apart by their names, and clusters by the transport, so every group can have the same id. */
     private static final RaftGroupId GROUP = RaftGroupId.valueOf(new UUID(0, 1));
 
+    /** The methods in which Ratis takes a new term, and writes it. */
+    static final Set<String> TERM_WRITERS = Set.of("initElection", "changeToFollower", "persistMetadata");
+
     private final VoterId replica;
     private final Fence fence;
     private final Duration allowance;
@@ -90,6 +93,10 @@ final class RatisReplica implements Replica {
     /** The replicas that a change under way is to end with. */
     private volatile List<VoterId> wanted = List.of();
 
+    /** The configuration is asked for at every tick. */
+    private record Parsed(RaftConfiguration logged, VoterConfiguration voters) {}
+
+    private volatile @Nullable Parsed parsed;
     private @Nullable Long unwrittenSinceNs;
 
     /**
@@ -202,9 +209,7 @@ final class RatisReplica implements Replica {
 
     @Override
     public VoterConfiguration configuration() {
-        RaftConfiguration configuration = division.getRaftConf();
-        return new VoterConfiguration(
-                replicas(configuration.getCurrentPeers()), replicas(configuration.getPreviousPeers()));
+        return parse(division.getRaftConf());
     }
 
     @Override
@@ -212,7 +217,7 @@ final class RatisReplica implements Replica {
         RaftConfiguration configuration = division.getRaftConf();
         return configuration.getPreviousPeers().isEmpty()
                         && configuration.getLogEntryIndex() <= applied().index()
-                ? Optional.of(new VoterConfiguration(replicas(configuration.getCurrentPeers()), List.of()))
+                ? Optional.of(parse(configuration))
                 : Optional.empty();
     }
 
@@ -430,17 +435,26 @@ final class RatisReplica implements Replica {
         }
     }
 
+    private VoterConfiguration parse(RaftConfiguration logged) {
+        Parsed last = parsed;
+        if (last == null || !last.logged.equals(logged)) {
+            last = new Parsed(logged, new VoterConfiguration(replicas(logged.getCurrentPeers()), replicas(logged.getPreviousPeers())));
+            parsed = last;
+        }
+        return last.voters;
+    }
+
     private long writtenTerm() throws IOException {
         return division.getRaftStorage().getMetadataFile().getMetadata().getTerm();
     }
 
-    /** These are the methods in which Ratis takes a new term, and writes it. */
+
     private static boolean isWritingTerm() {
-        Set<String> writers = Set.of("initElection", "changeToFollower", "persistMetadata");
+
         return Thread.getAllStackTraces().values().stream()
                 .flatMap(Stream::of)
                 .anyMatch(frame -> frame.getClassName().startsWith("org.apache.ratis.")
-                        && writers.contains(frame.getMethodName()));
+                        && TERM_WRITERS.contains(frame.getMethodName()));
     }
 
     /** Ratis is left to judge a leader that has yet to commit, and the progress of a new replica. */
@@ -489,8 +503,9 @@ final class RatisReplica implements Replica {
 
     private @Nullable TermIndex lastEntry() {
         TermIndex logged = division.getRaftLog().getLastEntryTermIndex();
-        SnapshotInfo snapshot = machine.getLatestSnapshot();
-        return logged != null || snapshot == null ? logged : snapshot.getTermIndex();
+        // Until there is a snapshot, each question about one lists a folder.
+        SnapshotInfo snapshot = logged == null ? machine.getLatestSnapshot() : null;
+        return snapshot == null ? logged : snapshot.getTermIndex();
     }
 
     private CompletableFuture<RaftClientReply> request(Callable<CompletableFuture<RaftClientReply>> call) {

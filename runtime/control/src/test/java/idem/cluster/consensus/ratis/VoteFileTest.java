@@ -1,5 +1,7 @@
 package idem.cluster.consensus.ratis;
 
+import java.lang.reflect.Method;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -159,6 +161,15 @@ class VoteFileTest {
                 Files.readAllBytes(pipe);
             }
         }
+    }
+
+    @Test
+    void ratisStillHasTheMethodsByWhichASlowWriteIsKnown() throws ClassNotFoundException {
+        String impl = "org.apache.ratis.server.impl.";
+        assertThat(Stream.of(Class.forName(impl + "ServerState"), Class.forName(impl + "RaftServerImpl"))
+                        .flatMap(type -> Stream.of(type.getDeclaredMethods()))
+                        .map(Method::getName))
+                .containsAll(RatisReplica.TERM_WRITERS);
     }
 
     private static void awaitStop(RatisReplica voter) throws InterruptedException {

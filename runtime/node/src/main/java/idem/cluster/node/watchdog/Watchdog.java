@@ -1,5 +1,10 @@
 package idem.cluster.node.watchdog;
 
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.ExecutorService;
+import java.util.List;
 import idem.cluster.health.Health;
 import idem.cluster.node.NodeSettings;
 import idem.cluster.node.disk.DataFolder;
@@ -39,6 +44,11 @@ public final class Watchdog implements AutoCloseable {
     private final Supplier<Optional<String>> breakdown;
     private final CrashLoopGuard suspects;
     private final DiskProbe disk;
+
+    /** A starved machine takes long to start a thread, and that is no fault of its disk. */
+    private final ExecutorService prober = new ThreadPoolExecutor(
+            0, 1, 2, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), Thread.ofPlatform().name("disk-probe").daemon().factory());
+
     private final Thread thread = Thread.ofPlatform().name("watchdog").daemon().unstarted(this::run);
     private final byte[] outOfHeap = Restart.lastWords("its heap stays full, and it does little but collect garbage");
     private final ThrashingDetector thrashing;
@@ -46,7 +56,7 @@ public final class Watchdog implements AutoCloseable {
     /** Prepared before there is any run, since a heap can fill between two ticks. */
     private final @Nullable Restart restart;
 
-    private volatile Optional<ThreadProgress> awaited = Optional.empty();
+
     private volatile boolean vanished;
     private @Nullable Throwable failedCheck;
     private boolean withdrawn;
@@ -54,7 +64,7 @@ public final class Watchdog implements AutoCloseable {
 
     /**
      * @param breakdown says what is wrong, once only a restart can mend it
-     * @param caughtUp completes when the control group's work on this node, and any overdue write of a blob, have got past where they are now. It says which thread it waits for, if any.
+     * @param backlogs lists what the probe of the disk must wait behind
      */
     public Watchdog(
             NodeSettings settings,
@@ -62,7 +72,7 @@ public final class Watchdog implements AutoCloseable {
             Transport transport,
             Health health,
             Supplier<Optional<String>> breakdown,
-            Function<Consumer<Optional<ThreadProgress>>, CompletableFuture<?>> caughtUp,
+            Supplier<List<Backlog>> backlogs,
             CrashLoopGuard suspects,
             LongSupplier nanoClock) {
         this.suspects = suspects;
@@ -74,13 +84,13 @@ public final class Watchdog implements AutoCloseable {
         // Linking a call allocates, so these are made once now.
         var _ = Heap.isFull(Heap.usedBytes());
         this.restart = settings.ownsProcess() ? new Restart() : null;
-        this.disk = new DiskProbe(data.probe(), TICKS_BETWEEN_PROBES, write -> {
-            var _ = caughtUp.apply(busy -> awaited = busy)
-                    .whenComplete((_, _) -> aside(() -> {
-                        vanished = data.hasVanished();
-                        write.run();
-                    }));
-        });
+        this.disk = new DiskProbe(data.probe(), TICKS_BETWEEN_PROBES, backlogs, probe -> prober.execute(() -> {
+            try {
+                vanished = data.hasVanished();
+            } finally {
+                probe.run();
+            }
+        }));
     }
 
     public void start() {
@@ -126,6 +136,7 @@ public final class Watchdog implements AutoCloseable {
                 failedCheck = e;
             }
         }
+        prober.shutdownNow();
     }
 
     private void reviewFailedCheck() {
@@ -156,8 +167,7 @@ public final class Watchdog implements AutoCloseable {
 
     /** A restart would not do: a process can't end while one of its threads waits for the disk. */
     private void watchDisk() {
-        Optional<ThreadProgress> busy = awaited;
-        boolean hung = disk.tick(busy.isEmpty() ? Optional.of(TICK) : busy.get().stall(TICK));
+        boolean hung = disk.tick();
         if (hung != withdrawn) {
             // The leader has a tick in which to hear of it.
             health.withdraw(hung);

@@ -1,11 +1,10 @@
 package idem.cluster.node.watchdog;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -13,8 +12,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The test decides when each write is done. */
 class DiskProbeTest {
-    private static final Optional<Duration> WHOLE_TICK = Optional.of(Watchdog.TICK);
-
     private final Queue<Runnable> writes = new ArrayDeque<>();
 
     @TempDir
@@ -22,7 +19,7 @@ class DiskProbeTest {
 
     @Test
     void aDiskThatIsOftenSlowIsTakenForHungOnlyOnce() {
-        DiskProbe probe = new DiskProbe(folder.resolve("probe"), 1, writes::add);
+        DiskProbe probe = new DiskProbe(folder.resolve("probe"), 1, List::of, writes::add);
         assertThat(hungTicksOfAWrite(probe, 30)).isEqualTo(30 - DiskProbe.LEAST_PATIENCE_TICKS);
         assertThat(hungTicksOfAWrite(probe, 40)).isZero();
         assertThat(hungTicksOfAWrite(probe, 0)).isZero();
@@ -31,7 +28,7 @@ class DiskProbeTest {
 
     @Test
     void patienceIsBoundedAndWearsOff() {
-        DiskProbe probe = new DiskProbe(folder.resolve("probe"), 1, writes::add);
+        DiskProbe probe = new DiskProbe(folder.resolve("probe"), 1, List::of, writes::add);
         hungTicksOfAWrite(probe, 1000);
         assertThat(hungTicksOfAWrite(probe, 1000)).isEqualTo(1000 - DiskProbe.MOST_PATIENCE_TICKS);
         for (int i = 0; i < DiskProbe.MOST_PATIENCE_TICKS; i++) {
@@ -42,14 +39,13 @@ class DiskProbeTest {
 
     @Test
     void aWriteThatFailsIsNoHang() {
-        DiskProbe probe = new DiskProbe(folder.resolve("gone/probe"), 1, Runnable::run);
-        assertThat(IntStream.range(0, 1000)).noneMatch(_ -> probe.tick(WHOLE_TICK));
+        DiskProbe probe = new DiskProbe(folder.resolve("gone/probe"), 1, List::of, Runnable::run);
+        assertThat(IntStream.range(0, 1000)).noneMatch(_ -> probe.tick());
     }
 
     private long hungTicksOfAWrite(DiskProbe probe, int ticks) {
-        assertThat(probe.tick(WHOLE_TICK)).isFalse();
-        long hung =
-                IntStream.range(0, ticks).filter(_ -> probe.tick(WHOLE_TICK)).count();
+        assertThat(probe.tick()).isFalse();
+        long hung = IntStream.range(0, ticks).filter(_ -> probe.tick()).count();
         writes.remove().run();
         return hung;
     }
