@@ -1,5 +1,6 @@
 package idem.verifier.flow;
 
+import idem.verifier.classes.ApiLibrary;
 import idem.verifier.classes.Hierarchy;
 import idem.verifier.classes.Method;
 import idem.verifier.classes.Site;
@@ -38,6 +39,10 @@ final class CallGraph {
     final Map<Site, Set<Method>> platformCallees = new LinkedHashMap<>();
     final Set<Callback> callbacks = new LinkedHashSet<>();
     final Set<Callback> childConstructors = new LinkedHashSet<>();
+
+    /** The constructors that Idem calls for a table's row or for JSON. Unlike other callbacks, they are given only new values. */
+    final Set<Callback> constructions = new LinkedHashSet<>();
+
     final Set<Callback> tasks = new LinkedHashSet<>();
     final Set<String> activeClasses = new LinkedHashSet<>();
 
@@ -46,10 +51,19 @@ final class CallGraph {
 
     private final Set<String> valueClasses = new LinkedHashSet<>();
     private final Set<String> interfaces = new LinkedHashSet<>();
+    private final Collection<Method> recordConstructors;
+    private final boolean readsTables;
     private final Flow<String> flow;
 
-    CallGraph(Hierarchy hierarchy, Collection<Method> methods, Collection<ClassNode> instantiated) {
+    CallGraph(
+            Hierarchy hierarchy,
+            Collection<Method> methods,
+            Collection<ClassNode> instantiated,
+            Collection<Method> recordConstructors) {
         this.hierarchy = hierarchy;
+        this.recordConstructors = recordConstructors;
+        readsTables =
+                methods.stream().anyMatch(method -> ApiLibrary.readsTable(method.owner().name, method.node().name));
         for (Method method : methods) {
             if (!method.is(Opcodes.ACC_NATIVE)) {
                 bodies.put(method, new Body(method));
@@ -189,6 +203,9 @@ final class CallGraph {
         } else {
             flow.link(Body.HEAP, call);
         }
+        if (ApiLibrary.constructsRecords(callee.owner().name, call.name, readsTables)) {
+            recordConstructors.forEach(constructor -> construct(constructor, site));
+        }
         if (JdkEffects.activatesItsLastArgument(callee)) {
             flow.watchOperand(site, 0, activeClasses::add);
         } else if (member.equals("idem/api/Idem.spawn")) {
@@ -235,6 +252,14 @@ final class CallGraph {
             flow.body(method).parameters().stream().skip(1).forEach(parameter -> flow.link(Body.HEAP, parameter));
             String result = Type.getReturnType(overridden.node().desc).getInternalName();
             flow.watch(method, value -> hand(value, result, site));
+        }
+    }
+
+    private void construct(Method constructor, Site site) {
+        if (bodies.containsKey(constructor) && constructions.add(new Callback(constructor, site))) {
+            List<AbstractInsnNode> parameters = flow.body(constructor).parameters();
+            flow.add(parameters.getFirst(), constructor.owner().name);
+            parameters.stream().skip(1).forEach(parameter -> flow.link(Body.HEAP, parameter));
         }
     }
 
