@@ -1,6 +1,5 @@
 package idem.cluster.protocol;
 
-import java.util.regex.Pattern;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import java.util.HashSet;
@@ -8,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**

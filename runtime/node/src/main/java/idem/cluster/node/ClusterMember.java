@@ -1,6 +1,5 @@
 package idem.cluster.node;
 
-import idem.cluster.node.watchdog.Backlog;
 import idem.cluster.access.ChangeLog;
 import idem.cluster.access.ChangeReplicator;
 import idem.cluster.access.Permissions;
@@ -17,6 +16,7 @@ import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.membership.Directory;
 import idem.cluster.membership.Membership;
+import idem.cluster.node.watchdog.Backlog;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.IndexSummary;
 import idem.cluster.protocol.LogPosition;
@@ -31,7 +31,6 @@ import idem.cluster.store.BlobClient;
 import idem.cluster.store.BlobStore;
 import idem.cluster.store.Disk;
 import idem.cluster.time.Loop;
-import idem.cluster.time.ThreadProgress;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
@@ -50,7 +49,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -152,7 +150,8 @@ public final class ClusterMember implements AutoCloseable {
 
     /** See {@link BlobStore#overdueWrites()} and {@link ControlLoop#backlogs}. */
     List<Backlog> backlogs() {
-        Stream<Backlog> writes = Stream.ofNullable(store).map(blobs -> new Backlog(Optional.empty(), blobs.overdueWrites()::isDone));
+        Stream<Backlog> writes =
+                Stream.ofNullable(store).map(blobs -> new Backlog(Optional.empty(), blobs.overdueWrites()::isDone));
         return Stream.concat(writes, control.backlogs().stream()).toList();
     }
 

@@ -1,6 +1,5 @@
 package idem.cluster.node;
 
-import java.util.regex.Pattern;
 import idem.cluster.node.threads.ThreadPriorities;
 import idem.cluster.store.Disk;
 import idem.cluster.transport.Address;
@@ -9,6 +8,7 @@ import idem.engine.placement.Rebalancer;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
  */
 final class NetworkPriority {
     /** Ratis names its threads after their replica. */
-    private static final Pattern SPARED = Pattern.compile("^(" + Transport.THREAD_NAME + "|" + ControlLoop.THREAD_NAME + "|replica|raft-|[0-9]+-)");
+    private static final Pattern SPARED =
+            Pattern.compile("^(" + Transport.THREAD_NAME + "|" + ControlLoop.THREAD_NAME + "|replica|raft-|[0-9]+-)");
 
     private static final Logger LOG = LoggerFactory.getLogger(NetworkPriority.class);
 

@@ -438,7 +438,9 @@ final class RatisReplica implements Replica {
     private VoterConfiguration parse(RaftConfiguration logged) {
         Parsed last = parsed;
         if (last == null || !last.logged.equals(logged)) {
-            last = new Parsed(logged, new VoterConfiguration(replicas(logged.getCurrentPeers()), replicas(logged.getPreviousPeers())));
+            last = new Parsed(
+                    logged,
+                    new VoterConfiguration(replicas(logged.getCurrentPeers()), replicas(logged.getPreviousPeers())));
             parsed = last;
         }
         return last.voters;
@@ -447,7 +449,6 @@ final class RatisReplica implements Replica {
     private long writtenTerm() throws IOException {
         return division.getRaftStorage().getMetadataFile().getMetadata().getTerm();
     }
-
 
     private static boolean isWritingTerm() {
 

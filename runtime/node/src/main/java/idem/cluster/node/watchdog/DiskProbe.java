@@ -1,15 +1,15 @@
 package idem.cluster.node.watchdog;
 
 import idem.cluster.node.memory.ThrashingDetector;
-import java.util.function.Supplier;
-import java.util.List;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,10 +1,5 @@
 package idem.cluster.node.watchdog;
 
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.ExecutorService;
-import java.util.List;
 import idem.cluster.health.Health;
 import idem.cluster.node.NodeSettings;
 import idem.cluster.node.disk.DataFolder;
@@ -12,14 +7,15 @@ import idem.cluster.node.memory.CrashLoopGuard;
 import idem.cluster.node.memory.Heap;
 import idem.cluster.node.memory.SmallHeapMode;
 import idem.cluster.node.memory.ThrashingDetector;
-import idem.cluster.time.ThreadProgress;
 import idem.cluster.transport.Transport;
 import idem.engine.host.MachineErrors;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +43,12 @@ public final class Watchdog implements AutoCloseable {
 
     /** A starved machine takes long to start a thread, and that is no fault of its disk. */
     private final ExecutorService prober = new ThreadPoolExecutor(
-            0, 1, 2, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), Thread.ofPlatform().name("disk-probe").daemon().factory());
+            0,
+            1,
+            2,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("disk-probe").daemon().factory());
 
     private final Thread thread = Thread.ofPlatform().name("watchdog").daemon().unstarted(this::run);
     private final byte[] outOfHeap = Restart.lastWords("its heap stays full, and it does little but collect garbage");
@@ -55,7 +56,6 @@ public final class Watchdog implements AutoCloseable {
     private final DisabledClasses disabledClasses = new DisabledClasses();
     /** Prepared before there is any run, since a heap can fill between two ticks. */
     private final @Nullable Restart restart;
-
 
     private volatile boolean vanished;
     private @Nullable Throwable failedCheck;
@@ -84,13 +84,17 @@ public final class Watchdog implements AutoCloseable {
         // Linking a call allocates, so these are made once now.
         var _ = Heap.isFull(Heap.usedBytes());
         this.restart = settings.ownsProcess() ? new Restart() : null;
-        this.disk = new DiskProbe(data.probe(), TICKS_BETWEEN_PROBES, backlogs, probe -> prober.execute(() -> {
-            try {
-                vanished = data.hasVanished();
-            } finally {
-                probe.run();
-            }
-        }));
+        this.disk = new DiskProbe(
+                data.probe(),
+                TICKS_BETWEEN_PROBES,
+                backlogs,
+                probe -> prober.execute(() -> {
+                    try {
+                        vanished = data.hasVanished();
+                    } finally {
+                        probe.run();
+                    }
+                }));
     }
 
     public void start() {
