@@ -17,6 +17,7 @@ import idem.cluster.leader.copies.FallbackKeeper;
 import idem.cluster.leader.copies.LayerLocations;
 import idem.cluster.leader.copies.MoveBatcher;
 import idem.cluster.leader.copies.ReplicationCheck;
+import idem.cluster.leader.copies.ResultMender;
 import idem.cluster.leader.copies.SaveConfirmer;
 import idem.cluster.leader.nodes.DrainAudit;
 import idem.cluster.leader.nodes.NodeHandler;
@@ -102,6 +103,7 @@ public final class Leadership implements BlobCatalogue {
     private final KeptSerials keptSerials = new KeptSerials();
     private final DeletedBlobs deletedBlobs;
     private final CopyCensus census;
+    private final ResultMender mender;
     private final MoveBatcher moves;
     private final SaveConfirmer confirmations;
     private final Coordinators coordinators;
@@ -159,6 +161,7 @@ public final class Leadership implements BlobCatalogue {
         this.moves = new MoveBatcher(term);
 
         this.replicationCheck = new ReplicationCheck(term, holders, policy);
+        this.mender = new ResultMender(term, census, blobs, replicationCheck);
         this.recovery = new RecoveryHandler(term, calls.generation());
         this.notes = new VoterNotes(term, calls, recovery);
         var changeAudit = new ChangeAudit(term, policy, blobs, census, replicationCheck, recovery);
@@ -256,6 +259,7 @@ public final class Leadership implements BlobCatalogue {
             oldOutcomes.tick(ledger, clock.millis());
             rewirer.tick(ledger, clock.millis());
             missingTwins.tick(ledger, clock.millis());
+            mender.tick(ledger, clock.millis());
             deletions.tick(ledger, clock.millis(), recovery);
         }
         runs.tick();
@@ -599,6 +603,7 @@ public final class Leadership implements BlobCatalogue {
                 ledger.deletions().rule().keepMs(),
                 ledger.deletions().rule().awaitsArchive(),
                 ledger.deletions().suspension(),
+                ledger.deletions().doubtedUpTo(),
                 ledger.roster().leaderHistory(),
                 ledger.version(),
                 coordinators.slowNodes()));

@@ -166,6 +166,7 @@ class StoringAgainTest {
                 0,
                 false,
                 0,
+                0,
                 LeaderHistory.EMPTY,
                 0,
                 List.of()));
