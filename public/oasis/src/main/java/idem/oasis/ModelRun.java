@@ -173,11 +173,7 @@ final class ModelRun {
         }
         options.requireShown(decisive, samples);
         if (portfolio.mayExceedAValue() && !options.has(Options.PERIL_RULE)) {
-            // Oasis's own default is 0, while models such as PiWind are run with 1, and the tables don't say which.
-            throw new InvalidInputException(
-                    PORTFOLIO + "items",
-                    "has a coverage whose losses may exceed its value, so they depend on gul_alloc_rule; give --set"
-                            + " gul_alloc_rule=0 for Oasis's default, or =1 to cap them at the value");
+            OtherSettings.refuseDefaultPerilRule(folder);
         }
     }
 

@@ -70,6 +70,15 @@ final class OtherSettings {
         }
     }
 
+    /** Call this where the rule matters, and no file shows it. Oasis's default is not this program's. */
+    static void refuseDefaultPerilRule(Folder folder) {
+        if (folder.hasFile(COMMAND_LINE)) {
+            throw new InvalidInputException(
+                    COMMAND_LINE,
+                    "leaves Oasis with gul_alloc_rule 0, but this program's default is 1; set it in settings.csv");
+        }
+    }
+
     /**
      * Refuses the model's defaults that {@code analysis} does not override. They are not applied, since Oasis applies them only if
      * its command line names their file.

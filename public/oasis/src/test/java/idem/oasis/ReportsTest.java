@@ -356,8 +356,9 @@ class ReportsTest {
     void oasissOwnDefaultForSeveralPerilsIsNotPassedOver() throws Exception {
         folder.files.remove(SETTINGS);
         folder.table("static/events", "event_id 1 2");
+        folder.text("oasislmf.json", "{}");
         folder.addRow("input/items.csv", "3,1,10,1,5");
-        folder.assertRefused("give --set gul_alloc_rule=0 for Oasis's default");
+        folder.assertRefused("oasislmf.json: leaves Oasis with gul_alloc_rule 0");
 
         folder.addRow("settings.csv", "gul_alloc_rule,0");
         assertThat(folder.run().files()).containsKey("gul.bin");
@@ -365,10 +366,11 @@ class ReportsTest {
 
     @Test
     void norIsItForDamageAboveTheValue() {
+        folder.text("oasislmf.json", "{}");
         folder.table(
                 "static/damage_bin_dict",
                 "bin_index,bin_from,bin_to,interpolation,damage_type 1,0,0,0,2 2,250,250,250,2 3,5000,5000,5000,2");
-        folder.assertRefused("give --set gul_alloc_rule=0 for Oasis's default");
+        folder.assertRefused("oasislmf.json: leaves Oasis with gul_alloc_rule 0");
     }
 
     @Test

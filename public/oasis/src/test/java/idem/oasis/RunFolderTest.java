@@ -73,11 +73,11 @@ class RunFolderTest {
         assertThat(folder.run().rows("gul_S1_melt")).matches("1,1,1,nan,0,(1000|999\\.9999\\d*),.*");
 
         folder.files.remove(SCRIPT);
-        folder.table("settings", "key,value samples,2 gul_alloc_rule,1");
+        folder.table("settings", "key,value samples,2");
         assertThat(folder.printed())
                 .contains(
                         "samples is 2, from settings.csv",
-                        "gul_alloc_rule is 1, from settings.csv",
+                        "gul_alloc_rule is 1, by default, where Oasis's default is 0",
                         "random_generator is 2, by default");
     }
 
