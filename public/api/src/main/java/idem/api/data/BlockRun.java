@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has tasks work on one block, and sends on what they return. A join takes its left rows a <em>segment</em> at a time, so a hot
@@ -23,6 +25,11 @@ final class BlockRun {
     /** A block's output is sent on in several batches if it is larger. */
     private static final long BATCH_BYTES = 16 << 20;
 
+    private record Input(Rows left, Rows right, boolean repeatsRight) {}
+
+    /** @param input is kept only if the task may give up */
+    private record Started(Future<Rows> output, @Nullable Input input) {}
+
     private final Shape stage;
     private final int block;
     private final Worker.Orders orders;
@@ -31,8 +38,9 @@ final class BlockRun {
     private final Rows right;
     private final int segmentRows;
     private final List<Rows> pending = new ArrayList<>();
-    private final Deque<Future<Rows>> running = new ArrayDeque<>();
+    private final Deque<Started> running = new ArrayDeque<>();
     private long pendingRows;
+    private long placedRows;
     private boolean hasSegments;
     private Pile output;
 
@@ -54,6 +62,13 @@ final class BlockRun {
 
     /** Takes the block's next rows. How they are divided among calls makes no difference. */
     void add(Rows rows) {
+        Ranges ranges = orders.ranges();
+        if (ranges != null) {
+            output.add(ranges.place(rows, block, placedRows));
+            placedRows += rows.count();
+            sendIfLarge();
+            return;
+        }
         for (int from = 0; from < rows.count(); ) {
             if (pendingRows == segmentRows) {
                 hasSegments = true;
@@ -67,12 +82,9 @@ final class BlockRun {
     }
 
     void finish() {
-        Ranges ranges = orders.ranges();
-        if (ranges == null) {
+        if (orders.ranges() == null) {
             compute(takePending(), true);
             awaitAllBut(0);
-        } else {
-            output.add(ranges.place(takePending(), block));
         }
         send(output.all(), true);
         headway.reach(block, 1, 1);
@@ -92,27 +104,49 @@ final class BlockRun {
         int ahead = Math.clamp(AHEAD_BYTES / taskBytes, 1, MOST_TASKS_AHEAD);
         for (Cuts.Cut cut : cuts) {
             awaitAllBut(ahead - 1);
-            running.add(Idem.task(
-                    Job::compute,
-                    Job.of(
-                            orders.work(),
-                            left.slice(cut.from(), cut.to()),
-                            right.slice(cut.rightFrom(), cut.rightTo()),
-                            hasSegments || cut.repeatsRight())));
+            var input = new Input(
+                    left.slice(cut.from(), cut.to()),
+                    right.slice(cut.rightFrom(), cut.rightTo()),
+                    hasSegments || cut.repeatsRight());
+            Future<Rows> rows =
+                    Idem.task(Job::compute, Job.of(orders.work(), input.left, input.right, input.repeatsRight));
+            running.add(new Started(rows, ((Job.Work) orders.work().code()).fansOut() ? input : null));
         }
     }
 
     private void awaitAllBut(int tasks) {
         while (running.size() > tasks) {
-            output.add(outputOf(running.remove()));
+            Started task = running.remove();
+            Rows rows = outputOf(task.output);
+            if (rows.areTooMany()) {
+                computeInPieces(Objects.requireNonNull(task.input));
+            } else {
+                output.add(rows);
+            }
             if (++tasksDone < tasksInAll) {
                 headway.reach(block, tasksDone, tasksInAll);
             }
-            if (!output.reduces() && output.bytes() > BATCH_BYTES) {
-                send(output.all(), false);
-                output = new Pile(null);
-            }
+            sendIfLarge();
         }
+    }
+
+    private void computeInPieces(Input input) {
+        sendOutput();
+        send(
+                Job.computeInPieces(
+                        orders.work(), input.left, input.right, input.repeatsRight, piece -> send(piece, false)),
+                false);
+    }
+
+    private void sendIfLarge() {
+        if (!output.reduces() && output.bytes() > BATCH_BYTES) {
+            sendOutput();
+        }
+    }
+
+    private void sendOutput() {
+        send(output.all(), false);
+        output = new Pile(orders.reducer());
     }
 
     private static Rows outputOf(Future<Rows> task) {

@@ -90,7 +90,11 @@ record Closure(Object code, List<Future<?>> futures) {
     /** Opens a copy of the closure of a reducer. */
     @SuppressWarnings("unchecked") // The caller knows what it is the closure of.
     Fn.Binary<Object, Object, Object> newReducer() {
-        return (Fn.Binary<Object, Object, Object>) new Closure(Columns.copy(code), futures).open();
+        return (Fn.Binary<Object, Object, Object>) openCopy();
+    }
+
+    Object openCopy() {
+        return new Closure(Columns.copy(code), futures).open();
     }
 
     private static Object replaceIn(Object code, Replacement replacement) {

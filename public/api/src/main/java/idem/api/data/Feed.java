@@ -10,6 +10,7 @@ final class Feed {
 
     private final List<Sender> workers;
     private int block;
+    private long rowsBefore;
 
     Feed(List<Sender> workers, int blocks) {
         this.workers = workers;
@@ -28,7 +29,13 @@ final class Feed {
         return block;
     }
 
-    void took(boolean endsBlock) {
+    /** Returns how many of that block's rows this receiver has taken so far. */
+    long rowsBefore() {
+        return rowsBefore;
+    }
+
+    void took(Rows rows, boolean endsBlock) {
+        rowsBefore = endsBlock ? 0 : rowsBefore + rows.count();
         block += endsBlock ? 1 : 0;
     }
 }

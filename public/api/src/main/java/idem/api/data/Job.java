@@ -5,6 +5,7 @@ import idem.api.spi.Aliases;
 import idem.api.spi.Columns;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A task's argument. It holds rows by value, and nothing that says where they were, or which worker or pass has them.
@@ -14,8 +15,22 @@ import java.util.List;
  * @param repeatsRight whether other tasks of a join have the same right rows
  */
 record Job(Object code, List<Object> captured, Rows left, Rows right, boolean repeatsRight) {
+    /** These follow from no setting, since where a piece ends can move a later reduction's brackets. */
+    private static final long MOST_OUTPUT_BYTES = 64 << 20;
+
+    private static final long PIECE_BYTES = 8 << 20;
+
     /** All that a stage's tasks do. */
     record Work(Head head, List<Step> steps, Tail tail) {
+        boolean fansOut() {
+            for (Step step : steps) {
+                if (step instanceof Step.FlatMap) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
         List<Watch.Function> functions() {
             List<Watch.Function> functions = new ArrayList<>();
             for (Step step : steps) {
@@ -43,14 +58,44 @@ record Job(Object code, List<Object> captured, Rows left, Rows right, boolean re
         return given + (empty == null ? 0 : Columns.weight(empty.get()));
     }
 
+    /** Returns {@link Rows#tooMany} if the output is too large for a task to hold. */
     Rows compute() {
-        Work work = (Work) Closure.fill(code, captured);
-        Tail.Output output = work.tail.open();
+        try {
+            return compute((Work) Closure.fill(code, captured), MOST_OUTPUT_BYTES, null);
+        } catch (Pieces.Overflow _) {
+            return Rows.tooMany();
+        }
+    }
+
+    /** Does such a task's work in the calling object, which can send rows as they are made. It returns the last piece. */
+    static Rows computeInPieces(Closure work, Rows left, Rows right, boolean repeatsRight, Pieces.Taker taker) {
+        var job = new Job(work.code(), List.of(), (Rows) Columns.copy(left), (Rows) Columns.copy(right), repeatsRight);
+        Work opened = (Work) work.openCopy();
+        Columns.restartIdentities();
+        return job.compute(opened, PIECE_BYTES, taker);
+    }
+
+    private Rows compute(Work work, long pieceBytes, Pieces.@Nullable Taker taker) {
+        Watch watch = Watch.ofCaptures(work.functions());
+        Rows rows;
+        if (work.fansOut()) {
+            var pieces = new Pieces(work.tail, watch, pieceBytes, taker);
+            feed(work, pieces, watch);
+            rows = pieces.finish();
+        } else {
+            Tail.Output output = work.tail.open();
+            feed(work, output, watch);
+            rows = output.finish(watch);
+        }
+        watch.check();
+        return rows;
+    }
+
+    private void feed(Work work, Sink output, Watch watch) {
         Sink sink = output;
         for (Step step : work.steps.reversed()) {
             sink = step.before(sink);
         }
-        Watch watch = Watch.ofCaptures(work.functions());
         sink = watch.before(sink);
         watch.addMarked(left, work.head.isHashed());
         watch.addMarked(right, true);
@@ -63,8 +108,5 @@ record Job(Object code, List<Object> captured, Rows left, Rows right, boolean re
         } else {
             work.head.feed(left, right, sink, null);
         }
-        Rows rows = output.finish(watch);
-        watch.check();
-        return rows;
     }
 }

@@ -36,6 +36,14 @@ final class KeyedTotals {
         }
     }
 
+    int count() {
+        return keys.size();
+    }
+
+    Object newest() {
+        return new Keyed<>(keys.getLast(), totals.getLast());
+    }
+
     Rows toRows() {
         return Keys.hashed(keys.toArray(), totals.toArray());
     }

@@ -135,7 +135,7 @@ final class PassDriver implements Driver {
         }
     }
 
-    /** Makes a pass for one bucket of a join that is too large for one worker to hold. */
+    /** Makes a pass for one bucket of a join, or one block of a sort's input, that is too large for one worker to hold. */
     private void stream(Stage stage, int bucket, @Nullable Route route) {
         awaitEmpty(stage);
         for (Worker worker : stage.workers) {
@@ -153,7 +153,7 @@ final class PassDriver implements Driver {
     }
 
     private boolean isStreamed(Stage stage, int bucket) {
-        return stage.shape.head().isJoin()
+        return (stage.shape.head().isJoin() || stage.shape.head() == Head.SAMPLE)
                 && stage.bucketBytes != null
                 && stage.bucketBytes[bucket] > roomBytes / LARGEST_BUCKETS_IN_ROOM;
     }

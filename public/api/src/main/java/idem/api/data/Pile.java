@@ -16,6 +16,9 @@ final class Pile {
     /** Small batches are joined, since a checkpoint pays for each array. */
     private static final int MOST_LOOSE_BATCHES = 32;
 
+    /** Joining takes as much room again for a moment. */
+    private static final long MOST_LOOSE_BYTES = 4 << 20;
+
     private final @Nullable Closure reducer;
     private final List<Rows> packed = new ArrayList<>();
     private final List<Rows> loose = new ArrayList<>();
@@ -31,7 +34,7 @@ final class Pile {
             loose.add(rows);
             looseBytes += rows.bytes();
             if (reducer == null
-                    ? loose.size() >= MOST_LOOSE_BATCHES
+                    ? loose.size() >= MOST_LOOSE_BATCHES || looseBytes >= MOST_LOOSE_BYTES
                     : looseBytes >= Math.max(packedBytes, LEAST_REDUCED_BYTES)) {
                 pack();
             }

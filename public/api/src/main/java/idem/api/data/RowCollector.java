@@ -55,6 +55,6 @@ final class RowCollector implements Collector, Selective {
                 table.endRow();
             }
         }
-        feed.took(endsBlock);
+        feed.took(rows, endsBlock);
     }
 }

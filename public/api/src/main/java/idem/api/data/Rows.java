@@ -22,6 +22,15 @@ record Rows(int count, int[] places, Object keys, Object values, long[] marks) {
         return unkeyed(0, List.of());
     }
 
+    /** Stands for the output of a task that gave up, since that would not have fitted. */
+    static Rows tooMany() {
+        return unkeyed(-1, List.of());
+    }
+
+    boolean areTooMany() {
+        return count < 0;
+    }
+
     static Rows unkeyed(int count, Object values) {
         return new Rows(count, new int[0], List.of(), values, new long[0]);
     }

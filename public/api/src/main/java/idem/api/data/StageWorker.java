@@ -25,7 +25,7 @@ final class StageWorker implements Worker, Selective {
     private final MetKeys keys = new MetKeys();
     private @Nullable Buckets buckets;
 
-    /** Null unless left rows are being joined as they come. */
+    /** Null unless rows are being joined, or placed for a sort, as they come. */
     private @Nullable BlockRun streamed;
 
     private boolean isFirstPass;
@@ -61,7 +61,9 @@ final class StageWorker implements Worker, Selective {
     public void stream(Orders orders, int bucket) {
         var held = new Buckets(stage, null, Long.MAX_VALUE);
         buckets = held;
-        serve(RIGHT, bucket, bucket + 1);
+        if (feeds.size() > 1) {
+            serve(RIGHT, bucket, bucket + 1);
+        }
         BlockRun run = stage.firstOf(index, bucket) != bucket
                 ? null
                 : new BlockRun(stage, bucket, orders, receivers, headway, Rows.concat(held.batches(bucket, RIGHT)));
@@ -77,7 +79,7 @@ final class StageWorker implements Worker, Selective {
     public void take(Rows rows, long batchBytes, boolean endsBlock) {
         Feed feed = feeds.get(side);
         if (isFirstPass && stage.head() == Head.SAMPLE) {
-            Ranges.sample(rows, feed.block(), samples);
+            Ranges.sample(rows, feed.block(), feed.rowsBefore(), samples);
         } else if (isFirstPass && feeds.size() > 1) {
             keys.add(side == LEFT, rows);
         }
@@ -86,7 +88,7 @@ final class StageWorker implements Worker, Selective {
         } else {
             streamed.add(rows);
         }
-        feed.took(endsBlock);
+        feed.took(rows, endsBlock);
     }
 
     @Override

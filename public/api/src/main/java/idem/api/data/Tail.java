@@ -14,6 +14,16 @@ sealed interface Tail {
     interface Output extends Sink {
         /** Returns the rows, with marks on what they share. */
         Rows finish(Watch watch);
+
+        /** Returns how many rows it has, unless it makes only one. */
+        default int count() {
+            return 0;
+        }
+
+        /** Returns what it keeps for the last of those. */
+        default Object newest() {
+            throw new IllegalStateException("a single total is never cut into pieces");
+        }
     }
 
     Output open();
@@ -36,6 +46,16 @@ sealed interface Tail {
                 @Override
                 public void accept(Object element) {
                     elements.add(element);
+                }
+
+                @Override
+                public int count() {
+                    return elements.size();
+                }
+
+                @Override
+                public Object newest() {
+                    return elements.getLast();
                 }
 
                 @Override
@@ -97,6 +117,16 @@ sealed interface Tail {
                 }
 
                 @Override
+                public int count() {
+                    return totals.count();
+                }
+
+                @Override
+                public Object newest() {
+                    return totals.newest();
+                }
+
+                @Override
                 public Rows finish(Watch watch) {
                     return watch.mark(totals.toRows(), true, false);
                 }
@@ -123,6 +153,16 @@ sealed interface Tail {
                 public void accept(Object element) {
                     keys.add(key.apply(element));
                     elements.add(element);
+                }
+
+                @Override
+                public int count() {
+                    return elements.size();
+                }
+
+                @Override
+                public Object newest() {
+                    return elements.getLast();
                 }
 
                 @Override

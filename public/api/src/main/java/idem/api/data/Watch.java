@@ -28,6 +28,7 @@ final class Watch {
 
     private final List<Function> functions;
     private final List<Watched> watched = new ArrayList<>();
+    private final List<Watched> sent = new ArrayList<>();
     private final List<Object> parts = new ArrayList<>();
 
     private Watch(List<Function> functions) {
@@ -52,6 +53,15 @@ final class Watch {
     /** Adds the right elements of a join that several left ones match. */
     void addMatches(List<Object> matches) {
         add(Parts.outermost(matches), Holder.MATCHES);
+    }
+
+    /** Watches a piece of output that has been sent on, in place of the piece before. */
+    void replaceSent(Rows rows) {
+        checkFirst(sent.size(), sent);
+        sent.clear();
+        for (Object part : Aliases.marked(columnsOf(rows, false, true), rows.marks())) {
+            sent.add(new Watched(part, Fingerprints.of(part), Holder.ELEMENTS));
+        }
     }
 
     /** Marks what some rows share with each other or with anything watched, for the next stage. */
@@ -79,14 +89,15 @@ final class Watch {
                 if (++count == nextChecked) {
                     nextChecked += lastChecked;
                     lastChecked = count;
-                    checkFirst(captures);
+                    checkFirst(captures, watched);
                 }
             }
         };
     }
 
     void check() {
-        checkFirst(watched.size());
+        checkFirst(watched.size(), watched);
+        checkFirst(sent.size(), sent);
     }
 
     private static List<Object> columnsOf(Rows rows, boolean withKeys, boolean withValues) {
@@ -100,9 +111,9 @@ final class Watch {
         }
     }
 
-    private void checkFirst(int count) {
+    private void checkFirst(int count, List<Watched> some) {
         for (int at = 0; at < count; at++) {
-            Watched each = watched.get(at);
+            Watched each = some.get(at);
             if (Fingerprints.of(each.part) != each.fingerprint) {
                 throw new IllegalStateException(complaintAbout(each));
             }
@@ -119,7 +130,7 @@ final class Watch {
                                 + " sees; change a copy of your own, and count or collect with distinct, reduceByKey or an action";
                     case ELEMENTS ->
                         "an element held it together with another element or a function's captures, before each got its own"
-                                + " copy; give each element its own, or change a copy";
+                                + " copy, or a task's flatMap made too many to tell; change a copy";
                     case MATCHES ->
                         "it is in a right element of a join, of which each task has its own copy; change a copy, or use"
                                 + " coGroup to go through all of a key's elements in one call";

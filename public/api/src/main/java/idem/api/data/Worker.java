@@ -24,7 +24,7 @@ interface Worker extends Inlet {
 
     Future<Buckets.Census> census();
 
-    /** Takes one bucket of a join, and works on its left rows as they come. */
+    /** Takes one bucket of a join, or one block that is to be sorted, and works on its left rows as they come. */
     void stream(Orders orders, int bucket);
 
     /** Works on its blocks from {@code from} up to {@code to}. */

@@ -5,6 +5,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -133,6 +134,8 @@ public final class Columns {
                     case Optional<?> optional -> weight(optional.orElse(null));
                     case BigInteger integer -> OBJECT_BYTES + integer.bitLength() / Byte.SIZE;
                     case BigDecimal decimal -> OBJECT_BYTES + decimal.precision() / 2;
+                    case BitSet bits -> bits.length() / Byte.SIZE;
+                    case Ready<?> ready -> weight(ready.value());
                     case Record record -> weightOfAll(Arrays.asList(components(record)));
                     case long[] _, double[] _ -> (long) Long.BYTES * Array.getLength(value);
                     case int[] _, float[] _ -> (long) Integer.BYTES * Array.getLength(value);
