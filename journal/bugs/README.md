@@ -13,6 +13,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [archiving-packed-results-fetches-a-pack-for-each](archiving-packed-results-fetches-a-pack-for-each.md): Archiving small results fetched a whole pack for each.
 - [asking-for-loans-starves-a-task](asking-for-loans-starves-a-task.md): A shard that had nothing to lend was asked so often that its task never ran.
 - [backup-copied-over-a-folder](backup-copied-over-a-folder.md): A backup that was copied over a newer data folder left a node that could not join, or a seat that could not log.
+- [bit-sets-ignore-the-memory-setting](bit-sets-ignore-the-memory-setting.md): Rows with bit sets ignored `withMemory`.
 - [borrowed-tasks-fill-a-heap-and-fail-the-run](borrowed-tasks-fill-a-heap-and-fail-the-run.md): Borrowed tasks filled a heap, and failed their run.
 - [broken-link-and-restart-of-three](broken-link-and-restart-of-three.md): One cut link, and a restart of its ends, stopped three nodes.
 - [broken-link-stops-the-founding](broken-link-stops-the-founding.md): One broken link kept a new cluster from beginning.
@@ -104,6 +105,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [fetch-across-restarts-calls-results-gone](fetch-across-restarts-calls-results-gone.md): Across two restarts, `results` said that saved results had no intact copy.
 - [finished-run-is-not-computed-again](finished-run-is-not-computed-again.md): A restored run computed nothing again if a voter's log had it as finished.
 - [first-try-of-a-deleted-run-returns](first-try-of-a-deleted-run-returns.md): An uncommitted submission escapes its run's tombstone.
+- [flat-map-output-must-fit-in-one-task](flat-map-output-must-fit-in-one-task.md): What a `flatMap` made in one task had to fit in a heap.
 - [float-column-is-rounded-twice](float-column-is-rounded-twice.md): A float was rounded twice.
 - [forgotten-run-is-called-deleted](forgotten-run-is-called-deleted.md): A forgotten run is called deleted, if another with its number was.
 - [forgotten-run-saves-into-the-next](forgotten-run-saves-into-the-next.md): A forgotten run saved its results into the next run with its number.
@@ -157,6 +159,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [jit-compresses-the-sign-bit-wrongly](jit-compresses-the-sign-bit-wrongly.md): `Long.compress` of a constant saved wrong bytes.
 - [jit-crashes-on-a-long-index](jit-crashes-on-a-long-index.md): A check of a long index in a loop crashed the JVM.
 - [jit-ends-a-loop-that-starts-past-its-bound](jit-ends-a-loop-that-starts-past-its-bound.md): A loop that counted down from -9 divided by zero.
+- [jit-faults-not-tried](jit-faults-not-tried.md): Nothing checked that all nodes had `IDEM_C2=off`.
 - [jit-folds-a-range-test-wrongly](jit-folds-a-range-test-wrongly.md): A test against two bounds saved wrong bytes.
 - [jit-joins-the-wrong-strings](jit-joins-the-wrong-strings.md): Two chains of appends saved the wrong text.
 - [jit-loses-a-store-beside-an-allocation](jit-loses-a-store-beside-an-allocation.md): A loop lost its stores if it made an object that it never read.
@@ -253,11 +256,13 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [new-folders-vanish-in-a-power-cut](new-folders-vanish-in-a-power-cut.md): A power cut could take a new data folder, with all that was synced inside it.
 - [new-index-is-taken-for-lost](new-index-is-taken-for-lost.md): A kill just after the first submission made sound indexes look damaged for good.
 - [new-leader-lists-a-lost-result-as-saved](new-leader-lists-a-lost-result-as-saved.md): A new leader listed a result with no copy as sound.
+- [no-build-verifies-results-saved-before-an-upgrade](no-build-verifies-results-saved-before-an-upgrade.md): No build verified the results that a run had saved before an upgrade.
 - [node-cut-from-its-judges-is-suspected](node-cut-from-its-judges-is-suspected.md): A node that had lost only its judges could be suspected.
 - [node-cut-from-the-leader-cannot-join](node-cut-from-the-leader-cannot-join.md): A node that was cut from the leader could not join.
 - [nodes-zone-rules-differ](nodes-zone-rules-differ.md): A node with other time zones saved another answer.
 - [oasis-accepts-broken-tables](oasis-accepts-broken-tables.md): `oasis` took repeated and missing rows.
 - [oasis-counts-a-waiting-period-as-a-deductible](oasis-counts-a-waiting-period-as-a-deductible.md): `oasis` refunded a waiting period under a maximum deductible.
+- [oasis-defaults-differ](oasis-defaults-differ.md): `oasis` has another default rule for perils than Oasis.
 - [oasis-empty-footprint-loses-nothing](oasis-empty-footprint-loses-nothing.md): `oasis` gave losses of 0 for a table with only a header.
 - [oasis-ignores-building-counts](oasis-ignores-building-counts.md): `oasis` passed over tables that it did not know.
 - [oasis-ignores-hooks-and-the-other-sampler](oasis-ignores-hooks-and-the-other-sampler.md): `oasis` passed over a model's hooks, and Oasis's other sampler.
@@ -476,6 +481,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [small-shared-parts-are-copied](small-shared-parts-are-copied.md): Small parts of a shared value count as each holder's own.
 - [snapshot-takes-the-logs-room](snapshot-takes-the-logs-room.md): A snapshot that had no room took what was left for the log.
 - [some-runs-fail-in-an-upgrade](some-runs-fail-in-an-upgrade.md): A run whose wiring had read over 256 MiB failed in an upgrade.
+- [sort-after-a-hot-join-fills-the-heap](sort-after-a-hot-join-fills-the-heap.md): A sort after a join with a hot key filled a heap.
 - [sort-by-changing-keys-fails-a-run](sort-by-changing-keys-fails-a-run.md): A sort by keys that changed meanwhile failed a run.
 - [sorted-sample-quantile-one-too-high](sorted-sample-quantile-one-too-high.md): A sorted sample's quantile was one value too high.
 - [spark-temporary-at-the-top-is-summed-as-rows](spark-temporary-at-the-top-is-summed-as-rows.md): An unfinished Spark table was read unless it was named by its folder.
@@ -580,4 +586,5 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [whole-audit-in-parts-passes-altered-record](whole-audit-in-parts-passes-altered-record.md): An audit in parts, and `replay`, passed altered records.
 - [wiring-process-ignores-the-temporary-folder](wiring-process-ignores-the-temporary-folder.md): A process that wired a run again ignored the chosen temporary folder.
 - [withdrawn-pins-stall-a-run](withdrawn-pins-stall-a-run.md): Forgetting a long chain of values made a run crawl.
+- [wrong-base-stays-usable](wrong-base-stays-usable.md): A run that `verify` had found wrong could still be reused.
 - [zeroed-sector-cuts-the-log](zeroed-sector-cuts-the-log.md): A sector of zeros in a voter's log took the confirmed entries after it.

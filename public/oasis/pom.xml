@@ -9,5 +9,6 @@
     <dependency><groupId>dev.idem</groupId><artifactId>idem-api</artifactId></dependency>
     <dependency><groupId>org.apache.commons</groupId><artifactId>commons-numbers-gamma</artifactId><version>1.2</version></dependency>
     <dependency><groupId>dev.idem</groupId><artifactId>idem-reference</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>dev.idem</groupId><artifactId>idem-bugs</artifactId><scope>test</scope></dependency>
   </dependencies>
 </project>

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.api.Column;
 import idem.api.InputFile;
+import idem.api.InvalidInputException;
 import idem.api.Table;
 import idem.api.TableWriter;
+import idem.bugs.OpenBug;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
@@ -362,6 +364,24 @@ class ReportsTest {
 
         folder.addRow("settings.csv", "gul_alloc_rule,0");
         assertThat(folder.run().files()).containsKey("gul.bin");
+    }
+
+    @Test
+    @OpenBug(name = "oasis-defaults-differ", symptom = "the losses without a rule")
+    void withoutThatFileTheLossesAreThoseOfOasissDefaultOrAreRefused() throws Exception {
+        folder.files.remove(SETTINGS);
+        folder.table("static/events", "event_id 1 2");
+        folder.addRow("input/items.csv", "3,1,10,1,5");
+        folder.addRow("input/items.csv", "4,1,10,1,5");
+        byte[] byDefault;
+        try {
+            byDefault = folder.run().bytes("gul.bin");
+        } catch (InvalidInputException refusal) {
+            assertThat(refusal).hasMessageContaining("gul_alloc_rule");
+            return;
+        }
+        folder.addRow("settings.csv", "gul_alloc_rule,0");
+        assertThat(byDefault).as("the losses without a rule").isEqualTo(folder.run().bytes("gul.bin"));
     }
 
     @Test

@@ -34,6 +34,18 @@ class CompilerChoiceTest {
                 .contains(OptimizingCompiler.OPTION_WITHOUT);
     }
 
+    /** A run uses only the nodes whose line is its client's. */
+    @Test
+    void theSwitchIsInTheBuildsLineButMakesNoOtherBuildForAnAudit() throws Exception {
+        assertThat(run("IDEM_C2=off " + WITH_C2 + "--version"))
+                .isEqualTo(run("IDEM_C2=on " + WITH_C2 + "--version").strip() + ", IDEM_C2=off\n");
+
+        run("IDEM_C2=off " + WITHOUT_C2 + "reference hello --out out");
+        assertThat(run("IDEM_C2=on " + WITHOUT_C2 + "verify hello --out out"))
+                .contains("identical")
+                .doesNotContain("the run used");
+    }
+
     private String run(String line) throws Exception {
         Shell ran = Shell.run(
                 folder,

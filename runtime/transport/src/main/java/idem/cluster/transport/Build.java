@@ -54,8 +54,10 @@ public final class Build {
     /** The version, a plus sign, and the hash. */
     static final String IDEM = identify();
 
-    /** What of the JDK may differ within one version. */
-    private static final String DATA = JdkData.describe();
+    private static final String WITHOUT_C2 = ", IDEM_C2=off";
+
+    /** What of the JDK may differ within one version. One node with C2 would bring its faults into a run that is to have none. */
+    private static final String DATA = JdkData.describe() + ("off".equals(System.getenv("IDEM_C2")) ? WITHOUT_C2 : "");
 
     private static final int HASH_DIGITS = 12;
     private static final Pattern DESCRIPTION = Pattern.compile("Idem (\\S+) on JDK (\\S+) with (.*)");
@@ -65,6 +67,11 @@ public final class Build {
     /** Returns a line that is equal in two processes if, and only if, they may work on the same run. */
     public static String describe() {
         return "Idem " + IDEM + " on JDK " + JDK + " with " + DATA;
+    }
+
+    /** Says whether two descriptions are of the same code and data, and so must give the same bytes, with any compiler. */
+    public static boolean computeAlike(String one, String other) {
+        return one.replace(WITHOUT_C2, "").equals(other.replace(WITHOUT_C2, ""));
     }
 
     /** Returns the short form of {@link #describe}. */

@@ -22,13 +22,18 @@ public final class UserState {
     public static Optional<Path> folderFor(ClusterConfig config) {
         String name = Sha256.of(("state " + config.id()).getBytes(StandardCharsets.UTF_8))
                 .substring(0, NAME_DIGITS);
+        return folder().map(all -> all.resolve(name));
+    }
+
+    /** Returns the folder for all clusters, in the same way. */
+    public static Optional<Path> folder() {
         return absolute(System.getenv("XDG_STATE_HOME"))
                 .findFirst()
                 .or(() -> absolute(System.getenv("HOME"), System.getProperty("user.home"))
                         .filter(Files::isDirectory)
                         .findFirst()
                         .map(home -> home.resolve(".local", "state")))
-                .map(state -> state.resolve("idem", name));
+                .map(state -> state.resolve("idem"));
     }
 
     private static Stream<Path> absolute(@Nullable String... candidates) {

@@ -9,8 +9,10 @@ import idem.verifier.outcome.TapeFormat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +48,10 @@ public record Manifest(
         this(identity, List.of(), provenance, results, account);
     }
 
-    /** Describes a run by what a cluster keeps of it.  */
+    /**
+     * Describes a run by what a cluster keeps of it. If it has started again on another build, and has neither finished nor saved anything
+     * there, that build has not shown that it gives these results. So the one that saved them is named.
+     */
     public static Manifest of(
             String identity,
             Origin origin,
@@ -56,15 +61,19 @@ public record Manifest(
             @Nullable Outcome outcome) {
         Map<String, String> results = new TreeMap<>();
         saved.forEach(result -> results.put(result.name(), result.sha256()));
+        Optional<Origin.EarlierBuild> saver = origin.earlierBuilds().stream()
+                .filter(earlier -> outcome == null && !saved.isEmpty() && earlier.results() >= saved.size())
+                .findFirst();
+        boolean isFirstBuild = saver.isPresent() && saver.get().equals(origin.earlierBuilds().getFirst());
         return new Manifest(
                 identity,
-                checks,
+                checks.stream().filter(word -> !(isFirstBuild && word.equals(STARTED_AGAIN))).toList(),
                 new Provenance(
                         origin.name(),
                         origin.jar().sha256(),
-                        origin.codeSha256(),
+saver.map(Origin.EarlierBuild::codeSha256).orElse(origin.codeSha256()),
                         origin.jdk(),
-                        origin.build(),
+saver.map(Origin.EarlierBuild::build).orElse(origin.build()),
                         inputs.byName(),
                         inputs.settings(),
                         inputs.entry()),
@@ -126,6 +135,16 @@ public record Manifest(
         return checks.stream()
                 .allMatch(word ->
                         possible.contains(word) || word.startsWith(INPUT_FROM) || (mayReuse && word.startsWith(BASE)));
+    }
+
+    /** Returns the identities of the run and of the one that it reused, as far as there are any. */
+    List<String> selfAndBase() {
+        return Stream.concat(
+                        Stream.ofNullable(identity),
+                        checks.stream()
+                                .filter(word -> word.startsWith(BASE))
+                                .map(word -> word.substring(BASE.length())))
+                .toList();
     }
 
     public boolean isConfirmed() {

@@ -1,5 +1,6 @@
 package idem.cli.manifest;
 
+import idem.cluster.transport.Build;
 import idem.cluster.transport.Sha256;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +50,7 @@ public record ProgramMatch(Provenance recorded, Provenance given) {
 
     /** Says whether the run used another build of Idem, or another JDK. */
     public boolean isOtherBuild() {
-        return !recorded.build().equals(given.build());
+        return !Build.computeAlike(recorded.build(), given.build());
     }
 
     /** A bundled example comes with Idem, so its user can't supply the code that made the run. */

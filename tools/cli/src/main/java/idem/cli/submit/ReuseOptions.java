@@ -2,8 +2,10 @@ package idem.cli.submit;
 
 import idem.cli.command.CommandException;
 import idem.cli.connection.RunOption;
+import idem.cli.manifest.RefutedRuns;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.ledger.Reuse;
+import idem.cluster.protocol.RunStatus;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -26,7 +28,12 @@ final class ReuseOptions {
         }
         RunOption named = RunOption.naming(BookingOptions.checked("--reuse", base));
         try {
-            return Reuse.asking(true, named.find(client.status()).identity());
+            RunStatus run = named.find(client.status());
+            return RefutedRuns.contain(run.identity())
+                            || run.origin().booking().reuse().sources().stream().anyMatch(RefutedRuns::contain)
+                    ? Reuse.asking(true, "")
+                            .declined("idem verify has found run " + run.id() + " wrong, or a run that shares its work")
+                    : Reuse.asking(true, run.identity());
         } catch (CommandException unknown) {
             return Reuse.asking(true, "").declined(String.valueOf(unknown.getMessage()));
         }

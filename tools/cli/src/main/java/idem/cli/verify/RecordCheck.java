@@ -48,7 +48,7 @@ record RecordCheck(CheckedProgram program, ProgramMatch match, List<String> note
         Provenance made = recorded.provenance();
         program.setByDefault(made.settings());
         program.chooseByDefault(made.entry());
-        if (made.build().equals(Build.describe())) {
+        if (Build.computeAlike(made.build(), Build.describe())) {
             // An earlier build may have submitted the run.
             program.mergeSettingsAsIn(made.inputs());
             return compare(recorded, program, results, allowsChangedExample, onDifferences);

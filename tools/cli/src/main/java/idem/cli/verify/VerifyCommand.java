@@ -17,6 +17,7 @@ import idem.cli.manifest.LoadedManifest;
 import idem.cli.manifest.Manifest;
 import idem.cli.manifest.ManifestOption;
 import idem.cli.manifest.ProgramMatch;
+import idem.cli.manifest.RefutedRuns;
 import idem.cli.manifest.ResultHashes;
 import idem.cli.manifest.Suspects;
 import idem.cli.program.FastOption;
@@ -159,12 +160,16 @@ public final class VerifyCommand extends Subcommand {
         }
         RecordCheck check = RecordCheck.of(recorded, program, results, allowsChangedExample, this::report);
         Account account = recorded.account();
+        boolean isSameWork = differences.isEmpty() && !check.match().isOtherBuild();
         if (part.isGiven()) {
             comparePart(recorded, check);
         } else if (account == null) {
             compareSaved(recorded.published(), check.program());
         } else {
             compareAll(recorded, account, check.program(), check.match());
+        }
+        if (isSameWork && account != null && !differences.isEmpty()) {
+            ruleOutReuse(recorded);
         }
         fast.reportIn(json);
         json.print(
@@ -175,6 +180,15 @@ public final class VerifyCommand extends Subcommand {
                         .put("notes", check.notes())
                         .put("differences", differences));
         return differences.isEmpty() ? ExitCode.DONE : ExitCode.RUN_FAILED;
+    }
+
+    private void ruleOutReuse(Manifest recorded) {
+        try {
+            RefutedRuns.add(recorded);
+        } catch (IOException e) {
+            Errors.warn(
+                    stderr(), "can't note that this run is wrong (" + e.getMessage() + "); don't give it to --reuse");
+        }
     }
 
     /** A signature proves nothing without a key that the auditor trusts, so it is then only noted. */
