@@ -5,13 +5,16 @@ import idem.cluster.ledger.KnownRun;
 import idem.cluster.ledger.Lifecycle;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunOptions;
+import idem.cluster.transport.RunSerial;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.Fingerprints;
+import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -29,11 +32,13 @@ final class Knowledge {
     /** Stand for those names together with each {@link SavedResult#cutDigest} that they were confirmed with. */
     private Fingerprints cuts = Fingerprints.NONE;
 
-    private final Map<String, SavedResult> unconfirmedByName = new HashMap<>();
+    /** Is empty once the run's end is known, since no more of them can be saved. */
+    private Map<String, SavedResult> unconfirmedByName = new HashMap<>();
+
     private final Map<String, SavedResult> disputedByName = new HashMap<>();
 
     /** The confirmed results that have not yet come in the ledger's order, and so may have gaps between them. */
-    private final Set<String> outOfTurn = new HashSet<>();
+    private Set<String> outOfTurn = new HashSet<>();
 
     private RunListing.@Nullable Stop lastStop;
     private @Nullable RunOptions booking;
@@ -71,6 +76,11 @@ final class Knowledge {
             resultsAtStop =
                     resultsAtStop == Integer.MAX_VALUE ? stop.results() : Math.max(resultsAtStop, stop.results());
         }
+        if (hasEnd()) {
+            // An emptied table keeps its size.
+            unconfirmedByName = new HashMap<>();
+            outOfTurn = outOfTurn.isEmpty() ? new HashSet<>() : outOfTurn;
+        }
     }
 
     /** Of a name's hashes, one that has a copy here is kept. */
@@ -86,6 +96,19 @@ final class Knowledge {
     /** Says whether its end is known, with every result up to it. */
     synchronized boolean hasEnd() {
         return names.size() >= resultsAtStop;
+    }
+
+    /** Says whether all that is known is so many results, in the ledger's order, and the end that follows them. */
+    synchronized boolean isOnlyTheEndAfter(int results) {
+        return hasEnd() && names.size() == results && outOfTurn.isEmpty() && disputedByName.isEmpty();
+    }
+
+    /** Returns its one serial, if it has finished and no more is known than its results and that end. */
+    synchronized Optional<RunSerial> serialIfFinished() {
+        boolean isFinished =
+                lastStop != null && lastStop.phase() == Phase.FINISHED && isOnlyTheEndAfter(lastStop.results());
+        return Optional.of(lifecycle.serial())
+                .filter(serial -> isFinished && serial.isKnown() && !lifecycle.mayHaveOtherSerial());
     }
 
     /** Says whether a listing has only an end that is known already, as every new leader sends again. */
@@ -119,14 +142,13 @@ final class Knowledge {
     }
 
     synchronized IndexProgress extent(Predicate<SavedResult> hasCopy) {
-        boolean stopped = hasEnd();
         return new IndexProgress(
                 number,
                 lifecycle.serial(),
                 names.size(),
                 Set.copyOf(outOfTurn),
-                stopped,
-                stopped ? Set.of() : namesWithCopies(unconfirmedByName, hasCopy),
+                hasEnd(),
+                namesWithCopies(unconfirmedByName, hasCopy),
                 namesWithCopies(disputedByName, hasCopy),
                 booking);
     }

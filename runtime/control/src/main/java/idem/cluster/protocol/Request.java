@@ -7,8 +7,8 @@ import idem.cluster.ledger.Deletions;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Holds;
 import idem.cluster.ledger.IdentitySeed;
-import idem.cluster.ledger.IndexProgress;
-import idem.cluster.ledger.IndexUpdate;
+import idem.cluster.ledger.IndexOutline;
+import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.NodeIdentity;
 import idem.cluster.ledger.Origin;
@@ -402,25 +402,27 @@ public sealed interface Request {
      * Asks for what a disk's index lacks.
      *
      * @param node the number of the process that asks
-     * @param held how much the index has of each run as the leader lists it, by identity
-     * @param known the most that it knows of each, from whichever history
-     * @param whole whether it could all be read
-     * @param reports false if it only catches up, and {@code known} and {@code whole} say nothing
+     * @param answeredAt the ledger from which its last request to this leader was answered, or the start
+     * @param report the most that it knows of each run that the outline lists. It is null if the disk only catches up.
+     * @param tombstones none, if they are all among those that this leader has sent
      */
     record UpdateIndex(
             int node,
-            Map<String, IndexUpdate.Position> held,
-            Map<String, IndexProgress> known,
-            boolean whole,
-            Tombstones tombstones,
-            boolean reports)
+            LeaderHistory.Point answeredAt,
+            IndexOutline outline,
+            @Nullable IndexSummary report,
+            Tombstones tombstones)
             implements ForLeader {}
 
     /** Gives no later run a number up to this one. */
     record SkipRuns(long lastRun) implements ForLeader {}
 
-    /** Adds what a recovery found of a run. See {@link idem.cluster.ledger.Entry.Restore}. */
-    record Restore(RunListing run, @Nullable RunStart start, boolean moreFollows) implements ForLeader {
+    /** Adds what a recovery found of some runs, as far as the ledger lacks it. */
+    record Restore(List<Entry.Restore> parts) implements ForLeader {
+        public Restore(RunListing run, @Nullable RunStart start, boolean moreFollows) {
+            this(List.of(new Entry.Restore(run, null, start, moreFollows, true, true)));
+        }
+
         public Restore(RunListing run) {
             this(run, null, false);
         }
@@ -431,6 +433,9 @@ public sealed interface Request {
 
     /** Asks what the ledger holds of a run, with a page of its results that starts at {@code first}. It is refused if the run has been deleted. */
     record Listing(String identity, RunSerial serial, int first) implements ForLeader {}
+
+    /** Asks for the whole listings of those of some runs that have less than a page of results, as far as they fit in a few pages. */
+    record SmallListings(List<String> identities) implements ForLeader {}
 
     /** Names the nodes that did not answer a recovery, so that they are told of it if they return. */
     record Unanswered(List<Address> nodes) implements ForLeader {}

@@ -3,6 +3,7 @@ package idem.cluster.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.LeaderHistory;
+import idem.cluster.ledger.RunSerials;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.ClusterStatus;
@@ -67,7 +68,7 @@ class SlowElectionTest {
                         true,
                         CopyStatus.SOUND,
                         List.of(),
-                        List.of(),
+                        RunSerials.NONE,
                         0,
                         List.of(),
                         List.of(),

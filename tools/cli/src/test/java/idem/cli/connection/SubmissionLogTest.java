@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.cluster.ledger.LeaderHistory;
 import idem.cluster.ledger.Origin;
+import idem.cluster.ledger.RunSerials;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.CopyStatus;
@@ -115,7 +116,7 @@ class SubmissionLogTest {
                 true,
                 CopyStatus.SOUND,
                 List.of(run),
-                List.of(),
+                RunSerials.NONE,
                 number,
                 List.of(),
                 List.of(),
