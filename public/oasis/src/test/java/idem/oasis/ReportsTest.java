@@ -381,7 +381,9 @@ class ReportsTest {
             return;
         }
         folder.addRow("settings.csv", "gul_alloc_rule,0");
-        assertThat(byDefault).as("the losses without a rule").isEqualTo(folder.run().bytes("gul.bin"));
+        assertThat(byDefault)
+                .as("the losses without a rule")
+                .isEqualTo(folder.run().bytes("gul.bin"));
     }
 
     @Test

@@ -29,7 +29,9 @@ class SentTwiceTest {
     @Test
     @OpenBug(name = "sent-values-differ-from-java", symptom = "what the receiver computes")
     void anArrayThatIsTwiceInAValueArrivesAsOne() {
-        assertThat(Rehearsal.of(OneLimitForTwoLayers.class).text(Scenario.RESULT).strip())
+        assertThat(Rehearsal.of(OneLimitForTwoLayers.class)
+                        .text(Scenario.RESULT)
+                        .strip())
                 .as("what the receiver computes")
                 .isEqualTo("" + OneLimitForTwoLayers.leftForTheSecond(OneLimitForTwoLayers.layers()));
     }

@@ -64,16 +64,19 @@ public record Manifest(
         Optional<Origin.EarlierBuild> saver = origin.earlierBuilds().stream()
                 .filter(earlier -> outcome == null && !saved.isEmpty() && earlier.results() >= saved.size())
                 .findFirst();
-        boolean isFirstBuild = saver.isPresent() && saver.get().equals(origin.earlierBuilds().getFirst());
+        boolean isFirstBuild =
+                saver.isPresent() && saver.get().equals(origin.earlierBuilds().getFirst());
         return new Manifest(
                 identity,
-                checks.stream().filter(word -> !(isFirstBuild && word.equals(STARTED_AGAIN))).toList(),
+                checks.stream()
+                        .filter(word -> !(isFirstBuild && word.equals(STARTED_AGAIN)))
+                        .toList(),
                 new Provenance(
                         origin.name(),
                         origin.jar().sha256(),
-saver.map(Origin.EarlierBuild::codeSha256).orElse(origin.codeSha256()),
+                        saver.map(Origin.EarlierBuild::codeSha256).orElse(origin.codeSha256()),
                         origin.jdk(),
-saver.map(Origin.EarlierBuild::build).orElse(origin.build()),
+                        saver.map(Origin.EarlierBuild::build).orElse(origin.build()),
                         inputs.byName(),
                         inputs.settings(),
                         inputs.entry()),

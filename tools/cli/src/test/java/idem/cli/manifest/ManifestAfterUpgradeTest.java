@@ -37,7 +37,12 @@ class ManifestAfterUpgradeTest {
                 .toList();
 
         Manifest manifest = Manifest.of(
-                "run", origin, new InputHashes(new TreeMap<>(), List.of(), ""), results, Manifest.checksOf(origin, "", true), null);
+                "run",
+                origin,
+                new InputHashes(new TreeMap<>(), List.of(), ""),
+                results,
+                Manifest.checksOf(origin, "", true),
+                null);
 
         assertThat(manifest.provenance().build()).isEqualTo(named);
         assertThat(manifest.provenance().codeSha256()).isEqualTo(named + " code");
