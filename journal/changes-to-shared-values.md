@@ -26,6 +26,8 @@ No table of identities outlives a call of `spi`, since a checkpoint could not ho
 Searching a total of thousands of entries after each element would take quadratic time, so beyond 64 members the element is copied instead.
 
 **Broadcasts and reports** run once, and often sort a list that only they read. So the wiring notes who captures each array and `Deferred`, and tells the object which of its variables something else holds.
+A first version dropped the marks at `toList`, so a report that wore down the limits of a join's rows in a plain loop was still wrong. A `Deferred` now has a second future, with its value's marks.
+An `addAll` moves parts about, so if any container of a `collect` had a shared part, all but the outermost count.
 
 **What it does not see.**
 

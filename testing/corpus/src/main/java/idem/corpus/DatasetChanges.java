@@ -172,6 +172,64 @@ final class DatasetChanges {
         }
     }
 
+    /** Each claim is joined with the one limit, which a loop then wears down. */
+    abstract static class WearsDownInALoop extends OfOneValue {
+        abstract Deferred<List<long[]>> gather(Pipeline data, Dataset<long[]> limits);
+
+        @Override
+        Deferred<?> describe(Pipeline data) {
+            Deferred<List<long[]>> all = gather(
+                    data,
+                    data.range(0, 3).join(data.from(List.of(new long[] {9})), _ -> 0, _ -> 0, (_, limit) -> limit));
+            return data.broadcast(
+                    () -> all.get().stream().map(limit -> --limit[0]).toList());
+        }
+    }
+
+    @Ends("an element held it together with another element or a function's captures")
+    public static final class AfterToList extends WearsDownInALoop {
+        @Override
+        Deferred<List<long[]>> gather(Pipeline data, Dataset<long[]> limits) {
+            return limits.toList();
+        }
+    }
+
+    @Ends("an element held it together with another element or a function's captures")
+    public static final class AfterCollect extends WearsDownInALoop {
+        @Override
+        Deferred<List<long[]>> gather(Pipeline data, Dataset<long[]> limits) {
+            return limits.collect(ArrayList::new, List::add, List::addAll);
+        }
+    }
+
+    @Ends("an element held it together with another element or a function's captures")
+    public static final class AfterABroadcast extends WearsDownInALoop {
+        @Override
+        Deferred<List<long[]>> gather(Pipeline data, Dataset<long[]> limits) {
+            Deferred<List<long[]>> all = limits.toList();
+            return data.broadcast(() -> all.get().reversed());
+        }
+    }
+
+    @Ends("result.txt = [8, 8, 8]")
+    public static final class AfterCopies extends WearsDownInALoop {
+        @Override
+        Deferred<List<long[]>> gather(Pipeline data, Dataset<long[]> limits) {
+            return limits.map(long[]::clone).toList();
+        }
+    }
+
+    @Ends("an element held it together with another element or a function's captures")
+    public static final class ChangesWhatTwoListsHold extends OfOneValue {
+        @Override
+        Deferred<?> describe(Pipeline data) {
+            long[] limit = {9};
+            return data.from(List.of(limit))
+                    .join(data.from(List.of(limit)), _ -> 0, _ -> 0, (left, right) -> --left[0] + right[0])
+                    .toList();
+        }
+    }
+
     @Ends("refused: static-state")
     public static final class ChangesAConstantAfterAShuffle extends OnNumbers {
         static final long[] LIMIT = {9};

@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -133,6 +134,20 @@ final class Datasets {
         @Override
         Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
             return numbers.groupBy(_ -> new Wrapped(new int[1]));
+        }
+    }
+
+    /** Only the second key of each task has an array. */
+    @Ends("a key of the class Wrapped does not equal its own copy")
+    public static final class GroupsByARecordThatMayHaveAnArray extends OnNumbers {
+        record Wrapped(Optional<int[]> parts) {}
+
+        @Override
+        Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
+            int[] one = {1};
+            return numbers.flatMap(_ -> List.of(new Wrapped(Optional.empty()), new Wrapped(Optional.of(one))))
+                    .distinct()
+                    .map(_ -> 1);
         }
     }
 

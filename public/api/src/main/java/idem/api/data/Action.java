@@ -17,7 +17,9 @@ final class Action {
     private final int mostWorkers;
     private final Sender driver;
     private final List<Job.Work> works = new ArrayList<>();
-    private final List<Object> functions = new ArrayList<>();
+
+    /** The functions of all its stages, and the blocks of each. */
+    private final List<Object> held = new ArrayList<>();
 
     /** The collector is then to be asked for the outcome. It writes to {@code table}, if there is one. */
     Action(Pipeline pipeline, String kind, Stage.Input last, @Nullable TableWriter table) {
@@ -36,9 +38,9 @@ final class Action {
 
     private void noteAllIn(Stage.Input input, Errands errands) {
         Stage stage = input.stage();
-        functions.add(input.tail());
-        functions.addAll(stage.steps());
-        errands.noteHeld(List.of(input.tail(), stage.steps(), stage.sources()));
+        List<Object> ofStage = List.of(input.tail(), stage.steps(), stage.sources());
+        held.addAll(ofStage);
+        errands.noteHeld(ofStage);
         for (Stage.Input before : stage.inputs()) {
             noteAllIn(before, errands);
         }
@@ -60,7 +62,7 @@ final class Action {
             inputs.add(wire(before, new ArrayList<>(workers)));
             feeds.add(feedOf(inputs.getLast()));
         }
-        List<Source> blocks = Source.Listed.marked(stage.sources(), functions);
+        List<Source> blocks = Source.Listed.marked(stage.sources(), heldBeside(stage.sources()));
         for (int index = 0; index < workers.size(); index++) {
             List<Source> sources = new ArrayList<>();
             for (int block = index; block < blocks.size(); block += workers.size()) {
@@ -69,6 +71,14 @@ final class Action {
             wiring.define(workers.get(index), new StageWorker(shape, index, driver, sources, feeds, receivers));
         }
         return new PassDriver.Stage(number, shape, workers, inputs);
+    }
+
+    /** A dataset that two stages use is computed twice, so it shares nothing with itself. */
+    @SuppressWarnings("ReferenceEquality")
+    private List<Object> heldBeside(List<Source> blocks) {
+        List<Object> others = new ArrayList<>(held);
+        others.removeIf(each -> each == blocks);
+        return others;
     }
 
     private Feed feedOf(PassDriver.Stage stage) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * they keep their classes, orders and comparators.
  */
 record Closure(Object code, List<Future<?>> futures) {
-    record Awaited<T>(Future<T> future) implements Deferred<T> {}
+    record Awaited<T>(Future<T> future, Future<SharedParts> shared) implements Deferred<T> {}
 
     record Slot<T>(int index) implements Deferred<T> {
         @Override
@@ -39,6 +39,23 @@ record Closure(Object code, List<Future<?>> futures) {
     }
 
     static Closure of(Object code) {
+        return of(code, new ArrayList<>());
+    }
+
+    /** Opens the functions that have just arrived, and lists the parts of their {@link Deferred}s' values that were {@code shared}. */
+    static Object open(Object code, List<Object> shared) {
+        List<Deferred<?>> slots = new ArrayList<>();
+        Closure closure = of(code, slots);
+        List<Object> values = closure.values();
+        for (int slot = 0; slot < values.size(); slot++) {
+            if (slots.get(slot) instanceof Awaited<?> awaited) {
+                shared.addAll(awaited.shared.get().in(values.get(slot)));
+            }
+        }
+        return fill(closure.code, values);
+    }
+
+    private static Closure of(Object code, List<Deferred<?>> slots) {
         List<Future<?>> futures = new ArrayList<>();
         return new Closure(
                 replaceIn(code, captured -> {
@@ -48,6 +65,7 @@ record Closure(Object code, List<Future<?>> futures) {
                     if (slot < 0) {
                         slot = futures.size();
                         futures.add(future);
+                        slots.add(captured);
                     }
                     return new Slot<>(slot);
                 }),
@@ -71,7 +89,7 @@ record Closure(Object code, List<Future<?>> futures) {
 
     /** Returns the closure of a part of the code, which needs no other part's values. */
     Closure part(Object part) {
-        return of(replaceIn(Columns.copy(part), slot -> new Awaited<>(futures.get(((Slot<?>) slot).index))));
+        return of(replaceIn(Columns.copy(part), slot -> Deferred.of(futures.get(((Slot<?>) slot).index))));
     }
 
     static Object fill(Object code, List<Object> values) {
@@ -80,11 +98,15 @@ record Closure(Object code, List<Future<?>> futures) {
 
     /** Waits for the values, and returns the functions with private copies of them. It uses up the closure. */
     Object open() {
+        return fill(code, values());
+    }
+
+    private List<Object> values() {
         List<Object> values = new ArrayList<>();
         for (Future<?> future : futures) {
             values.add(future.get());
         }
-        return fill(code, values);
+        return values;
     }
 
     /** Opens a copy of the closure of a reducer. */

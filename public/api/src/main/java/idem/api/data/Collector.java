@@ -8,5 +8,8 @@ interface Collector extends Inlet {
     /** Takes a reducer, if there is one, and the function that is given a list of what is left. */
     Future<Object> collect(@Nullable Object reducer, Fn<?, ?> finish);
 
+    /** Is asked after {@link #collect}. */
+    Future<SharedParts> sharedParts();
+
     void write();
 }

@@ -168,7 +168,7 @@ public final class Dataset<T> {
 
     private <E, R> Deferred<R> act(String kind, Tail tail, Fn<List<E>, R> finish) {
         Collector collector = new Action(pipeline, kind, new Stage.Input(stage, tail), null).collector;
-        return Deferred.of((Future<R>) collector.collect(tail.reducer(), finish));
+        return new Closure.Awaited<>((Future<R>) collector.collect(tail.reducer(), finish), collector.sharedParts());
     }
 
     private Stage.Input by(Fn<? super T, ?> key) {

@@ -9,7 +9,7 @@ import idem.api.Future;
 public sealed interface Deferred<T> permits Closure.Awaited, Closure.Slot, Closure.Present {
     /** {@return the reply of one of the program's own objects, in the form that a function can capture} */
     static <T> Deferred<T> of(Future<T> future) {
-        return new Closure.Awaited<>(future);
+        return new Closure.Awaited<>(future, Future.of(SharedParts.none()));
     }
 
     /**

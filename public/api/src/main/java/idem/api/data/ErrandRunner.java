@@ -11,9 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the function of a broadcast or a report once. That may change what only it captures, such as a list that it sorts. */
 final class ErrandRunner implements Errand {
+    private record Opened(Object function, Watch watch) {}
+
     private final @Nullable Publisher results;
     private final List<Integer> sharedVariables = new ArrayList<>();
     private @Nullable Object code;
+    private SharedParts sharedInValue = SharedParts.none();
 
     ErrandRunner(@Nullable Publisher results) {
         this.results = results;
@@ -23,6 +26,16 @@ final class ErrandRunner implements Errand {
     public Future<Object> broadcast(Fn.Source<?> source) {
         code = source;
         return Idem.self(Errand.class).compute();
+    }
+
+    @Override
+    public Future<SharedParts> sharedParts() {
+        return Idem.self(Errand.class).sharedOnceComputed();
+    }
+
+    @Override
+    public Future<SharedParts> sharedOnceComputed() {
+        return Future.of(sharedInValue);
     }
 
     @Override
@@ -39,11 +52,11 @@ final class ErrandRunner implements Errand {
     /** Copies the value itself, to say which it was if it can't travel. */
     @Override
     public Future<Object> compute() {
-        Fn.Source<?> source = (Fn.Source<?>) open();
-        Watch watch = watch("the function of a broadcast", source);
-        Object value = source.get();
-        watch.check();
+        Opened opened = open("the function of a broadcast");
+        Object value = ((Fn.Source<?>) opened.function).get();
+        opened.watch.check();
         try {
+            sharedInValue = opened.watch.sharedIn(value);
             return Future.of(Columns.copy(value));
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(
@@ -54,24 +67,22 @@ final class ErrandRunner implements Errand {
 
     @Override
     public void publish() {
-        Fn.Report report = (Fn.Report) open();
-        Watch watch = watch("the function of a publish", report);
-        report.publishTo(Objects.requireNonNull(results));
-        watch.check();
+        Opened opened = open("the function of a publish");
+        ((Fn.Report) opened.function).publishTo(Objects.requireNonNull(results));
+        opened.watch.check();
     }
 
-    private Object open() {
-        Object function = Objects.requireNonNull(code);
+    private Opened open(String name) {
+        List<Object> sharedInDeferreds = new ArrayList<>();
+        Object function = Closure.open(Objects.requireNonNull(code), sharedInDeferreds);
         code = null;
-        return Closure.of(function).open();
-    }
-
-    private Watch watch(String name, Object function) {
         List<Watch.Function> shared = new ArrayList<>();
         for (int variable : sharedVariables) {
             shared.add(
                     new Watch.Function(name, Objects.requireNonNull(Columns.components((Record) function)[variable])));
         }
-        return Watch.ofCaptures(shared);
+        Watch watch = Watch.ofCaptures(shared);
+        watch.addShared(sharedInDeferreds);
+        return new Opened(function, watch);
     }
 }

@@ -1,6 +1,5 @@
 package idem.api.data;
 
-import idem.api.Future;
 import idem.api.Wiring;
 import idem.api.spi.Columns;
 import idem.api.spi.Holdings;
@@ -32,9 +31,9 @@ final class Errands {
         this.wiring = wiring;
     }
 
-    Future<Object> broadcast(Fn.Source<?> source) {
+    Deferred<Object> broadcast(Fn.Source<?> source) {
         Errand errand = wiring.create(Pipeline.uniqueName("broadcast"), Errand.class, new ErrandRunner(null));
-        Future<Object> value = errand.broadcast(source);
+        var value = new Closure.Awaited<>(errand.broadcast(source), errand.sharedParts());
         noteCaptures(errand, source);
         return value;
     }

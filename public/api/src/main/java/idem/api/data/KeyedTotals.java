@@ -55,6 +55,7 @@ final class KeyedTotals {
         Object[] totals = Columns.values(rows.values());
         int[] places = rows.places();
         int[] firstRows = new int[rows.count()];
+        long[] marks = new long[rows.marks().length];
         for (int row = 0; row < firstRows.length; row++) {
             int known = index.size();
             int entry = index.find(places[row]);
@@ -62,6 +63,9 @@ final class KeyedTotals {
                 entry = index.add(places[row]);
             } else if (!keys.areEqual(row, firstRows[entry])) {
                 entry = index.findOrAddDisplaced(keys.get(row));
+            }
+            if (marks.length > 0) {
+                marks[entry] |= rows.marks()[row];
             }
             // No entry is beyond its first row, so totals overwrite only values that have been used.
             if (entry == known) {
@@ -77,7 +81,7 @@ final class KeyedTotals {
                 (int[]) Columns.gather(places, kept),
                 Columns.gather(rows.keys(), kept),
                 Columns.of(Arrays.copyOf(totals, kept.length)),
-                rows.marksOf(kept));
+                marks.length == 0 ? marks : Arrays.copyOf(marks, kept.length));
     }
 
     /** Compares whole numbers without boxing them. */

@@ -1,6 +1,7 @@
 package idem.api.data;
 
 import idem.api.spi.Columns;
+import idem.api.spi.Parts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -16,19 +17,26 @@ final class Keys {
     static Rows hashed(Object[] keys, Object[] values) {
         int[] places = new int[keys.length];
         List<Class<?>> tried = new ArrayList<>();
+        List<Class<?>> triedWithAnArray = new ArrayList<>();
         for (int row = 0; row < keys.length; row++) {
             Object key = keys[row];
-            if (key != null && !isPlain(key) && !tried.contains(key.getClass())) {
-                tried.add(key.getClass());
-                if (!key.equals(Columns.copy(key))) {
-                    throw new IllegalArgumentException(
-                            "a key of the class " + key.getClass().getSimpleName()
-                                    + " does not equal its own copy, as an array or a record with one does not; use a List");
-                }
+            if (key != null && !isPlain(key)) {
+                requireEqualToItsCopy(key, Parts.includeAnArray(key) ? triedWithAnArray : tried);
             }
             places[row] = placeOf(key);
         }
         return Rows.keyed(places, keys, values);
+    }
+
+    private static void requireEqualToItsCopy(Object key, List<Class<?>> tried) {
+        if (!tried.contains(key.getClass())) {
+            tried.add(key.getClass());
+            if (!key.equals(Columns.copy(key))) {
+                throw new IllegalArgumentException(
+                        "a key of the class " + key.getClass().getSimpleName()
+                                + " does not equal its own copy, as an array or a record with one does not; use a List");
+            }
+        }
     }
 
     static int placeOf(@Nullable Object key) {

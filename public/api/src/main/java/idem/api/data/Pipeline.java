@@ -1,6 +1,5 @@
 package idem.api.data;
 
-import idem.api.Future;
 import idem.api.Split;
 import idem.api.Table;
 import idem.api.Wiring;
@@ -110,7 +109,7 @@ public final class Pipeline {
     /** {@return a value that is computed once, on the cluster, for any function to capture} */
     @SuppressWarnings("unchecked") // The future is filled with what the source returns.
     public <T> Deferred<T> broadcast(Fn.Source<T> source) {
-        return Deferred.of((Future<T>) errands.broadcast(source));
+        return (Deferred<T>) errands.broadcast(source);
     }
 
     /** Has {@code report} publish results under the {@linkplain Wiring#publisher patterns}, once all that it captures is there. */

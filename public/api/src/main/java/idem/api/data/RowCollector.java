@@ -17,6 +17,7 @@ final class RowCollector implements Collector, Selective {
     private final Feed feed;
     private final @Nullable TableWriter table;
     private Pile pile = new Pile(null);
+    private SharedParts shared = SharedParts.none();
 
     RowCollector(Feed feed, @Nullable TableWriter table) {
         this.feed = feed;
@@ -33,10 +34,18 @@ final class RowCollector implements Collector, Selective {
     public Future<Object> collect(@Nullable Object reducer, Fn<?, ?> finish) {
         pile = new Pile(reducer == null ? null : Closure.of(reducer));
         feed.serve(0, feed.blocks);
-        List<Object> elements =
-                new ArrayList<>(Arrays.asList(Columns.values(pile.all().values())));
+        Rows rows = pile.all();
+        if (rows.marks().length > 0) {
+            shared = reducer == null ? new SharedParts(rows.marks(), true) : SharedParts.anyButTheFirst();
+        }
+        List<Object> elements = new ArrayList<>(Arrays.asList(Columns.values(rows.values())));
         pile = new Pile(null);
         return Future.of(((Fn<List<Object>, Object>) Closure.of(finish).open()).apply(elements));
+    }
+
+    @Override
+    public Future<SharedParts> sharedParts() {
+        return Future.of(shared);
     }
 
     @Override

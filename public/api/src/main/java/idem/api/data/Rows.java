@@ -105,11 +105,7 @@ record Rows(int count, int[] places, Object keys, Object values, long[] marks) {
                         (int[]) Columns.gather(places, rows),
                         Columns.gather(keys, rows),
                         Columns.gather(values, rows),
-                        marksOf(rows));
-    }
-
-    long[] marksOf(int[] rows) {
-        return marks.length == 0 ? marks : (long[]) Columns.gather(marks, rows);
+                        marks.length == 0 ? marks : (long[]) Columns.gather(marks, rows));
     }
 
     /** Rows of one place keep their order. */

@@ -93,7 +93,9 @@ sealed interface Tail {
 
                 @Override
                 public Rows finish(Watch watch) {
-                    return total.isEmpty() ? Rows.none() : Keys.hashed(new Object[] {0}, total.toArray());
+                    return total.isEmpty()
+                            ? Rows.none()
+                            : watch.mark(Keys.hashed(new Object[] {0}, total.toArray()), false, empty != null);
                 }
             };
         }

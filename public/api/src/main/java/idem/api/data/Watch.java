@@ -47,7 +47,11 @@ final class Watch {
 
     /** Adds what was shared when the stage before gave up some rows. */
     void addMarked(Rows rows, boolean keysAreSeen) {
-        add(Aliases.marked(columnsOf(rows, keysAreSeen, true), rows.marks()), Holder.ELEMENTS);
+        addShared(Aliases.marked(columnsOf(rows, keysAreSeen, true), rows.marks()));
+    }
+
+    void addShared(List<Object> shared) {
+        add(shared, Holder.ELEMENTS);
     }
 
     /** Adds the right elements of a join that several left ones match. */
@@ -67,6 +71,11 @@ final class Watch {
     /** Marks what some rows share with each other or with anything watched, for the next stage. */
     Rows mark(Rows rows, boolean keysAreSeen, boolean valuesMayBeShared) {
         return rows.withMarks(Aliases.find(columnsOf(rows, keysAreSeen, valuesMayBeShared), parts));
+    }
+
+    /** Does the same for a broadcast's value. */
+    SharedParts sharedIn(Object value) {
+        return SharedParts.of(value, parts);
     }
 
     /**

@@ -51,12 +51,31 @@ public final class Parts {
         }
     };
 
+    private static final ClassValue<Boolean> IS_UNMODIFIABLE = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            return type.getName()
+                    .matches(
+                            "java\\.util\\.(ImmutableCollections\\$|Collections\\$(Unmodifiable|Empty|Singleton|Copies)).*");
+        }
+    };
+
     private Parts() {}
 
     /** {@return whether a value has no part, as far as its class tells} */
     public static boolean haveNone(@Nullable Object value) {
         Kind kind = kindOf(value);
         return kind == Kind.WHOLE || kind == Kind.FLAT_RECORD;
+    }
+
+    /** {@return whether any part of a value is an array} */
+    public static boolean includeAnArray(@Nullable Object value) {
+        boolean[] found = {false};
+        visit(value, part -> {
+            found[0] |= part.getClass().isArray();
+            return !found[0];
+        });
+        return found[0];
     }
 
     /** {@return the parts of some values that lie in no other part, each once} */
@@ -117,11 +136,7 @@ public final class Parts {
      * may share them otherwise.
      */
     static boolean canChange(Object part) {
-        Class<?> type = part.getClass();
-        return type.isArray()
-                ? Array.getLength(part) > 0
-                : !type.getName().startsWith("java.util.ImmutableCollections$")
-                        && !type.getName().startsWith("java.util.Collections$");
+        return part.getClass().isArray() ? Array.getLength(part) > 0 : !IS_UNMODIFIABLE.get(part.getClass());
     }
 
     static Kind kindOf(@Nullable Object value) {
