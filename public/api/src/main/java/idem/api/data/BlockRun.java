@@ -98,9 +98,9 @@ final class BlockRun {
     }
 
     private void compute(Rows left, boolean isLast) {
-        List<Cuts.Cut> cuts = Cuts.of(stage, left, right, orders.copiedBytes());
+        List<Cuts.Cut> cuts = Cuts.of(stage, left, right, orders.overhead().bytes());
         tasksInAll = isLast ? tasksDone + running.size() + cuts.size() : 0;
-        long taskBytes = 1 + orders.copiedBytes() + (left.bytes() + right.bytes()) / Math.max(1, cuts.size());
+        long taskBytes = 1 + orders.overhead().bytes() + (left.bytes() + right.bytes()) / Math.max(1, cuts.size());
         int ahead = Math.clamp(AHEAD_BYTES / taskBytes, 1, MOST_TASKS_AHEAD);
         for (Cuts.Cut cut : cuts) {
             awaitAllBut(ahead - 1);
@@ -108,8 +108,14 @@ final class BlockRun {
                     left.slice(cut.from(), cut.to()),
                     right.slice(cut.rightFrom(), cut.rightTo()),
                     hasSegments || cut.repeatsRight());
-            Future<Rows> rows =
-                    Idem.task(Job::compute, Job.of(orders.work(), input.left, input.right, input.repeatsRight));
+            Future<Rows> rows = Idem.task(
+                    Job::compute,
+                    Job.of(
+                            orders.work(),
+                            orders.overhead().fingerprints(),
+                            input.left,
+                            input.right,
+                            input.repeatsRight));
             running.add(new Started(rows, ((Job.Work) orders.work().code()).fansOut() ? input : null));
         }
     }
@@ -134,7 +140,12 @@ final class BlockRun {
         sendOutput();
         send(
                 Job.computeInPieces(
-                        orders.work(), input.left, input.right, input.repeatsRight, piece -> send(piece, false)),
+                        orders.work(),
+                        orders.overhead().fingerprints(),
+                        input.left,
+                        input.right,
+                        input.repeatsRight,
+                        piece -> send(piece, false)),
                 false);
     }
 

@@ -12,9 +12,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param code that of the {@link Closure} of a {@link Work}
  * @param captured the values for its slots
+ * @param fingerprints of what the functions capture, as {@link #weigh} has found them
  * @param repeatsRight whether other tasks of a join have the same right rows
  */
-record Job(Object code, List<Object> captured, Rows left, Rows right, boolean repeatsRight) {
+record Job(Object code, List<Object> captured, long[] fingerprints, Rows left, Rows right, boolean repeatsRight) {
     /** These follow from no setting, since where a piece ends can move a later reduction's brackets. */
     private static final long MOST_OUTPUT_BYTES = 64 << 20;
 
@@ -41,21 +42,25 @@ record Job(Object code, List<Object> captured, Rows left, Rows right, boolean re
         }
     }
 
+    /** @param bytes about how many a task is given and returns, whatever its rows */
+    record Overhead(long bytes, long[] fingerprints) {}
+
     /** The values go nowhere but into a task's argument, so the check lets a node's workers share one copy of each. */
-    static Job of(Closure work, Rows left, Rows right, boolean repeatsRight) {
+    static Job of(Closure work, long[] fingerprints, Rows left, Rows right, boolean repeatsRight) {
         List<Object> captured = new ArrayList<>();
         for (Future<?> future : work.futures()) {
             captured.add(future.get());
         }
-        return new Job(work.code(), captured, left, right, repeatsRight);
+        return new Job(work.code(), captured, fingerprints, left, right, repeatsRight);
     }
 
-    /** Returns about how many bytes a task is given and returns, whatever its rows. */
-    long weigh() {
+    /** Finds, once for a stage, what all its tasks have in common. */
+    Overhead weigh() {
         long given = Columns.weight(code) + Columns.weight(captured);
-        Fn.Source<Object> empty =
-                ((Work) Closure.fill(code, captured)).tail instanceof Tail.Fold fold ? fold.empty() : null;
-        return given + (empty == null ? 0 : Columns.weight(empty.get()));
+        Work work = (Work) Closure.fill(code, captured);
+        long[] atFirst = Watch.fingerprintsOf(work.functions());
+        Fn.Source<Object> empty = work.tail instanceof Tail.Fold fold ? fold.empty() : null;
+        return new Overhead(given + (empty == null ? 0 : Columns.weight(empty.get())), atFirst);
     }
 
     /** Returns {@link Rows#tooMany} if the output is too large for a task to hold. */
@@ -68,15 +73,22 @@ record Job(Object code, List<Object> captured, Rows left, Rows right, boolean re
     }
 
     /** Does such a task's work in the calling object, which can send rows as they are made. It returns the last piece. */
-    static Rows computeInPieces(Closure work, Rows left, Rows right, boolean repeatsRight, Pieces.Taker taker) {
-        var job = new Job(work.code(), List.of(), (Rows) Columns.copy(left), (Rows) Columns.copy(right), repeatsRight);
+    static Rows computeInPieces(
+            Closure work, long[] fingerprints, Rows left, Rows right, boolean repeatsRight, Pieces.Taker taker) {
+        var job = new Job(
+                work.code(),
+                List.of(),
+                fingerprints,
+                (Rows) Columns.copy(left),
+                (Rows) Columns.copy(right),
+                repeatsRight);
         Work opened = (Work) work.openCopy();
         Columns.restartIdentities();
         return job.compute(opened, PIECE_BYTES, taker);
     }
 
     private Rows compute(Work work, long pieceBytes, Pieces.@Nullable Taker taker) {
-        Watch watch = Watch.ofCaptures(work.functions());
+        Watch watch = Watch.ofCaptures(work.functions(), fingerprints);
         Rows rows;
         if (work.fansOut()) {
             var pieces = new Pieces(work.tail, watch, pieceBytes, taker);

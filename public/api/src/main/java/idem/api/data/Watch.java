@@ -36,13 +36,34 @@ final class Watch {
     }
 
     static Watch ofCaptures(List<Function> functions) {
+        return ofCaptures(functions, fingerprintsOf(functions));
+    }
+
+    /** Takes the fingerprints of another copy of the functions, which spares half the work. */
+    static Watch ofCaptures(List<Function> functions, long[] fingerprints) {
         var watch = new Watch(functions);
+        watch.parts.addAll(partsOf(functions));
+        for (int at = 0; at < fingerprints.length; at++) {
+            watch.watched.add(new Watched(watch.parts.get(at), fingerprints[at], Holder.CAPTURES));
+        }
+        return watch;
+    }
+
+    static long[] fingerprintsOf(List<Function> functions) {
+        List<Object> parts = partsOf(functions);
+        long[] fingerprints = new long[parts.size()];
+        for (int at = 0; at < fingerprints.length; at++) {
+            fingerprints[at] = Fingerprints.of(parts.get(at));
+        }
+        return fingerprints;
+    }
+
+    private static List<Object> partsOf(List<Function> functions) {
         List<Object> codes = new ArrayList<>();
         for (Function function : functions) {
             codes.add(function.code);
         }
-        watch.add(Parts.outermost(codes), Holder.CAPTURES);
-        return watch;
+        return Parts.outermost(codes);
     }
 
     /** Adds what was shared when the stage before gave up some rows. */

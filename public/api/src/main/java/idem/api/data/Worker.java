@@ -8,14 +8,13 @@ interface Worker extends Inlet {
     /**
      * What a stage is to do with its blocks.
      *
-     * @param copiedBytes what each task is given and returns, whatever its rows
      * @param route null if the rows go to the {@link Collector}
      * @param ranges null unless they go to a sort
      */
     record Orders(
             Closure work,
             @Nullable Closure reducer,
-            long copiedBytes,
+            Job.Overhead overhead,
             @Nullable Route route,
             @Nullable Ranges ranges) {}
 

@@ -70,9 +70,18 @@ public final class Parts {
 
     /** {@return whether any part of a value is an array} */
     public static boolean includeAnArray(@Nullable Object value) {
+        return anyIs(value, part -> part.getClass().isArray());
+    }
+
+    /** {@return whether a value has a part that is not unmodifiable} */
+    public static boolean canAnyChange(@Nullable Object value) {
+        return anyIs(value, Parts::canChange);
+    }
+
+    private static boolean anyIs(@Nullable Object value, Predicate<Object> test) {
         boolean[] found = {false};
         visit(value, part -> {
-            found[0] |= part.getClass().isArray();
+            found[0] |= test.test(part);
             return !found[0];
         });
         return found[0];
@@ -118,12 +127,7 @@ public final class Parts {
         List<Object> parts = new ArrayList<>();
         visit(one, part -> !canChange(part) || parts.add(part));
         Predicate<Object> isAmong = parts.size() <= FEW_MEMBERS ? part -> holds(parts, part) : setOf(parts)::contains;
-        boolean[] found = {false};
-        visit(other, part -> {
-            found[0] |= isAmong.test(part);
-            return !found[0];
-        });
-        return found[0];
+        return anyIs(other, isAmong);
     }
 
     /** Shows {@code enters} each part, in an order that a copy has too, and goes into those that it accepts. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.IndexUpdate;
+import idem.cluster.ledger.NodeRecord;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.RunStart;
 import idem.cluster.protocol.ClusterStatus;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -99,6 +101,33 @@ class DurabilityTest {
                                                 .count()
                                         == 4));
         assertThat(world.coverage.of("trims")).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+    void aDrainThatIsAskedAgainWaitsForWhatWasSavedWhileAMachineThatStaysWasDown(long seed) {
+        var scene = new Scene(Periods.on(2, 2_000), 3, seed);
+        World world = scene.world;
+        Server leaving = scene.followers().getFirst();
+        Server absent = scene.followers().getLast();
+        Client client = scene.simulation.client;
+        scene.await("the command", 30, client.ask(new Request.Drain(leaving.address, true), Reply.Done.class)::isDone);
+        scene.await("the drain", 120, client.ask(new Request.Drained(leaving.address), Reply.Done.class)::isDone);
+        world.kill(absent, true);
+        BooleanSupplier allAreLive =
+                () -> world.history.ledger().roster().disks().stream().allMatch(NodeRecord::isLive);
+        Scene.stepUntil(world, () -> !allAreLive.getAsBoolean());
+        int before = client.results.size();
+        Scene.stepUntil(world, () -> client.results.size() > before);
+        world.boot(absent);
+        Scene.stepUntil(world, allAreLive);
+        List<SavedResult> saved = List.copyOf(client.results);
+
+        Scene.stepUntil(world, client.ask(new Request.Drained(leaving.address), Reply.Done.class)::isDone);
+
+        assertThat(saved.stream().flatMap(result -> result.chunks().stream()))
+                .allMatch(blob -> world.others(List.of(leaving)).stream()
+                        .allMatch(staying -> staying.disk.hasDurable(blob.sha256())));
     }
 
     @Test

@@ -20,9 +20,7 @@ public final class UserState {
 
     /** Returns a cluster's folder there, which need not exist, or nothing if the user has no home. Its name does not give the cluster's id away. */
     public static Optional<Path> folderFor(ClusterConfig config) {
-        String name = Sha256.of(("state " + config.id()).getBytes(StandardCharsets.UTF_8))
-                .substring(0, NAME_DIGITS);
-        return folder().map(all -> all.resolve(name));
+        return folder().map(all -> all.resolve(nameOf(config)));
     }
 
     /** Returns the folder for all clusters, in the same way. */
@@ -34,6 +32,11 @@ public final class UserState {
                         .findFirst()
                         .map(home -> home.resolve(".local", "state")))
                 .map(state -> state.resolve("idem"));
+    }
+
+    public static String nameOf(ClusterConfig config) {
+        return Sha256.of(("state " + config.id()).getBytes(StandardCharsets.UTF_8))
+                .substring(0, NAME_DIGITS);
     }
 
     private static Stream<Path> absolute(@Nullable String... candidates) {
