@@ -4,6 +4,7 @@ import idem.api.Future;
 import idem.api.Idem;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the workers of one action what to do next, and decides how many passes each shuffle takes. No row comes through it. */
@@ -20,7 +21,7 @@ final class PassDriver implements Driver {
 
         int firstHeld;
         int endHeld;
-        long copiedBytes = -1;
+        Job.@Nullable Overhead overhead;
         final List<Ranges.Sample> samples = new ArrayList<>();
 
         @Nullable
@@ -70,11 +71,11 @@ final class PassDriver implements Driver {
 
     /** Has a stage send on some of its blocks, in as many passes as that takes. */
     private void emit(Stage stage, int from, int to, @Nullable Route route) {
-        if (stage.copiedBytes < 0) {
+        if (stage.overhead == null) {
             Closure work = works.get(stage.number);
-            stage.copiedBytes = Idem.task(Job::weigh, Job.of(work, Rows.none(), Rows.none(), false))
-                            .get()
-                    - work.repeatedBytes();
+            Job.Overhead found = Idem.task(Job::weigh, Job.of(work, new long[0], Rows.none(), Rows.none(), false))
+                    .get();
+            stage.overhead = new Job.Overhead(found.bytes() - work.repeatedBytes(), found.fingerprints());
         }
         for (int next = from; next < to; ) {
             if (stage.inputs.isEmpty() || (next >= stage.firstHeld && next < stage.endHeld)) {
@@ -99,7 +100,11 @@ final class PassDriver implements Driver {
             stage.samples.clear();
         }
         return new Worker.Orders(
-                works.get(stage.number), reducers.get(stage.number), stage.copiedBytes, route, stage.ranges);
+                works.get(stage.number),
+                reducers.get(stage.number),
+                Objects.requireNonNull(stage.overhead),
+                route,
+                stage.ranges);
     }
 
     /** Makes one pass, which fills as many buckets from {@code from} on as there is room for. The first tries them all. */
@@ -135,7 +140,7 @@ final class PassDriver implements Driver {
         }
     }
 
-    /** Makes a pass for one bucket of a join that is too large for one worker to hold. */
+    /** Makes a pass for one bucket of a join, or one block of a sort's input, that is too large for one worker to hold. */
     private void stream(Stage stage, int bucket, @Nullable Route route) {
         awaitEmpty(stage);
         for (Worker worker : stage.workers) {
@@ -153,7 +158,7 @@ final class PassDriver implements Driver {
     }
 
     private boolean isStreamed(Stage stage, int bucket) {
-        return stage.shape.head().isJoin()
+        return (stage.shape.head().isJoin() || stage.shape.head() == Head.SAMPLE)
                 && stage.bucketBytes != null
                 && stage.bucketBytes[bucket] > roomBytes / LARGEST_BUCKETS_IN_ROOM;
     }

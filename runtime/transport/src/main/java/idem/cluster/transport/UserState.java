@@ -20,13 +20,18 @@ public final class UserState {
 
     /** Returns a cluster's folder there, which need not exist, or nothing if the user has no home. Its name does not give the cluster's id away. */
     public static Optional<Path> folderFor(ClusterConfig config) {
+        return folder().map(all -> all.resolve(nameOf(config)));
+    }
+
+    /** Returns the folder for all clusters, in the same way. */
+    public static Optional<Path> folder() {
         return absolute(System.getenv("XDG_STATE_HOME"))
                 .findFirst()
                 .or(() -> absolute(System.getenv("HOME"), System.getProperty("user.home"))
                         .filter(Files::isDirectory)
                         .findFirst()
                         .map(home -> home.resolve(".local", "state")))
-                .map(state -> state.resolve("idem", nameOf(config)));
+                .map(state -> state.resolve("idem"));
     }
 
     public static String nameOf(ClusterConfig config) {
