@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.cli.archive.Archive;
 import idem.cli.archive.Archiver;
 import idem.cli.archive.ObjectStore;
-import idem.cluster.protocol.RunStatus;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.protocol.RunStatus;
 import idem.cluster.transport.ClusterConfig;
 import idem.engine.trace.RunTrace;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import org.junit.jupiter.api.Test;
 
 /** Commands that have no need of a run that has been deleted. */
