@@ -118,6 +118,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [full-disk-cannot-join-a-later-era](full-disk-cannot-join-a-later-era.md): A full disk could not write its mark after a recovery.
 - [full-disk-is-blamed-on-the-caller](full-disk-is-blamed-on-the-caller.md): A full disk under `--out` was reported as bad usage.
 - [full-disk-keeps-a-node-down](full-disk-keeps-a-node-down.md): A node that met a full disk as it started exited with 2, and was never started again.
+- [full-disk-keeps-the-index-of-deleted-runs](full-disk-keeps-the-index-of-deleted-runs.md): A full disk kept the index of deleted runs.
 - [full-disk-starves-repair](full-disk-starves-repair.md): One full disk starved the repair of the others.
 - [full-heap-ends-a-timer](full-heap-ends-a-timer.md): A moment without memory could end a node's periodic work for good.
 - [full-heap-spoils-a-class](full-heap-spoils-a-class.md): A class that was first used on a full heap stopped a node for good.

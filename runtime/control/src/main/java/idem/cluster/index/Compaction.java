@@ -1,5 +1,6 @@
 package idem.cluster.index;
 
+import idem.engine.wire.MalformedException;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.Tombstones;
@@ -29,8 +30,9 @@ final class Compaction {
     private final long length;
     private final Set<DeletedRun> deleted = new HashSet<>();
     private long keptBytes;
-    private long soundRecords;
+    private long keptRecords;
     private boolean isDamaged;
+    private boolean hasFreed;
     private long copiedUpTo;
 
     /** Begins with the file as it is, all of whose tombstones are among those given. No append may be under way. */
@@ -48,8 +50,8 @@ final class Compaction {
     boolean survey(NamedBlobs blobs, Consumer<IndexUpdate> onNote) throws IOException {
         Reading reading = Reading.between(file, 0, length, (update, record) -> {
             RunListing listing = update.listing();
-            soundRecords++;
             if (keeps(listing)) {
+                keptRecords++;
                 keptBytes += record.length;
                 blobs.add(listing);
             } else if (listing.identity().equals(ResultIndex.NO_RUN)) {
@@ -81,17 +83,32 @@ final class Compaction {
         return file.beginDraft(keptBytes + file.length() - length);
     }
 
+    /** Frees the deleted runs' records where they are, which may make the room for a draft. Only the first call does anything. */
+    void freeInPlace() throws IOException {
+        if (!hasFreed && !deleted.isEmpty()) {
+            hasFreed = true;
+            file.free(length, record -> {
+                try {
+                    RunListing listing = ResultIndex.UPDATES.decode(record).listing();
+                    return !listing.identity().equals(ResultIndex.NO_RUN) && tombstones.cover(listing);
+                } catch (MalformedException e) {
+                    return false;
+                }
+            });
+        }
+    }
+
     /** Copies what is kept, until little is left to copy or to sync. Says whether the file was as the survey found it. */
     boolean copyTo(RecordLog.Draft draft) throws IOException {
         long[] records = {0};
         Reading reading = Reading.between(file, 0, length, (update, record) -> {
-            records[0]++;
             if (keeps(update.listing())) {
+                records[0]++;
                 draft.append(record);
             }
         });
         copiedUpTo = length;
-        boolean isWhole = !reading.unreadable() && records[0] == soundRecords;
+        boolean isWhole = !reading.unreadable() && records[0] == keptRecords;
         for (int round = 1; isWhole; round++) {
             draft.sync();
             if (file.length() - copiedUpTo <= FEW_BYTES || round == MOST_ROUNDS) {

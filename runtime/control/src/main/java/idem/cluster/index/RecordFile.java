@@ -1,5 +1,7 @@
 package idem.cluster.index;
 
+import java.util.ArrayList;
+import java.util.function.Predicate;
 import idem.cluster.store.FreeSpace;
 import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
@@ -21,10 +23,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * | mark (4) | length of the content (4) | CRC-32C of the content (4) | content |   and so on
+ * | gap's mark (4) | length of the gap (4) | CRC-32C of that and of its place (4) | any bytes |   where records have been freed
  * </pre>
  */
 final class RecordFile implements RecordLog {
     private static final int MARK = 0xF11D_E8A5;
+    private static final int GAP_MARK = 0xF11D_6A90;
     private static final int HEADER_BYTES = 3 * Integer.BYTES;
 
     /** A new copy must not take all the room that is left for the control group's log. */
@@ -32,6 +36,13 @@ final class RecordFile implements RecordLog {
 
     /** A file system may make every other sync wait for all that a draft has written and not yet synced. */
     private static final int MOST_UNSYNCED_BYTES = 4 << 20;
+
+    /** A shorter gap would free hardly a block. */
+    private static final int LEAST_GAP_BYTES = 16 << 10;
+
+    private interface PlacedTaker {
+        void take(long at, byte[] record) throws IOException;
+    }
 
     private final Path path;
     private final SyncedLength synced;
@@ -111,6 +122,60 @@ final class RecordFile implements RecordLog {
     /** Reads the file as it was when the reading began, and holds up nobody who appends. */
     @Override
     public Contents read(long from, long to, Taker taker) throws IOException {
+        return readPlaced(from, to, (_, record) -> taker.take(record));
+    }
+
+    /** The headers of the gaps are durable before any of their blocks go, so a crash leaves no zeros that would count as damage. */
+    @Override
+    public void free(long to, Predicate<byte[]> isGone) throws IOException {
+        if (!FileHoles.arePossible()) {
+            return;
+        }
+        List<FileHoles.Span> gaps = new ArrayList<>();
+        var _ = readPlaced(0, to, (at, record) -> {
+            if (isGone.test(record)) {
+                FileHoles.Span last = gaps.isEmpty() ? null : gaps.removeLast();
+                long more = HEADER_BYTES + record.length;
+                if (last != null && last.start() + last.length() == at && last.length() + more <= Integer.MAX_VALUE) {
+                    gaps.add(new FileHoles.Span(last.start(), last.length() + more));
+                } else {
+                    if (last != null && last.length() >= LEAST_GAP_BYTES) {
+                        gaps.add(last);
+                    }
+                    gaps.add(new FileHoles.Span(at + HEADER_BYTES, record.length));
+                }
+            }
+        });
+        gaps.removeIf(gap -> gap.length() < LEAST_GAP_BYTES);
+        if (!gaps.isEmpty()) {
+            try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+                for (FileHoles.Span gap : gaps) {
+                    file.seek(gap.start() - HEADER_BYTES);
+                    file.write(gapHeader(gap.start() - HEADER_BYTES, (int) gap.length()).array());
+                }
+                file.getFD().sync();
+            }
+            FileHoles.punch(path, gaps);
+        }
+    }
+
+    private static ByteBuffer gapHeader(long at, int length) {
+        var checksum = new CRC32C();
+        checksum.update(ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(at).putInt(length).flip());
+        return ByteBuffer.allocate(HEADER_BYTES).putInt(GAP_MARK).putInt(length).putInt((int) checksum.getValue()).flip();
+    }
+
+    /** Returns the length of the gap whose header is here, or 0. */
+    private static int gapAt(long at, FileWindow window, long end) {
+        ByteBuffer header = window.over(at, HEADER_BYTES);
+        int length = header.getInt(Integer.BYTES);
+        boolean isGap = header.getInt(0) == GAP_MARK
+                && length <= end - at - HEADER_BYTES
+                && header.equals(gapHeader(at, length));
+        return isGap ? Math.max(0, length) : 0;
+    }
+
+    private Contents readPlaced(long from, long to, PlacedTaker taker) throws IOException {
         if (Files.notExists(path)) {
             return new Contents(List.of(), from > 0, false);
         }
@@ -125,13 +190,13 @@ final class RecordFile implements RecordLog {
             long soundBytes = 0;
             for (long at = from; at + HEADER_BYTES <= end; ) {
                 byte[] record = recordAt(at, window, end);
-                if (record == null) {
-                    at++;
-                } else {
-                    taker.take(record);
-                    at += HEADER_BYTES + record.length;
-                    soundBytes += HEADER_BYTES + record.length;
+                if (record != null) {
+                    taker.take(at, record);
                 }
+                int content = record != null ? record.length : gapAt(at, window, end);
+                long sound = content == 0 ? 0 : HEADER_BYTES + (long) content;
+                soundBytes += sound;
+                at += Math.max(1, sound);
             }
             // Bytes too few for a header count as damage, and must be read to see whether they give an error.
             var _ = window.over(Math.max(0, end - HEADER_BYTES), (int) Math.min(end, HEADER_BYTES));

@@ -1,5 +1,6 @@
 package idem.cluster.index;
 
+import java.util.function.Predicate;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,6 +35,9 @@ public interface RecordLog {
 
     /** Begins a log that is to take this one's place, or fails if there is no room for about so many bytes. */
     Draft beginDraft(long bytes) throws IOException;
+
+    /** Drops as many of some records as it can without further room, and leaves all others in their places. A model has room enough. */
+    default void free(long to, Predicate<byte[]> isGone) throws IOException {}
 
     interface Taker {
         void take(byte[] record) throws IOException;

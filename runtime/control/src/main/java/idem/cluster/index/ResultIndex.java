@@ -86,6 +86,9 @@ public final class ResultIndex implements ResultNames {
     /** A compaction that has given up its blobs, but has yet to replace the file. */
     private @Nullable Compaction surveyed;
 
+    /** The deleted runs whose records may have been freed in place, so that a later compaction won't find them. */
+    private final Set<String> freedRuns = new HashSet<>();
+
     public ResultIndex(Path path) {
         this(new RecordFile(path));
     }
@@ -315,7 +318,7 @@ public final class ResultIndex implements ResultNames {
         if (compaction == null) {
             return Set.of();
         }
-        try (RecordLog.Draft draft = compaction.beginDraft()) {
+        try (RecordLog.Draft draft = beginDraft(compaction)) {
             draft.append(UPDATES.encode(noting(compaction.tombstones())));
             Optional<IndexUpdate> gap = unnamed.asRecord();
             if (gap.isPresent()) {
@@ -328,7 +331,22 @@ public final class ResultIndex implements ResultNames {
         }
         // If this fails, the next sync tries again, and the old file is as good until then.
         syncIfPossible();
-        return compaction.deletedRuns();
+        Set<String> gone = new HashSet<>(compaction.deletedRuns());
+        freedRuns.stream().filter(identity -> !knowledge.containsKey(identity)).forEach(gone::add);
+        freedRuns.clear();
+        return gone;
+    }
+
+    private RecordLog.Draft beginDraft(Compaction compaction) throws IOException {
+        try {
+            return compaction.beginDraft();
+        } catch (IOException noRoom) {
+            if (compaction.isAllowedBy(tombstones)) {
+                freedRuns.addAll(compaction.deletedRuns());
+                compaction.freeInPlace();
+            }
+            throw noRoom;
+        }
     }
 
     private void syncIfPossible() {

@@ -1,5 +1,10 @@
 package idem.cluster.index;
 
+import java.nio.file.Files;
+import idem.cluster.ledger.RunRecord;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import static idem.cluster.index.ModelLeader.stoppedRun;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -219,6 +224,39 @@ class CompactionTest {
         assertThatThrownBy(index::compact).hasMessage("no room");
 
         assertThat(reads).hasValue(0);
+    }
+
+    /** A folder in the draft's place stands for a disk with no room for a second copy. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void withNoRoomForADraftTheDeletedRecordsAreFreedWhereTheyAre() throws Exception {
+        Path path = folder.resolve("index");
+        var index = new ResultIndex(path);
+        Ledger three = Ledger.EMPTY
+                .apply(stoppedRun("before", RESULTS))
+                .apply(stoppedRun("deleted", 10 * RESULTS))
+                .apply(stoppedRun("after", RESULTS));
+        var leader = new ModelLeader(index, three);
+        var _ = leader.catchUp();
+        long before = kibOnDisk(path);
+        Path obstacle = Files.createDirectories(folder.resolve("index.draft/obstacle"));
+        var _ = leader.apply(new Entry.Delete("deleted")).catchUp();
+
+        assertThatThrownBy(index::compact).isInstanceOf(IOException.class);
+
+        assertThat(kibOnDisk(path)).isLessThan(before / 3);
+        Runnable isWhole = () -> assertThat(RunListing.byRun(ResultIndex.read(path, _ -> {}, Assertions::fail)))
+                .isEqualTo(leader.ledger.runs().stream().map(RunRecord::listing).toList());
+        isWhole.run();
+        Files.delete(obstacle);
+        assertThat(index.compact()).containsExactly("deleted");
+        assertThat(Files.size(path) >> 10).isLessThan(before / 3);
+        isWhole.run();
+    }
+
+    private static long kibOnDisk(Path file) throws IOException {
+        Process du = new ProcessBuilder("du", "-k", file.toString()).start();
+        return Long.parseLong(du.inputReader().readLine().split("\\s")[0]);
     }
 
     @Test

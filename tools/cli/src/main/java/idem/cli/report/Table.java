@@ -1,5 +1,6 @@
 package idem.cli.report;
 
+import java.util.regex.Pattern;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -8,6 +9,7 @@ import java.util.stream.Stream;
 /** Columns of text for a terminal. A heading that starts with {@code >} aligns its column to the right. */
 public final class Table {
     private static final int WIDEST_CELL = 160;
+    private static final Pattern UNPRINTABLE = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
 
     private final List<String> headings;
     private final List<List<String>> rows = new ArrayList<>();
@@ -18,7 +20,7 @@ public final class Table {
 
     /** Makes a program's text safe to print: its names and messages could otherwise hold a terminal's commands. */
     public static String printable(String text) {
-        return text.replaceAll("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]", "?");
+        return UNPRINTABLE.matcher(text).replaceAll("?");
     }
 
     public static String text(List<String> lines) {
