@@ -1,10 +1,10 @@
 package idem.cluster.index;
 
-import idem.engine.wire.MalformedException;
 import idem.cluster.ledger.IndexUpdate;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.transport.RunSerial;
+import idem.engine.wire.MalformedException;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;

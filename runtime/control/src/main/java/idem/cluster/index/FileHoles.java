@@ -31,11 +31,12 @@ final class FileHoles {
         MethodHandle fallocate = function("fallocate", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
         boolean isDone;
         try (Arena arena = Arena.ofConfined()) {
-            int descriptor =
-                    (int) function("open", ADDRESS, JAVA_INT).invokeExact(arena.allocateFrom(file.toString()), O_WRONLY);
+            int descriptor = (int)
+                    function("open", ADDRESS, JAVA_INT).invokeExact(arena.allocateFrom(file.toString()), O_WRONLY);
             isDone = descriptor >= 0;
             for (Span span : spans) {
-                isDone &= (int) fallocate.invokeExact(descriptor, KEEP_SIZE_AND_PUNCH_HOLE, span.start, span.length) == 0;
+                isDone &=
+                        (int) fallocate.invokeExact(descriptor, KEEP_SIZE_AND_PUNCH_HOLE, span.start, span.length) == 0;
             }
             var _ = (int) function("close", JAVA_INT).invokeExact(descriptor);
         } catch (Error e) {

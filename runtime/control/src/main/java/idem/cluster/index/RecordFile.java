@@ -1,7 +1,5 @@
 package idem.cluster.index;
 
-import java.util.ArrayList;
-import java.util.function.Predicate;
 import idem.cluster.store.FreeSpace;
 import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
@@ -13,7 +11,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -135,7 +135,7 @@ final class RecordFile implements RecordLog {
         var _ = readPlaced(0, to, (at, record) -> {
             if (isGone.test(record)) {
                 FileHoles.Span last = gaps.isEmpty() ? null : gaps.removeLast();
-                long more = HEADER_BYTES + record.length;
+                long more = HEADER_BYTES + (long) record.length;
                 if (last != null && last.start() + last.length() == at && last.length() + more <= Integer.MAX_VALUE) {
                     gaps.add(new FileHoles.Span(last.start(), last.length() + more));
                 } else {
@@ -151,7 +151,8 @@ final class RecordFile implements RecordLog {
             try (var file = new RandomAccessFile(path.toFile(), "rw")) {
                 for (FileHoles.Span gap : gaps) {
                     file.seek(gap.start() - HEADER_BYTES);
-                    file.write(gapHeader(gap.start() - HEADER_BYTES, (int) gap.length()).array());
+                    file.write(gapHeader(gap.start() - HEADER_BYTES, (int) gap.length())
+                            .array());
                 }
                 file.getFD().sync();
             }
@@ -161,8 +162,15 @@ final class RecordFile implements RecordLog {
 
     private static ByteBuffer gapHeader(long at, int length) {
         var checksum = new CRC32C();
-        checksum.update(ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(at).putInt(length).flip());
-        return ByteBuffer.allocate(HEADER_BYTES).putInt(GAP_MARK).putInt(length).putInt((int) checksum.getValue()).flip();
+        checksum.update(ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
+                .putLong(at)
+                .putInt(length)
+                .flip());
+        return ByteBuffer.allocate(HEADER_BYTES)
+                .putInt(GAP_MARK)
+                .putInt(length)
+                .putInt((int) checksum.getValue())
+                .flip();
     }
 
     /** Returns the length of the gap whose header is here, or 0. */

@@ -1,11 +1,11 @@
 package idem.cluster.index;
 
-import java.util.function.Predicate;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Records in the order written: a file on a real node, and a model of it in the simulator. It blocks on the disk. */
 public interface RecordLog {

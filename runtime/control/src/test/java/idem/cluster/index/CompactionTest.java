@@ -1,10 +1,5 @@
 package idem.cluster.index;
 
-import java.nio.file.Files;
-import idem.cluster.ledger.RunRecord;
-import org.junit.jupiter.api.Assertions;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
 import static idem.cluster.index.ModelLeader.stoppedRun;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,18 +7,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
 import idem.cluster.ledger.RunListing;
+import idem.cluster.ledger.RunRecord;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.store.ResultLabel;
 import idem.cluster.transport.RunSerial;
 import idem.engine.ports.BlobRef;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class CompactionTest {

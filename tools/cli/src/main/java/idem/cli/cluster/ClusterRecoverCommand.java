@@ -1,5 +1,7 @@
 package idem.cli.cluster;
 
+import java.util.Map;
+import java.util.HashMap;
 import idem.cli.command.CommandException;
 import idem.cli.command.ExitCode;
 import idem.cli.command.JsonOption;
@@ -162,23 +164,7 @@ final class ClusterRecoverCommand extends Subcommand {
         ClusterStatus status = done.status();
         cluster.memory().startOverAt(status);
         archive.acknowledge(status);
-        List<String> deeds = new ArrayList<>();
-        for (RunStatus run : status.runs()) {
-            if (done.found().runs().stream()
-                    .map(FoundRun::listing)
-                    .anyMatch(old -> old.identity().equals(run.identity())
-                            && old.number() != run.id()
-                            && old.number() != RunListing.NO_NUMBER)) {
-                deeds.add("run " + run.identity() + " is now run " + run.id() + ", since another has its number");
-            }
-            String key = run.origin().booking().key();
-            status.runs().stream()
-                    .filter(other -> other.origin().booking().hasKey(key))
-                    .findFirst()
-                    .filter(first -> first.id() != run.id())
-                    .ifPresent(first -> deeds.add("run " + run.id() + " has the same key as run " + first.id()
-                            + ", which that key now names"));
-        }
+        List<String> deeds = new ArrayList<>(changesOfNames(done));
         status.nodes().stream()
                 .filter(NodeRecord::vanishedAhead)
                 .forEach(disk -> deeds.add("did without the disk that was at " + disk.address()
@@ -223,6 +209,26 @@ final class ClusterRecoverCommand extends Subcommand {
                                 .toList()),
                 recovery,
                 deeds);
+    }
+
+    /** Tells of the runs that have lost their numbers or keys to others. */
+    private static List<String> changesOfNames(Recovery.Report done) {
+        Map<String, Long> oldNumbers = new HashMap<>();
+        done.found().runs().stream().map(FoundRun::listing).forEach(old -> oldNumbers.put(old.identity(), old.number()));
+        Map<String, Long> firstByKey = new HashMap<>();
+        List<String> changes = new ArrayList<>();
+        for (RunStatus run : done.status().runs()) {
+            long old = oldNumbers.getOrDefault(run.identity(), RunListing.NO_NUMBER);
+            if (old != run.id() && old != RunListing.NO_NUMBER) {
+                changes.add("run " + run.identity() + " is now run " + run.id() + ", since another has its number");
+            }
+            String key = run.origin().booking().key();
+            Long first = key.isEmpty() ? null : firstByKey.putIfAbsent(key, run.id());
+            if (first != null) {
+                changes.add("run " + run.id() + " has the same key as run " + first + ", which that key now names");
+            }
+        }
+        return changes;
     }
 
     /** The recovery is over, and its report is made only once, so nothing may come in the way of that. */

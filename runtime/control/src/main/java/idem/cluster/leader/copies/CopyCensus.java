@@ -134,7 +134,9 @@ public final class CopyCensus {
         }
         Map<Long, Integer> byRun = new TreeMap<>();
         if (!unreachable.isEmpty()) {
-            ledger.runs().forEach(run -> byRun.put(run.id(), namesAmong(unreachable, run).size()));
+            ledger.runs()
+                    .forEach(run ->
+                            byRun.put(run.id(), namesAmong(unreachable, run).size()));
         }
         byRun.values().removeIf(results -> results == 0);
         return new Count(new CopyStatus(underReplicated, byRun), unreachable);
