@@ -1,7 +1,5 @@
 package idem.cli.cluster;
 
-import java.util.Map;
-import java.util.HashMap;
 import idem.cli.command.CommandException;
 import idem.cli.command.ExitCode;
 import idem.cli.command.JsonOption;
@@ -32,7 +30,9 @@ import idem.cluster.transport.TurnedAwayException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -214,7 +214,9 @@ final class ClusterRecoverCommand extends Subcommand {
     /** Tells of the runs that have lost their numbers or keys to others. */
     private static List<String> changesOfNames(Recovery.Report done) {
         Map<String, Long> oldNumbers = new HashMap<>();
-        done.found().runs().stream().map(FoundRun::listing).forEach(old -> oldNumbers.put(old.identity(), old.number()));
+        done.found().runs().stream()
+                .map(FoundRun::listing)
+                .forEach(old -> oldNumbers.put(old.identity(), old.number()));
         Map<String, Long> firstByKey = new HashMap<>();
         List<String> changes = new ArrayList<>();
         for (RunStatus run : done.status().runs()) {
