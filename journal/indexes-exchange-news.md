@@ -39,6 +39,23 @@ The draft is given up if a hold has saved one of its deleted runs meanwhile, or 
 
 The up to three records of a result are not merged. A recovery takes the results' order from those that came in turn, and finds spare copies through those that were never confirmed.
 
+## What it gained
+These are node processes on four cores of a busy machine, which other tests shared, so only large ratios mean anything. Each figure is from one cluster. The kept runs were copies of one `hello`, added as a recovery adds them.
+The leader's time is that of its process without the compilers' threads, over three times 20 runs of `hello` on five nodes.
+
+| case | at `cc2d95a9` | now |
+| --- | --- | --- |
+| The leader's time for a small run, beside 60 to 120 kept | 208 to 264 ms | 286 to 379 ms, while a profiler ran |
+| The same, beside 10,000 | 458 to 520 ms | 271 to 301 ms, likewise |
+| The leader's live heap beside 10,000 | 61 MiB | 63 MiB |
+| `recover --destroyed` beside 7,939 | 278 s | 20 s, and 15 s beside 10 |
+| 100 objects publish 1,000 results each | 4 elections, and 180 MiB of log | none, and 7 MiB |
+| A deletion beside 640,000 results on heaps of 192 MiB | 6 restarts | none |
+| A hold and a deletion beside 1.2 million | 2 nodes left, and 1 election | neither |
+| A voter's heap for a confirmed run's result | 641 bytes | 156 |
+
+The changes were measured only together, and never on a hundred nodes. `IndexExchangeTest` shows that a small run's exchange has about the same bytes beside 10,000 runs as beside 10.
+
 ## What still grows
 - A deletion passes over every run's blobs in the ledger, and rewrites each index. The manual promises that a record goes within seconds, so it is not put off. The retention rule deletes at most a hundred times in a period.
 - `LeaderHistory` has 16 bytes for each election. Pruning it would make a disk that has long been away look like one of another history, which halts the group. A thousand elections are 16 kB, in votes and joins alone.

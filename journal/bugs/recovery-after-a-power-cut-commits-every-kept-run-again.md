@@ -8,7 +8,7 @@
 
 **Fix.** A request has about a page of results, from up to 200 runs. The leader tries them on a copy of its ledger, and commits in one entry those that change anything (`Ledger.lackedOf`).
 That is exact, where a summary of counts would have missed a new holder or a hold. Small runs' listings come back in the same batches, and an entry no longer walks the runs ([`RunTable`](../indexes-exchange-news.md#the-ledger)).
-A profile then showed half of the remaining time in the command's own report, which compared each run with every other to find the numbers and keys that had changed hands.
+A profile then showed a large part of the remaining time in the command's own report, which compared each run with every other to find the numbers and keys that had changed hands.
 
 **Test.** `ManyKeptRunsTest.aRecoveryCommitsNoRunThatTheLedgerHas`.
 
