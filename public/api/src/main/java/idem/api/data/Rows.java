@@ -22,6 +22,15 @@ record Rows(int count, int[] places, Object keys, Object values, long[] marks) {
         return unkeyed(0, List.of());
     }
 
+    /** Stands for the output of a task that gave up, since that would not have fitted. */
+    static Rows tooMany() {
+        return unkeyed(-1, List.of());
+    }
+
+    boolean areTooMany() {
+        return count < 0;
+    }
+
     static Rows unkeyed(int count, Object values) {
         return new Rows(count, new int[0], List.of(), values, new long[0]);
     }
@@ -96,11 +105,7 @@ record Rows(int count, int[] places, Object keys, Object values, long[] marks) {
                         (int[]) Columns.gather(places, rows),
                         Columns.gather(keys, rows),
                         Columns.gather(values, rows),
-                        marksOf(rows));
-    }
-
-    long[] marksOf(int[] rows) {
-        return marks.length == 0 ? marks : (long[]) Columns.gather(marks, rows);
+                        marks.length == 0 ? marks : (long[]) Columns.gather(marks, rows));
     }
 
     /** Rows of one place keep their order. */

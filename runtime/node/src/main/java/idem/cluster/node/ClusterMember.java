@@ -16,6 +16,7 @@ import idem.cluster.ledger.RunListing;
 import idem.cluster.ledger.Tombstones;
 import idem.cluster.membership.Directory;
 import idem.cluster.membership.Membership;
+import idem.cluster.node.watchdog.Backlog;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.IndexSummary;
 import idem.cluster.protocol.LogPosition;
@@ -30,7 +31,6 @@ import idem.cluster.store.BlobClient;
 import idem.cluster.store.BlobStore;
 import idem.cluster.store.Disk;
 import idem.cluster.time.Loop;
-import idem.cluster.time.ThreadProgress;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.ClusterGeneration;
@@ -49,7 +49,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -149,11 +148,11 @@ public final class ClusterMember implements AutoCloseable {
         return membership;
     }
 
-    /** See {@link ControlLoop#caughtUp} and {@link BlobStore#overdueWrites()}. */
-    CompletableFuture<?> caughtUp(Consumer<Optional<ThreadProgress>> awaits) {
-        BlobStore now = store;
-        CompletableFuture<?> written = now == null ? CompletableFuture.completedFuture(null) : now.overdueWrites();
-        return written.handle((_, _) -> awaits).thenCompose(control::caughtUp);
+    /** See {@link BlobStore#overdueWrites()} and {@link ControlLoop#backlogs}. */
+    List<Backlog> backlogs() {
+        Stream<Backlog> writes =
+                Stream.ofNullable(store).map(blobs -> new Backlog(Optional.empty(), blobs.overdueWrites()::isDone));
+        return Stream.concat(writes, control.backlogs().stream()).toList();
     }
 
     /** See {@link BlobStore#isUnwritable()}. */
