@@ -96,6 +96,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [dropped-voter-cannot-stand-in](dropped-voter-cannot-stand-in.md): A voter that was dropped can't stand in for one that dies.
 - [empty-seat-never-votes](empty-seat-never-votes.md): A new seat with an empty log refused every candidate.
 - [endless-recursion-fills-the-heap](endless-recursion-fills-the-heap.md): An endless recursion fills the heap before the stack.
+- [endless-wiring-on-s3-input-blocks-other-submissions](endless-wiring-on-s3-input-blocks-other-submissions.md): With input in S3, an endless wiring held up other submissions for half an hour.
 - [equal-deferreds-become-one](equal-deferreds-become-one.md): Two Deferreds of equal values became one.
 - [failed-add-leaves-its-address](failed-add-leaves-its-address.md): A failed `cluster add` left its address on the roll, and killed the nodes that had started.
 - [failed-download-is-never-tried-again](failed-download-is-never-tried-again.md): After one outage, `submit --out` never asked again for results whose listed holders were down.
@@ -154,7 +155,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [input-names-follow-the-locale](input-names-follow-the-locale.md): The client's locale changed the names of input files.
 - [int-and-long-keys-join-nothing](int-and-long-keys-join-nothing.md): A join of an `int` key with a `long` key matched nothing.
 - [interrupt-leaves-half-a-result](interrupt-leaves-half-a-result.md): Ctrl-C or a kill left part of a result under its own name.
+- [interrupted-fetch-goes-on-writing-files](interrupted-fetch-goes-on-writing-files.md): An interrupted wait for a finished run went on downloading.
 - [interrupted-recover-opens-a-restored-cluster](interrupted-recover-opens-a-restored-cluster.md): An interrupted `recover` left a restored cluster serving its older state.
+- [interrupted-wait-locks-its-out-folder-for-good](interrupted-wait-locks-its-out-folder-for-good.md): A wait that was interrupted in an outage left its large result locked.
 - [java-input-from-drops-earlier-runs](java-input-from-drops-earlier-runs.md): The Java client's `inputFrom` dropped the runs of its earlier calls.
 - [jdk-blank-array-may-lose-stores](jdk-blank-array-may-lose-stores.md): A loop lost its stores beside a sine, or the text of a zero.
 - [jdk-call-keeps-the-only-thread](jdk-call-keeps-the-only-thread.md): A method of the JDK kept a node's only thread from other runs.
@@ -476,12 +479,14 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [second-download-takes-another-runs-result](second-download-takes-another-runs-result.md): A download that was tried again could take another run's result.
 - [second-fetch-deletes-the-manifest](second-fetch-deletes-the-manifest.md): Repeating a finished download deleted its manifest.
 - [second-recovery-gives-numbers-again](second-recovery-gives-numbers-again.md): A second recovery skipped no numbers.
+- [second-recovery-leaves-restartable-runs-failed](second-recovery-leaves-restartable-runs-failed.md): A run that one recovery could not start stayed failed, though a second found its start.
 - [second-recovery-renumbers-a-restored-run](second-recovery-renumbers-a-restored-run.md): A second recovery gave a restored run a new number, if only a seat's log knew it.
 - [second-restore-lets-a-disk-halt-the-cluster](second-restore-lets-a-disk-halt-the-cluster.md): After a second restore, a returning disk halted the recovered cluster.
 - [second-task-fills-the-heap-unexcused](second-task-fills-the-heap-unexcused.md): A second task that filled the heap in its first slice failed the run.
 - [sending-foreach-differs-from-java](sending-foreach-differs-from-java.md): A `forEach` that sends could give another answer than Java.
 - [serve-keeps-every-fetched-results-path](serve-keeps-every-fetched-results-path.md): A client leaked heap for each result that it fetched.
 - [sent-values-differ-from-java](sent-values-differ-from-java.md): One array in two places arrives as two.
+- [serve-piles-up-unpacked-input-and-fails-a-sweep](serve-piles-up-unpacked-input-and-fails-a-sweep.md): `idem serve` kept the unpacked input of earlier submissions.
 - [set-archive-passes-a-restored-cluster](set-archive-passes-a-restored-cluster.md): Naming another archive made a restored cluster pass for sound.
 - [set-changes-how-other-rows-are-read](set-changes-how-other-rows-are-read.md): `--set` of one row made another a thousand times smaller.
 - [set-from-an-older-folder-passes-a-restored-cluster](set-from-an-older-folder-passes-a-restored-cluster.md): An outdated folder let a restored cluster leave its witness.
@@ -604,6 +609,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [verify-starves-behind-endless-objects](verify-starves-behind-endless-objects.md): `verify` never ended on a cancelled run with as many endless objects as cores.
 - [verify-waits-for-a-failed-object](verify-waits-for-a-failed-object.md): `verify` of a stopped run waited for ever for an object that had run out of stack or heap.
 - [voters-on-one-machine-keep-one-copy](voters-on-one-machine-keep-one-copy.md): Three voters on one machine kept one copy of each result.
+- [wait-fails-in-a-recovery-with-an-archive](wait-fails-in-a-recovery-with-an-archive.md): With an archive, a recovery ended every waiting client.
 - [wait-fails-on-a-run-that-it-has-archived](wait-fails-on-a-run-that-it-has-archived.md): `wait` exited with 1 on a run that it had just fetched and archived.
 - [wait-gives-up-in-an-outage](wait-gives-up-in-an-outage.md): `wait` gave up if an outage had already begun.
 - [waiting-client-skips-results-after-a-restore](waiting-client-skips-results-after-a-restore.md): After a restore, a waiting `submit --out` left results out.

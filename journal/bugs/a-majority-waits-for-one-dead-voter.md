@@ -58,6 +58,6 @@ and two that are now. `GroupSchedulesTest.inTheEndABareMajorityMayRestart` has r
 A pair commits nothing until its first voter has synced the mark of growth, so an old disk from before the pair still waits. `OpenGroupBugsTest.aLoneVoterGoesOnAfterAPowerCutWithoutTheNodeThatItHadOnlyOfferedAReplica` fails without that, and the next case guards the other side.
 Once the change is in its log, it is one of a pair, and needs the other.
 
-**A running voter no longer vouches for a long stop,** unless it has had a leader within 15 s. [That has its own proof](one-false-destroyed-gives-two-groups.md#no-rule-ends-both). The cases of `OpenGroupBugsTest` that bear this name ask for the majority to go on, and are expected to fail.
+**A running voter no longer vouches for a long stop,** unless it has had a leader within 15 s. [That has its own proof](one-false-destroyed-gives-two-groups.md#no-rule-ends-both). A tester's `reboot-beside-a-dead-voter` is the case of a reboot above: one of three voters is dead, and a second reboots. Version 0.2.0 went on there, since it had by then made the two a pair, which in turn could not take the first back. The cases of `OpenGroupBugsTest` that bear this name ask for the majority to go on, and are expected to fail.
 
 **A pause** of 15 s [now counts as a stop](recovery-cannot-fence-a-cut-off-majority.md). The first proof holds for it word for word.

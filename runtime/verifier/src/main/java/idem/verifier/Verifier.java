@@ -38,7 +38,7 @@ import java.util.concurrent.FutureTask;
 
 /** The determinism check, from a program's class files to its wired objects. It has no off switch. */
 public final class Verifier {
-    private static final Duration DEFAULT_LIMIT = Duration.ofSeconds(Long.getLong("idem.check.seconds", 60));
+    public static final Duration DEFAULT_LIMIT = Duration.ofSeconds(Long.getLong("idem.check.seconds", 60));
     private static final Duration LIMIT_FOR_CODE = DEFAULT_LIMIT.multipliedBy(10);
 
     private final ProgramSource source;

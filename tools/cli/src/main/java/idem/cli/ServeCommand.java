@@ -11,6 +11,7 @@ import idem.cli.command.FileTrouble;
 import idem.cli.command.Subcommand;
 import idem.cli.connection.ClusterOption;
 import idem.cli.report.Json;
+import idem.verifier.input.NamelessFiles;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -78,7 +79,7 @@ final class ServeCommand extends Subcommand {
     private volatile boolean isExhausted;
 
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() throws IOException, InterruptedException {
         ClusterOption.keepConnections();
         PrintStream loose = errorsOf(null);
         sendLooseOutputTo(loose);
@@ -87,6 +88,8 @@ final class ServeCommand extends Subcommand {
         while (true) {
             int exitCode = serve(nextRequest());
             sendLooseOutputTo(loose);
+            // Only a command that has the process to itself opens an input.
+            NamelessFiles.closeAll();
             // A failure may leave a wiring that still runs, or a class that a full heap kept from being initialized.
             boolean isLast = served.incrementAndGet() >= mostCommands
                     || (exitCode != ExitCode.DONE && exitCode != ExitCode.NOT_OVER);

@@ -239,6 +239,15 @@ class BucketInputTest {
     }
 
     @Test
+    void aNodeGivesUpAnEndlessWiringWhenAClientWould() throws Exception {
+        Jars.pack(Path.of("target/test-classes"), "idem/samples/EndlessWiring", jar);
+        put("in/claims", 10);
+        found(1);
+
+        assertThat(as("ann", 2, "submit", jar, "--input=s3://runs/in")).contains("did not finish in 60 s");
+    }
+
+    @Test
     void aRunFetchesOnlyTheColumnThatItReads() throws Exception {
         Jars.pack(Path.of("target/test-classes"), "idem/samples/Ledgers", jar);
         TableWriter table =

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -94,6 +95,22 @@ class SafeRecoveryTest extends ArchivedClusterFixture {
         new ArchiveWitness(ObjectStore.at(archive().toString()), ClusterConfig.load(cluster()), Setting.UNSET).fence();
 
         assertThat(idem(1, "hold", 1)).contains("a recovery has not ended");
+    }
+
+    @Test
+    void aCommandThatMeetsTheFenceCarriesOnOnceTheRecoveryHasEnded() throws Exception {
+        found(1, archive());
+        idem(0, "submit", "hello");
+        new ArchiveWitness(ObjectStore.at(archive().toString()), ClusterConfig.load(cluster()), Setting.UNSET).fence();
+        var waiting = CompletableFuture.supplyAsync(() -> idem(0, "wait", 1), Thread.ofPlatform()::start);
+        try (var unvouched = ClusterClient.connect(ClusterConfig.load(cluster()))) {
+            eventually(
+                    () -> assertThat(unvouched.status().deletionsAreSuspended()).isTrue());
+        }
+
+        idem(0, "cluster", "recover");
+
+        assertThat(waiting.get()).doesNotContain("idem cluster recover");
     }
 
     @Test

@@ -1,11 +1,16 @@
 package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +43,30 @@ class ServeCommandTest {
                     .anyMatch(answer -> answer.contains("serve takes a JSON array of strings"))
                     .endsWith("{\"exit_code\":2,\"last\":true}");
             assertThat(serve.waitFor()).isZero();
+        }
+    }
+
+    @Test
+    void itKeepsNoUnpackedInputOfAnEarlierCommand() throws Exception {
+        Path input = Files.createDirectory(folder.resolve("in"));
+        try (var out = new GZIPOutputStream(Files.newOutputStream(input.resolve("claims.csv.gz")))) {
+            out.write(("region,date,loss\n" + "north,2027-01-01,1.50\n".repeat(50_000))
+                    .getBytes(StandardCharsets.US_ASCII));
+        }
+        Process serve = start("--commands=2");
+        Path descriptors = Path.of("/proc/" + serve.pid() + "/fd");
+        assumeTrue(Files.isDirectory(descriptors), "this system does not show a process's files");
+
+        assertThat(ask(serve, "[\"check\",\"rollup\",\"--input=" + input + "\"]"))
+                .endsWith("{\"exit_code\":0,\"last\":false}");
+
+        try (Stream<Path> open = Files.list(descriptors)) {
+            for (Path descriptor : open.toList()) {
+                assertThat(Files.readSymbolicLink(descriptor).toString())
+                        .doesNotContainPattern("/idem-[^/]* \\(deleted\\)");
+            }
+        } finally {
+            serve.destroy();
         }
     }
 

@@ -109,7 +109,7 @@ final class AccessHandler {
                 submit.terms(), new Request.WiringTerms(new Request.Cut(1, 1), false, List.of()));
         Request.WiringTerms terms = who.role().includes(Role.NODE) && !asked.isOnly()
                 ? null
-                : new Request.WiringTerms(asked.cut(), asked.isOnly(), who.places());
+                : new Request.WiringTerms(asked.cut(), asked.isOnly(), who.places(), asked.limitMs());
         return new Request.Submit(
                 submit.identity(),
                 submit.origin().submittedBy(who.name()),

@@ -100,6 +100,7 @@ public sealed interface Entry {
      * @param moreFollows whether later entries bring more of its confirmed results
      * @param keepsEnd whether a run that had finished keeps that end while it makes good a loss; false in logs of format 7
      * @param keepsCancel whether a cancelled run that lacks results stays cancelled; false in logs before format 12
+     * @param revives whether a run that an earlier recovery could not start may wait in the queue again; false in logs before format 14
      */
     @Tag(10)
     record Restore(
@@ -108,10 +109,11 @@ public sealed interface Entry {
             @Tag(3) @Nullable RunStart start,
             @Tag(4) boolean moreFollows,
             @Tag(5) boolean keepsEnd,
-            @Tag(6) boolean keepsCancel)
+            @Tag(6) boolean keepsCancel,
+            @Tag(7) boolean revives)
             implements Entry {
         public Restore(RunListing run, @Nullable RunStart start) {
-            this(run, null, start, false, true, true);
+            this(run, null, start, false, true, true, true);
         }
 
         public Restore(RunListing run) {

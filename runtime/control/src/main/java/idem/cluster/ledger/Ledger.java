@@ -412,7 +412,8 @@ public record Ledger(
         String identity = entry.run().identity();
         boolean arriving = entry.moreFollows()
                 && runWithIdentity(identity).map(RunRecord::isArriving).orElse(true);
-        Ledger added = restore(entry.run(), entry.startInAnyFormat());
+        Ledger added = (entry.revives() ? reviving(entry.run(), entry.start()) : this)
+                .restore(entry.run(), entry.startInAnyFormat());
         Ledger next = added.runWithIdentity(identity)
                 .filter(run -> entry.keepsEnd() && run.isRunning() && run.recomputing())
                 .map(run -> added.holding(Recomputation.knowingEnd(run, entry.run())))
@@ -426,6 +427,24 @@ public record Ledger(
                 .filter(run -> run.cutShort() && (arriving || cancelled))
                 .map(run -> next.holding(arriving ? run.arriving() : run.cancelled()))
                 .orElse(next);
+    }
+
+    /** Puts a run that was cut short back in the queue, now that its start is found. Its twin would fail it, so that goes until the recovery adds it again. */
+    private Ledger reviving(RunListing found, @Nullable RunStart start) {
+        RunRecord known = runWithIdentity(found.identity())
+                .filter(run -> run.cutShort() && !run.isCancelled() && !run.isTwin())
+                .orElse(null);
+        if (known == null
+                || start == null
+                || !start.isWaiting()
+                || found.origin() == null
+                || !start.suits(found.origin())) {
+            return this;
+        }
+        RunRecord queued = RunRecord.queuedAgain(known.id(), found, start).with(known.lifecycle());
+        RunTable next = table().without(table().twinsOf(known.identity()))
+                .with(queued.with(queued.state().adding(known.listing().confirmed())));
+        return new Ledger(version, generation, lastRun, roster, next, moved, pieces, deletions, commands);
     }
 
     /** A run keeps its number, unless that is not known, or a history that had forgotten the run gave it to another. */

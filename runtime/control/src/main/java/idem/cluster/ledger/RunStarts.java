@@ -12,8 +12,11 @@ import java.util.stream.Stream;
 public record RunStarts(@Tag(1) Map<String, RunStart> byIdentity) {
     public static final RunStarts NONE = new RunStarts(Map.of());
 
+    /** That a recovery has cut a run short says nothing of how far it had got. */
     public static RunStarts in(Ledger ledger) {
-        return new RunStarts(ledger.runs().stream().collect(Collectors.toMap(RunRecord::identity, RunStart::of)));
+        return new RunStarts(ledger.runs().stream()
+                .filter(run -> !run.cutShort() || run.isCancelled())
+                .collect(Collectors.toMap(RunRecord::identity, RunStart::of)));
     }
 
     public RunStarts plus(RunStarts more) {

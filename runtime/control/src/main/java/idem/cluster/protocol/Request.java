@@ -273,8 +273,13 @@ public sealed interface Request {
      *
      * @param isOnly whether the client has not wired it, and sends an empty plan
      * @param places the client's {@link idem.cluster.transport.Principal#places}, which the leader puts here
+     * @param limitMs how long the client would have given the wiring, which counts if this is the only one
      */
-    record WiringTerms(Cut cut, boolean isOnly, List<String> places) {}
+    record WiringTerms(Cut cut, boolean isOnly, List<String> places, long limitMs) {
+        public WiringTerms(Cut cut, boolean isOnly, List<String> places) {
+            this(cut, isOnly, places, 0);
+        }
+    }
 
     /** The leader drops the {@code terms} if the client has wired the program, and has the role of a node. */
     record Submit(
@@ -438,7 +443,7 @@ public sealed interface Request {
     /** Adds what a recovery found of some runs, as far as the ledger lacks it. */
     record Restore(List<Entry.Restore> parts) implements ForLeader {
         public Restore(RunListing run, @Nullable RunStart start, boolean moreFollows) {
-            this(List.of(new Entry.Restore(run, null, start, moreFollows, true, true)));
+            this(List.of(new Entry.Restore(run, null, start, moreFollows, true, true, true)));
         }
 
         public Restore(RunListing run) {

@@ -106,6 +106,8 @@ public final class Recovery implements AutoCloseable {
     /** The silent nodes for which a majority of the voters is waiting, if the group will work once it has given those up. */
     private List<Address> awaited = List.of();
 
+    private boolean leaderWasBusy;
+
     /** Whether the nodes were in two groups when they were last asked. */
     private boolean divided;
 
@@ -176,8 +178,16 @@ public final class Recovery implements AutoCloseable {
                 .orElse(List.of());
     }
 
-    private @Nullable Leader awaitLeader() throws InterruptedException {
-        return poll(electionPatience(), this::soleLeader).orElse(null);
+    /** A new group would take the running runs back to their beginnings, and a leader that says it is busy needs none. */
+    private @Nullable Leader awaitLeader() throws IOException, InterruptedException {
+        leaderWasBusy = false;
+        Optional<Leader> leader = poll(electionPatience(), this::soleLeader);
+        if (leader.isEmpty() && leaderWasBusy && !divided) {
+            return poll(PATIENCE, this::soleLeader)
+                    .orElseThrow(() ->
+                            new IOException("the cluster has a leader, which is too busy to answer; try again later"));
+        }
+        return leader.orElse(null);
     }
 
     /** A cluster that was founded again may have two groups. One that has halted ends none that serves. */
@@ -196,6 +206,7 @@ public final class Recovery implements AutoCloseable {
                     .join();
             boolean current = latestGeneration.equals(survivors.generations().get(leader.address()));
             lossIsKnown |= current && reply.equals(Reply.NotYet.RESTORED);
+            leaderWasBusy |= current && reply.equals(Reply.NotYet.BUSY);
             anyServes |= reply instanceof Reply.Done;
             anyHalted |= current && isOfHaltedGroup(reply);
             if (reply instanceof Reply.Done || (current && reply.equals(Reply.NotYet.RESTORED))) {
@@ -242,7 +253,8 @@ public final class Recovery implements AutoCloseable {
     }
 
     private static boolean isOfHaltedGroup(Reply reply) {
-        return reply instanceof Reply.NotYet && !reply.equals(Reply.NotYet.RESTORED) && !reply.equals(SILENCE);
+        return reply instanceof Reply.NotYet
+                && !List.of(Reply.NotYet.RESTORED, Reply.NotYet.BUSY, SILENCE).contains(reply);
     }
 
     /** Finds out what survives, starting from the founders and {@code others}. It changes nothing. */
@@ -487,8 +499,9 @@ public final class Recovery implements AutoCloseable {
                 new Request.EndRecovery(
                         Math.max(seenRecoveryAtMs, Math.max(survivors.recoveredAtMs(), found.recoveredAtMs()))));
         // This comes before the listings, so that a run which stops meanwhile is listed with its end.
-        Predicate<FoundRun> goesOn =
-                isRunningIn(poll(PATIENCE, () -> status(nodes)).orElseThrow(() -> unanswered()));
+        ClusterStatus opened = poll(PATIENCE, () -> status(nodes)).orElseThrow(() -> unanswered());
+        witness.acknowledge(opened);
+        Predicate<FoundRun> goesOn = isRunningIn(opened);
         List<FoundRun> kept = new ArrayList<>();
         Map<String, RunListing> small = smallListings(nodes, found.runs());
         for (FoundRun run : found.runs()) {
@@ -565,8 +578,8 @@ public final class Recovery implements AutoCloseable {
         for (int first = 0; first == 0 || first < results; first += IndexUpdate.MOST_RESULTS) {
             RunListing slice = run.slice(first, IndexUpdate.MOST_RESULTS);
             boolean early = first + IndexUpdate.MOST_RESULTS < run.confirmed().size();
-            parts.add(
-                    new Entry.Restore(early || mayGoOn ? slice.withoutStop() : slice, null, start, early, true, true));
+            parts.add(new Entry.Restore(
+                    early || mayGoOn ? slice.withoutStop() : slice, null, start, early, true, true, true));
         }
         return parts;
     }

@@ -28,6 +28,9 @@ public interface RecoveryWitness {
         public HoldsAndCancels holdsAndCancels() {
             return HoldsAndCancels.NONE;
         }
+
+        @Override
+        public void acknowledge(ClusterStatus recovered) {}
     };
 
     /** Says whether clients have been told of a state that a group lacks, or may lack, since it gives no status. It changes nothing. */
@@ -41,4 +44,7 @@ public interface RecoveryWitness {
 
     /** Returns all that clients have been told of, as far as it can be read. */
     HoldsAndCancels holdsAndCancels();
+
+    /** Has clients accept the recovered history. Those that met the fence are waiting for this. */
+    void acknowledge(ClusterStatus recovered);
 }

@@ -294,6 +294,40 @@ class DiskInventoryTest {
         assertThat(whole.cutShort()).isFalse();
     }
 
+    @Test
+    void aRunThatOneRecoveryCouldNotStartIsQueuedWithItsTwinByTheNext() {
+        Ledger old = Ledger.EMPTY
+                .apply(new Entry.Submit("run", originWith(Checks.CONFIRM), SUBMITTED))
+                .apply(new Entry.Submit("twin", originWith(Checks.CONFIRM.ofTwin("run")), SUBMITTED))
+                .apply(new Entry.Advance(1, PLACE))
+                .apply(new Entry.Advance(1, new RunCommand.Save(0, 2, List.of(result("saved", "1")), List.of())));
+        add(0, old.runs().getFirst().listing(), "1");
+        add(3, old.runs().getLast().listing());
+        Ledger first = recover(Ledger.EMPTY);
+        assertThat(first.runs()).hasSize(2).allMatch(RunRecord::cutShort);
+
+        addVoter(1, first);
+        addVoter(2, old, "plan", "input");
+        Ledger second = recover(first);
+
+        assertThat(second.runs())
+                .allMatch(RunRecord::isQueued)
+                .extracting(RunRecord::id)
+                .containsExactly(1L, 2L);
+        assertThat(second.runs().getFirst().state().results()).containsExactly(result("saved", "1", 0));
+    }
+
+    private Ledger recover(Ledger ledger) {
+        return findings.runs().stream()
+                .map(run -> new Entry.Restore(run.listing(), run.isUnfinished() ? run.nextStart() : null))
+                .reduce(ledger, Ledger::apply, (one, _) -> one);
+    }
+
+    private static Origin originWith(Checks checks) {
+        Origin none = Origin.UNKNOWN;
+        return new Origin("", none.jar(), "", none.inputs(), "", "", 0, RunOptions.NONE.with(checks));
+    }
+
     private RunRecord restoreLast() {
         FoundRun found = findings.runs().getLast();
         return Ledger.EMPTY
@@ -346,9 +380,7 @@ class DiskInventoryTest {
 
     @Test
     void whatARecoveredTwinHadStoredDoesNotAskForAnotherRecovery() {
-        Origin none = Origin.UNKNOWN;
-        var origin = new Origin(
-                "", none.jar(), "", none.inputs(), "", "", 0, RunOptions.NONE.with(Checks.CONFIRM.ofTwin("run")));
+        Origin origin = originWith(Checks.CONFIRM.ofTwin("run"));
         add(0, new RunListing(2, "twin", origin, null, List.of(), List.of(result("claim", "1"))), "1");
         Ledger recovered =
                 Ledger.EMPTY.apply(new Entry.Restore(findings.runs().getFirst().listing()));

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -37,10 +38,25 @@ class SlowElectionTest {
 
     @Test
     void aRecoveryKeepsAGroupWhoseTimeoutsHaveGrown() throws IOException, InterruptedException {
+        assertThatTheGroupIsKept(this::answer);
+    }
+
+    @Test
+    void andOneWhoseLeaderIsBusyForLongerThanAnElectionTakes() throws IOException, InterruptedException {
+        assertThatTheGroupIsKept((request, self) -> switch (request) {
+            case Request.Allowance _ -> new Reply.Allowance(0);
+            case Request.WhoLeads _ -> new Reply.Redirect(new Leader(2, self));
+            case Request.ConfirmGroup _ when !isElected() -> Reply.NotYet.BUSY;
+            default -> answer(request, self);
+        });
+    }
+
+    private static void assertThatTheGroupIsKept(BiFunction<Request, Address, Reply> answers)
+            throws IOException, InterruptedException {
         Address address = FreePorts.onLoopback(1).getFirst();
         ClusterConfig config = ClusterConfig.onLoopback(List.of(address));
         try (Transport voter = Transport.listen(config, address, 1, false)) {
-            new Calls(voter).serve(request -> CompletableFuture.completedFuture(answer(request, address)));
+            new Calls(voter).serve(request -> CompletableFuture.completedFuture(answers.apply(request, address)));
 
             try (Recovery recovery = Recovery.inspect(config, List.of())) {
                 assertThat(recovery.needsNewGroup()).isFalse();

@@ -45,6 +45,7 @@ final class LeaderClient {
     /** A pause is this part of the wait so far. So clients that pile up ask ever less often, and none loses much by that. */
     private static final int WAIT_PER_PAUSE = 20;
 
+    private static final Duration FENCE_PAUSE = Duration.ofMillis(500);
     private static final Duration HINTS_EVERY = Duration.ofSeconds(2);
     /** How many of the first nodes an error describes. */
     private static final int MOST_NAMED = 7;
@@ -242,13 +243,24 @@ final class LeaderClient {
         Supplier<ClusterStatus> ask = () -> ask(
                         outside != null && outside.needsAllRuns() ? new Request.Status() : request, Reply.Status.class)
                 .status();
+        AwakeDeadline endOfRecovery = null;
         while (true) {
             try {
                 return outside == null ? ask.get() : outside.vouchFor(ask);
             } catch (StaleClusterException stale) {
-                // The leader then suspends deletions, since the later state may have had a hold.
-                tell(new Request.Since(List.of(stale.lacking()), new Request.Status()));
-                throw stale;
+                if (endOfRecovery == null || !stale.isFence()) {
+                    // The leader then suspends deletions, since the later state may have had a hold.
+                    tell(new Request.Since(List.of(stale.lacking()), new Request.Status()));
+                    endOfRecovery = new AwakeDeadline(patience);
+                }
+                if (!stale.isFence()) {
+                    throw stale;
+                }
+                if (endOfRecovery.hasPassed()) {
+                    overdue(String.valueOf(stale.getMessage()));
+                    endOfRecovery.restart();
+                }
+                pause(FENCE_PAUSE);
             } catch (IOException e) {
                 overdue("the cluster's answers can't be checked against its archive: " + e.getMessage());
                 pause(Timeouts.SLOW_ANSWER);
@@ -353,7 +365,7 @@ final class LeaderClient {
         }
         Leader target = leader;
         if (target == null) {
-            target = search.find().join().orElse(null);
+            target = Interruptibly.join(search.find()).orElse(null);
             leader = target;
         }
         if (target == null) {
@@ -387,7 +399,7 @@ final class LeaderClient {
         Leader target = leader;
         AwakeDeadline grace =
                 new AwakeDeadline(target == null ? timeout : timeout.plus(calls.allowance(target.address(), request)));
-        while (!grace.hasPassed() && search.find().join().isPresent()) {
+        while (!grace.hasPassed() && Interruptibly.join(search.find()).isPresent()) {
             if (isDoneWithin(OVERDUE, answer)) {
                 return true;
             }
@@ -404,9 +416,8 @@ final class LeaderClient {
     }
 
     private static boolean isDoneWithin(Duration time, CompletableFuture<Reply> reply) {
-        return reply.thenApply(_ -> true)
-                .completeOnTimeout(false, time.toNanos(), TimeUnit.NANOSECONDS)
-                .join();
+        return Interruptibly.join(
+                reply.thenApply(_ -> true).completeOnTimeout(false, time.toNanos(), TimeUnit.NANOSECONDS));
     }
 
     private CompletableFuture<Reply> askLater(Request.ForLeader request) {

@@ -14,6 +14,11 @@ public final class StaleClusterException extends ClusterException {
         this.version = version;
     }
 
+    /** Says whether the witness only has a recovery's fence, which goes when that has ended. */
+    boolean isFence() {
+        return version == 0;
+    }
+
     /** No recovery acknowledges its loss, since the witness is told of those itself. */
     LedgerPosition lacking() {
         return new LedgerPosition(Long.MAX_VALUE, nonce, version);

@@ -22,6 +22,7 @@ import idem.engine.plan.Submission;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.RunState;
 import idem.engine.run.Skipping;
+import idem.verifier.Verifier;
 import idem.verifier.input.RunInput;
 import idem.verifier.input.UnreadableInputError;
 import idem.verifier.program.CheckedProgram;
@@ -217,7 +218,8 @@ final class Submitter {
             var terms = new Request.WiringTerms(
                     new Request.Cut(cores.length, IntStream.of(cores).sum()),
                     program instanceof SubmittedProgram.Unwired,
-                    List.of());
+                    List.of(),
+                    Verifier.DEFAULT_LIMIT.toMillis());
             switch (record(new Request.Submit(identity.toString(), origin, state, stamp, seed, terms))) {
                 case Reply.StillWiring _ -> {
                     uploads.holdIfDue();

@@ -2,14 +2,11 @@ package idem.verifier.input;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bytes that are written once and then read at random, as {@link UnpackedFiles} are. Beyond a few they go to a temporary file that
- * has no name, so its room is freed when this is collected, or however the process ends.
+ * Bytes that are written once and then read at random, as {@link UnpackedFiles} are. Beyond a few they go to one of the {@link NamelessFiles}.
  */
 public final class SpillFile implements FileContent {
     private static final int MOST_HELD_BYTES = 256 << 10;
@@ -66,9 +63,7 @@ public final class SpillFile implements FileContent {
 
     private RandomAccessFile spill() throws IOException {
         if (spilled == null) {
-            Path path = Files.createTempFile("idem-unpacked-", "");
-            spilled = new RandomAccessFile(path.toFile(), "rw");
-            Files.delete(path);
+            spilled = NamelessFiles.open();
             spilled.write(held);
             held = new byte[0];
         }

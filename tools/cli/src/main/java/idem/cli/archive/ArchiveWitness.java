@@ -78,6 +78,10 @@ public final class ArchiveWitness {
             ClusterStatus status = ask.get();
             int recoveries = recoveriesIn(marks);
             Optional<Mark> lacking = firstLacking(marks, status);
+            if (lacking.isPresent() && recoveriesIn(marks()) != recoveries) {
+                // The answer has waited for a recovery.
+                continue;
+            }
             if (lacking.isPresent()) {
                 throw new StaleClusterException(
                         "the archive " + store + " shows that clients have been told of things that the leader at "

@@ -2,14 +2,13 @@ package idem.cli.archive;
 
 import idem.api.InvalidInputException;
 import idem.verifier.input.FileContent;
+import idem.verifier.input.NamelessFiles;
 import idem.verifier.input.RandomAccessInput;
 import idem.verifier.input.UnreadableInputError;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,12 +39,7 @@ public final class DownloadedInput implements RandomAccessInput {
             throw new StoreException(
                     "there is nothing under " + store + "; give --input the prefix of the input's files");
         }
-        // It is closed once nothing refers to it.
-        FileChannel file = FileChannel.open(
-                Files.createTempFile("idem-input", null),
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.DELETE_ON_CLOSE);
+        FileChannel file = NamelessFiles.open().getChannel();
         Transfers.download(items, store, file);
         if (!store.list("").equals(items)) {
             throw new StoreException(store + " changed while it was read; try again once it is written");

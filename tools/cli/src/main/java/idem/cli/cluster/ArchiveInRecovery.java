@@ -73,8 +73,9 @@ final class ArchiveInRecovery implements RecoveryWitness {
         return parts.stream().reduce(HoldsAndCancels.NONE, HoldsAndCancels::plus);
     }
 
-    /** Has clients accept the recovered history, unless that may lack holds or cancels which the archive has. */
-    void acknowledge(ClusterStatus status) {
+    /** It does nothing if that history may lack holds or cancels which the archive has. */
+    @Override
+    public void acknowledge(ClusterStatus status) {
         if (holdsAreRead) {
             var _ = withEach(
                     status.safeguards().archive(),

@@ -100,7 +100,7 @@ final class ClusterRecoverCommand extends Subcommand {
                 recovery.recall(cluster.rememberedHolds().read());
                 recovery.countAsDestroyed(gone);
                 recovery.compareWith(cluster.memory().read());
-                return dryRun ? foretell(recovery) : carryOut(recovery, archive, config, submitted);
+                return dryRun ? foretell(recovery) : carryOut(recovery, config, submitted);
             }
         } catch (TurnedAwayException e) {
             throw CommandException.badUsage(String.valueOf(e.getMessage()));
@@ -177,7 +177,7 @@ final class ClusterRecoverCommand extends Subcommand {
         return print(new RecoveryReport(recovery.forecast(), List.of()), recovery, lines);
     }
 
-    private int carryOut(Recovery recovery, ArchiveInRecovery archive, ClusterConfig config, SubmissionLog submitted)
+    private int carryOut(Recovery recovery, ClusterConfig config, SubmissionLog submitted)
             throws IOException, InterruptedException {
         recovery.requireFence();
         var unfinished = new UnfinishedRecovery(cluster.folder());
@@ -187,7 +187,6 @@ final class ClusterRecoverCommand extends Subcommand {
         note(unfinished::end, "delete its file `recovering`");
         ClusterStatus status = done.status();
         cluster.memory().startOverAt(status);
-        archive.acknowledge(status);
         List<String> deeds = new ArrayList<>();
         for (RunStatus run : status.runs()) {
             if (done.found().runs().stream()

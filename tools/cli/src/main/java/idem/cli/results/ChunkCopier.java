@@ -1,6 +1,7 @@
 package idem.cli.results;
 
 import idem.cli.archive.DraftFile;
+import idem.cluster.client.Interruptibly;
 import idem.cluster.transport.Sha256;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
@@ -73,7 +74,7 @@ final class ChunkCopier {
                     BlobRef chunk = chunks.get(next++);
                     coming.add(CompletableFuture.supplyAsync(() -> source.apply(chunk), threads));
                 } else {
-                    byte[] content = coming.remove().join();
+                    byte[] content = Interruptibly.join(coming.remove());
                     whole.update(content);
                     draft.write(content);
                 }

@@ -3,6 +3,7 @@ package idem.cli.results;
 import idem.cli.report.ResultsReport;
 import idem.cluster.client.ClusterClient;
 import idem.cluster.client.ClusterException;
+import idem.cluster.client.Interruptibly;
 import idem.cluster.input.PackReader;
 import idem.engine.ports.BlobGoneException;
 import idem.engine.ports.BlobRef;
@@ -95,10 +96,9 @@ public final class Downloads implements AutoCloseable {
 
     /** Waits for every download, and returns the names of those that failed. What is started after that gets a fresh try. */
     public Set<String> awaitFailures() {
+        awaitEnds();
         Set<String> failed = started.entrySet().stream()
-                .filter(download -> download.getValue()
-                        .handle((_, failure) -> failure != null)
-                        .join())
+                .filter(download -> download.getValue().isCompletedExceptionally())
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
         away = null;
@@ -108,16 +108,14 @@ public final class Downloads implements AutoCloseable {
 
     /** Waits for every download, so that one failure costs no other result, and then throws if any failed. */
     public void awaitAll() {
-        CompletableFuture.allOf(started.values().toArray(CompletableFuture[]::new))
-                .join();
+        awaitEnds();
+        started.values().forEach(CompletableFuture::join);
     }
 
     /** Like {@link #awaitAll}, but returns a remark for each result that no live disk holds, instead of failing for it. */
     Map<String, String> awaitSurvivors() {
         restartAfterOutage();
-        CompletableFuture.allOf(started.values().toArray(CompletableFuture[]::new))
-                .exceptionally(_ -> null)
-                .join();
+        awaitEnds();
         Map<String, String> remarks = new HashMap<>();
         started.forEach((name, download) -> {
             try {
@@ -136,9 +134,16 @@ public final class Downloads implements AutoCloseable {
         return remarks;
     }
 
+    /** Once it has returned, nothing more is written, and the drafts are free for the next command. */
     @Override
     public void close() {
         threads.shutdownNow();
+        threads.close();
+    }
+
+    private void awaitEnds() {
+        var _ = Interruptibly.join(CompletableFuture.allOf(started.values().toArray(CompletableFuture[]::new))
+                .exceptionally(_ -> null));
     }
 
     /** Gives a second try to each download that gave up on the cluster, if that has served a blob since. */

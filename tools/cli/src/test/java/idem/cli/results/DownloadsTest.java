@@ -5,15 +5,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import idem.cli.report.ResultsReport;
 import idem.cluster.client.ClusterException;
+import idem.cluster.client.Interruptibly;
+import idem.cluster.transport.Sha256;
 import idem.engine.ports.BlobRef;
 import idem.engine.run.SavedResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class DownloadsTest {
@@ -41,6 +49,32 @@ class DownloadsTest {
 
         assertThat(waits).hasValueLessThanOrEqualTo(4);
         assertThat(folder.resolve("r60")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void anInterruptEndsADownloadThatWaitsAndFreesItsDraft(boolean awaitsAll, @TempDir Path folder) throws Exception {
+        OutOption out = CommandLine.populateCommand(new OutOption(), "--out", folder.toString());
+        var chunk = new BlobRef(Sha256.of(new byte[1]), 1, List.of(0));
+        var large = SavedResult.of("large", Sha256.of(new byte[2]), List.of(chunk, chunk));
+        var asked = new CountDownLatch(1);
+        Function<BlobRef, byte[]> outage = _ -> {
+            asked.countDown();
+            return Interruptibly.join(new CompletableFuture<>());
+        };
+        try (var downloads = new Downloads(outage, _ -> true, false)) {
+            downloads.start(large, out);
+            asked.await();
+            Thread.currentThread().interrupt();
+
+            assertThatThrownBy(awaitsAll ? downloads::awaitAll : downloads::awaitSurvivors)
+                    .hasMessageContaining("interrupted");
+        }
+        assertThat(Thread.interrupted()).isTrue();
+
+        ChunkCopier.copy(large, _ -> new byte[1], out);
+        assertThat(folder.resolve("large")).hasSize(2);
     }
 
     @Test

@@ -50,7 +50,7 @@ public final class Rewirer {
     static final RecordCodec<Call> CALLS = RecordCodec.of(Call.class);
     static final RecordCodec<BlobRef> BLOBS = RecordCodec.of(BlobRef.class);
 
-    /** The wiring has ended once, but perhaps with a raised limit, and with the optimizing compiler. */
+    /** For a wiring that has ended once, but perhaps with a raised limit, and with the optimizing compiler. */
     private static final Duration WIRING_LIMIT = Duration.ofMinutes(30);
 
     sealed interface Call {
@@ -129,7 +129,10 @@ public final class Rewirer {
 
         Originals code = SecondCheck.decode(sent);
         ProgramSource source = claim == null ? ProgramSource.of(code) : claim.source(code);
-        CheckedProgram program = Verifier.check(source, listed.open(this::fetch), WIRING_LIMIT);
+        Duration limit = request.terms().isOnly()
+                ? Duration.ofMillis(Math.min(request.terms().limitMs(), WIRING_LIMIT.toMillis()))
+                : WIRING_LIMIT;
+        CheckedProgram program = Verifier.check(source, listed.open(this::fetch), limit);
         WiringFiles files = listed.handingOver(program.input());
         if (!files.handedOver().keySet().containsAll(program.input().files().keySet())) {
             return new Reply.Refused("its wiring now hands other files to its objects");
