@@ -16,7 +16,7 @@ final class Reductions {
             return reducer.apply(total, element);
         } else if (!Parts.areFew(total)) {
             // Searching a large total after each element would take quadratic time.
-            return reducer.apply(total, Columns.copy(element));
+            return reducer.apply(total, Parts.canAnyChange(element) ? Columns.copy(element) : element);
         }
         Object next = reducer.apply(total, element);
         return Parts.overlap(next, element) ? Columns.copy(next) : next;
