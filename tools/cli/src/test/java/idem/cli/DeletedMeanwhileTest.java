@@ -2,6 +2,9 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.bugs.OpenBug;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import idem.cli.archive.Archive;
 import idem.cli.archive.Archiver;
 import idem.cli.archive.ObjectStore;
@@ -62,5 +65,23 @@ class DeletedMeanwhileTest extends ArchivedClusterFixture {
         idem(2, "submit", "hello", "--input-from=a=1", "--key=nightly");
         idem(2, "submit", "tree", "--input-from=a=1,b=2", "--key=nightly");
         idem(2, "submit", "hello", "--input-from=a=1,b=2", "--key=another");
+    }
+
+    @Test
+    @OpenBug(name = "key-retry-misses-a-removed-file", symptom = "the retry without the file")
+    void aRetryThatLacksAFileIsRefusedThoughTheRunThatItReadIsGone() throws Exception {
+        found(1, archive());
+        Path input = Files.createDirectory(folder.resolve("input"));
+        Files.writeString(input.resolve("kept.txt"), "a");
+        Path extra = Files.writeString(input.resolve("extra.txt"), "b");
+        Object[] submit = {"submit", "hello", "--input", input, "--input-from=1", "--key=nightly", "--cluster", cluster()};
+        idem(0, "submit", "hello");
+        assertThat(Invocation.of(submit).exitCode()).isZero();
+        idem(0, "delete", 1);
+        Files.delete(extra);
+
+        assertThat(Invocation.of(submit).exitCode())
+                .as("the exit code of the retry without the file")
+                .isEqualTo(2);
     }
 }

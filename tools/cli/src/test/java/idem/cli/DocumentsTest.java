@@ -98,12 +98,9 @@ class DocumentsTest {
     }
 
     @Test
-    void theReadmeNamesEachOpenLossAndWrongAnswer() {
-        String page = read(ROOT.resolve("docs/known-issues.md"));
-        String section = page.substring(page.indexOf("**Lost data and wrong answers**"), page.indexOf("**Access**"));
-
+    void theReadmeNamesEachOpenBug() {
         assertThat(matches("(?m)^- `([^`]+)`: ", read(ROOT.resolve("README.md"))))
-                .containsExactlyInAnyOrderElementsOf(bugsIn(section));
+                .containsExactlyInAnyOrderElementsOf(bugsIn(read(ROOT.resolve("docs/known-issues.md"))));
     }
 
     private static List<String> bugsIn(String tables) {

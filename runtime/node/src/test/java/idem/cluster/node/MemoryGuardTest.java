@@ -112,6 +112,59 @@ class MemoryGuardTest {
         }
     }
 
+    /** Keeps 200 MiB through a call that never returns. Its garbage soon has those counted as old. */
+    public static final class LongStreamer implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher results = wiring.publisher("sum");
+            wiring.create("streamer", Task.class, () -> {
+                        long[][] kept = new long[3200][8192];
+                        long sum = LongStream.range(0, Long.MAX_VALUE)
+                                .map(step -> Long.toString(step).hashCode() + kept[(int) (step % kept.length)][0]++)
+                                .sum();
+                        results.publish("sum", Long.toString(sum));
+                    })
+                    .start();
+        }
+    }
+
+    /** Works for a few seconds on no memory. */
+    public static final class Frugal implements Program {
+        @Override
+        public void wire(Wiring wiring) {
+            Publisher results = wiring.publisher("sum");
+            wiring.create("frugal", Task.class, () -> {
+                        long sum = 1;
+                        for (long step = 0; step < 4_000_000_000L; step++) {
+                            sum = (sum ^ sum >>> 17) * 6364136223846793005L + 1;
+                        }
+                        results.publish("sum", Long.toString(sum));
+                    })
+                    .start();
+        }
+    }
+
+    @Test
+    @OpenBug(name = "long-call-on-a-tight-heap-freezes-other-runs", symptom = "the run beside the long call")
+    void aLongCallOnATightHeapLeavesOtherRunsTheirCores() throws Exception {
+        try (var cluster = LocalCluster.start(
+                        1, NodeOptions.sharing(1).withCores(2).withHeapMiB(512));
+                var client = ClusterClient.connect(cluster.config())) {
+            long streamer = submit(client, LongStreamer.class);
+            long frugal = submit(client, Frugal.class);
+
+            long untilNs = System.nanoTime() + Duration.ofSeconds(45).toNanos();
+            while (client.results(frugal).isEmpty() && System.nanoTime() - untilNs < 0) {
+                Thread.sleep(500);
+            }
+
+            assertThat(client.listing(streamer).status().phase()).isEqualTo(Phase.RUNNING);
+            assertThat(client.results(frugal))
+                    .as("the results of the run beside the long call")
+                    .isNotEmpty();
+        }
+    }
+
     /**
      * The only test of this on a real node. It is off since it takes about a minute; turn it on after a change to the
      * memory guard or the watchdog. See journal/nodes-that-half-work.md.
