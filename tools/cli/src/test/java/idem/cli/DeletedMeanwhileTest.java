@@ -3,8 +3,6 @@ package idem.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.bugs.OpenBug;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import idem.cli.archive.Archive;
 import idem.cli.archive.Archiver;
 import idem.cli.archive.ObjectStore;
@@ -14,6 +12,8 @@ import idem.cluster.transport.ClusterConfig;
 import idem.engine.trace.RunTrace;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
 /** Commands that have no need of a run that has been deleted. */
@@ -74,7 +74,9 @@ class DeletedMeanwhileTest extends ArchivedClusterFixture {
         Path input = Files.createDirectory(folder.resolve("input"));
         Files.writeString(input.resolve("kept.txt"), "a");
         Path extra = Files.writeString(input.resolve("extra.txt"), "b");
-        Object[] submit = {"submit", "hello", "--input", input, "--input-from=1", "--key=nightly", "--cluster", cluster()};
+        Object[] submit = {
+            "submit", "hello", "--input", input, "--input-from=1", "--key=nightly", "--cluster", cluster()
+        };
         idem(0, "submit", "hello");
         assertThat(Invocation.of(submit).exitCode()).isZero();
         idem(0, "delete", 1);
