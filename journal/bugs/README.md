@@ -487,6 +487,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [second-recovery-leaves-restartable-runs-failed](second-recovery-leaves-restartable-runs-failed.md): A run that one recovery could not start stayed failed, though a second found its start.
 - [second-recovery-renumbers-a-restored-run](second-recovery-renumbers-a-restored-run.md): A second recovery gave a restored run a new number, if only a seat's log knew it.
 - [second-restore-lets-a-disk-halt-the-cluster](second-restore-lets-a-disk-halt-the-cluster.md): After a second restore, a returning disk halted the recovered cluster.
+- [second-restore-lets-the-rule-delete-a-held-run](second-restore-lets-the-rule-delete-a-held-run.md): After a second restore with no reboot between, the rule deleted a held run.
 - [second-task-fills-the-heap-unexcused](second-task-fills-the-heap-unexcused.md): A second task that filled the heap in its first slice failed the run.
 - [sending-foreach-differs-from-java](sending-foreach-differs-from-java.md): A `forEach` that sends could give another answer than Java.
 - [serve-keeps-every-fetched-results-path](serve-keeps-every-fetched-results-path.md): A client leaked heap for each result that it fetched.

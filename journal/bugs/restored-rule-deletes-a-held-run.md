@@ -17,6 +17,6 @@ That ends with `idem retention TIME --confirm`, or with any report that a run is
 | Suspend all deletions, as after a recovery. | Safe, but a cluster that nobody watches would fill its disks after a power cut. |
 | Spare only the runs that exist. | Chosen. No hold on a later run can have been forgotten, so the disks keep at most one more period's runs. |
 
-**Tests.** `ColdStartTest`, whose other two cases show that rolling reboots and restarts of all processes stop nothing. `DeletionsTest` has the archive.
+**Tests.** `ColdStartTest`, whose last two cases show that rolling reboots and restarts of all processes stop nothing. `DeletionsTest` has the archive.
 
 **Cost.** A cluster with a rule and no archive keeps its earlier runs after a power cut, until an operator confirms. So does a lone voter after each reboot. A new leader with a cold voter may wait for a silent voter's note to time out, if the rule is on. The log has a new kind of entry.

@@ -51,7 +51,7 @@ public final class ProgressNote {
         writes = new RoundBatcher(() -> Tasks.call(this::write, disk.io()));
         NotedProgress onDisk = disk.progress();
         inherited = onDisk.watermark().log().isBefore(remembered.watermark().log()) ? remembered : onDisk;
-        startedCold = remembered.equals(NotedProgress.NONE);
+        startedCold = !hasKeptUp(remembered, onDisk.watermark(), disk.watermark());
         hasVoted = !inherited.equals(NotedProgress.NONE);
     }
 
@@ -98,6 +98,20 @@ public final class ProgressNote {
         if (hasVoted && inherited == null) {
             var _ = raiseTo(synced);
         }
+    }
+
+    /**
+     * Says whether the machine's memory has been with these folders, which it has not if they were brought from a later state or another history.
+     * The copy is written before the note, and just after the data folder's watermark.
+     */
+    private static boolean hasKeptUp(NotedProgress remembered, CommitWatermark noted, CommitWatermark ofData) {
+        CommitWatermark copy = remembered.watermark();
+        return !remembered.equals(NotedProgress.NONE)
+                && !copy.log().isBefore(noted.log())
+                && copy.log().term() >= ofData.log().term()
+                && (noted.nonce() == 0
+                        || noted.nonce() == copy.nonce()
+                        || remembered.nonces().contains(noted.nonce()));
     }
 
     private synchronized NotedProgress due() {

@@ -80,7 +80,7 @@ public sealed interface Reply {
     /**
      * Also says whether a recovery has {@code accepted} that the group has gone back. A node that has joined shows neither.
      *
-     * @param isCold whether its machine has heard from no leader since it started, so that the note may have gone back with the data
+     * @param isCold whether its machine has heard from no leader with these folders since it started, so that the note may have gone back with the data
      */
     record Inherited(NotedProgress note, boolean accepted, boolean isCold) implements Reply {}
 

@@ -8,7 +8,9 @@ import idem.cluster.transport.ClusterConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -26,29 +28,39 @@ class ColdStartTest {
     @Test
     void aRunThatWasHeldAfterTheBackupStaysThroughAnElectionUntilTheHoldsAreConfirmed() throws Exception {
         try (var cluster = new InProcessCluster(root, 3)) {
-            List<Address> nodes = cluster.addresses();
             cluster.record("held");
             cluster.client.retain(LONG, false);
-            cluster.kill(nodes);
-            List<Path> backups =
-                    List.of(cluster.backUp(nodes.get(0)), cluster.backUp(nodes.get(1)), cluster.backUp(nodes.get(2)));
-            cluster.start(nodes);
+            Backup backup = backUp(cluster);
             cluster.client.hold("held", "audit");
-            cluster.kill(nodes);
-            for (int node = 0; node < nodes.size(); node++) {
-                cluster.restore(nodes.get(node), backups.get(node));
-            }
-            cluster.start(nodes);
+            cluster.kill(cluster.addresses());
+            restore(cluster, backup);
             restartTheLeader(cluster);
 
-            cluster.record("later");
-            cluster.client.retain(AT_ONCE, false);
-            ClusterStatus swept =
-                    cluster.awaitStatus(status -> !cluster.recorded().contains("later"));
-            assertThat(cluster.recorded()).containsExactly("held");
+            assertThatTheRuleSparesOnlyTheHeldRun(cluster);
+        }
+    }
 
-            cluster.client.retain(AT_ONCE, false, swept.suspension());
-            cluster.awaitStatus(status -> status.runs().isEmpty());
+    @Test
+    void soDoesOneOnMachinesThatHaveJustRunAnOlderBackup() throws Exception {
+        Path memory = Files.createDirectory(root.resolve("memory"));
+        try (var cluster = new InProcessCluster(root, 3, ClusterConfig.USUAL_DIRECT_UP_TO, memory)) {
+            cluster.record("held");
+            Backup older = backUp(cluster);
+            for (int turn = 0; turn < 5; turn++) {
+                restartTheLeader(cluster);
+            }
+            cluster.client.retain(LONG, false);
+            Backup latest = backUp(cluster);
+            cluster.client.hold("held", "audit");
+            cluster.kill(cluster.addresses());
+            Files.move(memory, root.resolve("memory-before-the-reboot"));
+            Files.createDirectory(memory);
+            restore(cluster, older);
+            cluster.awaitSettled(3);
+            cluster.kill(cluster.addresses());
+            restore(cluster, latest);
+
+            assertThatTheRuleSparesOnlyTheHeldRun(cluster);
         }
     }
 
@@ -76,6 +88,43 @@ class ColdStartTest {
 
             assertThatTheRuleDeletesAll(cluster);
         }
+    }
+
+    private record Backup(Map<Address, Path> data, Map<Path, byte[]> notes) {}
+
+    private Backup backUp(InProcessCluster cluster) throws Exception {
+        var backup = new Backup(new HashMap<>(), new HashMap<>());
+        cluster.kill(cluster.addresses());
+        for (Address node : cluster.addresses()) {
+            backup.data().put(node, cluster.backUp(node));
+        }
+        try (var notes = Files.newDirectoryStream(root, "progress-*")) {
+            for (Path note : notes) {
+                backup.notes().put(note, Files.readAllBytes(note));
+            }
+        }
+        cluster.start(cluster.addresses());
+        return backup;
+    }
+
+    private static void restore(InProcessCluster cluster, Backup backup) throws Exception {
+        for (Address node : cluster.addresses()) {
+            cluster.restore(node, backup.data().get(node));
+        }
+        for (var note : backup.notes().entrySet()) {
+            Files.write(note.getKey(), note.getValue());
+        }
+        cluster.start(cluster.addresses());
+    }
+
+    private static void assertThatTheRuleSparesOnlyTheHeldRun(InProcessCluster cluster) throws Exception {
+        cluster.record("later");
+        cluster.client.retain(AT_ONCE, false);
+        ClusterStatus swept = cluster.awaitStatus(status -> !cluster.recorded().contains("later"));
+        assertThat(cluster.recorded()).containsExactly("held");
+
+        cluster.client.retain(AT_ONCE, false, swept.suspension());
+        cluster.awaitStatus(status -> status.runs().isEmpty());
     }
 
     private static void restartTheLeader(InProcessCluster cluster) throws Exception {
