@@ -25,16 +25,30 @@ No table of identities outlives a call of `spi`, since a checkpoint could not ho
 **Reducers.** Copying every element would be simplest, but a reducer that wears down its second argument would then silently change a copy. So it gets the element itself, and the total is copied if it has taken in a part of that.
 Searching a total of thousands of entries after each element would take quadratic time, so beyond 64 members the element is copied instead.
 
-**Broadcasts and reports** run once, and often sort a list that only they read. So the wiring notes who captures each array and `Deferred`, and tells the object which of its variables something else holds.
+**Broadcasts and reports** run once, and often sort a list that only they read. So the wiring notes who captures each array and `Deferred`, and tells the object which of its parts something else holds.
 A first version dropped the marks at `toList`, so a report that wore down the limits of a join's rows in a plain loop was still wrong. A `Deferred` now has a second future, with its value's marks.
-An `addAll` moves parts about, so if any container of a `collect` had a shared part, all but the outermost count.
 
-**What it does not see.**
+**What a tester then found.**
+
+| find | cause | now |
+| --- | --- | --- |
+| After `reduceByKey` had gathered a join's rows, a `map` wore down copies of one limit. | A total's parts are copies, and had no marks. | A reducer moves parts about, so marks can't follow their places. The fingerprints of the shared originals are kept, and a total's part is marked while it has one of them. A sum of shared curves is then the total's own, and may be changed. |
+| A change to an element of `from` was missed if a report or a second list held it, or if it was a `subList`. | Only the action's own functions were searched, and a view has an identity of its own. | The wiring tells that list's workers, which then mark all its elements. A view always counts as shared. All of a wiring's pipelines have one record of who holds what. |
+| A report could not sort its own list of shared arrays. | Sharing was noted for a whole captured variable. | It is noted for each part. |
+| A reduction went from 8 s to 117 s. | A total with one long array counted as small, and was copied whenever it took an element's short one. | After the first such copy, the elements are copied instead. |
+| An accessor that nothing called was checked in any pipeline. | The collector could always write. | Only `write` makes a `RowWriter`. |
+
+## What it does not see
+
+The first two are open as `collections-miss-some-changes`, and `UnseenChangesTest` is expected to fail.
 
 - A change that is undone before the task ends. One function alone then gives Java's answer. Two that capture one array have a copy each, so a flag that one sets for the other can be missed. Small captures are
   therefore also compared after the 1st, 2nd, 3rd, 5th and 8th element, and so on. A flag that is set for one element in thousands, and cleared by the next, can still slip through.
-- Two actions each start from the sources, so neither sees what the other does to the elements of `from`. They have no order in which plain Java could run them.
+- An `addAll` that changes an array which `add` has kept from a shared element. It works on a copy, and gives the sum that was meant, where a plain loop would spoil the shared array. A worker does not know a reducer, which may do that, from an `addAll`. Nor is a reducer watched that changes its second argument once that is copied.
+- Two actions on one dataset each start from its sources, so neither sees what the other does to the elements of `from`.
 - An `empty` of `collect` that makes a container with something in it counts once for each task, as in a parallel stream. Adding two empty containers to find that out would fail sound programs, such as a mean that divides by its count.
 - Once a value has left the collections, [its copies share nothing](bugs/sent-values-differ-from-java.md).
 
-**Cost.** Not yet measured.
+## Cost
+
+Not yet measured.

@@ -6,8 +6,7 @@
 
 **Cause.** Only classes were chosen by version.
 
-**Fix.** `ProgramJar.entriesByPath` chooses for both, also in nested jars. Two more differences from Java went with it. A class of the JDK's no longer finds the program's files, and a constant name finds a folder's entry as an empty file.
-A computed name still finds only files, since a library's folders would use up the limit of 1,000.
+**Fix.** `ProgramJar.entriesByPath` chooses for both, also in nested jars. Two more differences from Java went with it. A class of the JDK's no longer finds the program's files, and a folder's entry reads as an empty file. A computed name finds the first 1,000 of those.
 
 **Test.** `ResourcesTest.aMultiReleaseJarGivesWhatJavaWould`, which asks a `URLClassLoader`.
 

@@ -211,6 +211,76 @@ final class DatasetChanges {
         }
     }
 
+    @Ends("an element held it together with another element or a function's captures")
+    public static final class AfterReduceByKey extends WearsDownInALoop {
+        static List<long[]> append(List<long[]> all, List<long[]> more) {
+            all.addAll(more);
+            return all;
+        }
+
+        @Override
+        Deferred<List<long[]>> gather(Pipeline data, Dataset<long[]> limits) {
+            return limits.<Integer, List<long[]>>reduceByKey(_ -> 0, List::of, AfterReduceByKey::append)
+                    .map(Keyed::value)
+                    .reduce(new ArrayList<>(), AfterReduceByKey::append);
+        }
+    }
+
+    /** Each task's total is still the shared array's copy, but the sum of those is its own. */
+    @Ends("result.txt = [30]")
+    public static final class ChangesASumOfSharedArrays extends OnNumbers {
+        @Override
+        Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
+            long[] one = {1};
+            return numbers.reduceByKey(_ -> 0, _ -> one, Datasets.ReducesOneArrayInPlace::add)
+                    .map(total -> total.value()[0] *= 10);
+        }
+    }
+
+    @Ends("an element held it together with another element or a function's captures")
+    public static final class ChangesAnElementThatABroadcastReads extends OfOneValue {
+        @Override
+        Deferred<?> describe(Pipeline data) {
+            long[] limit = {9};
+            Deferred<Long> done = data.from(List.of(limit)).map(own -> --own[0]).count();
+            return data.broadcast(() -> done.get() + " " + limit[0]);
+        }
+    }
+
+    @Ends("an element held it together with another element or a function's captures")
+    public static final class ChangesViewsOfOneList extends OfOneValue {
+        @Override
+        Deferred<?> describe(Pipeline data) {
+            List<Long> limits = new ArrayList<>(List.of(9L, 9L));
+            return data.from(List.of(limits.subList(0, 1), limits.subList(0, 2)))
+                    .map(view -> view.set(0, view.getFirst() - 1))
+                    .toList();
+        }
+    }
+
+    @Ends("result.txt = 2 of 2")
+    public static final class ReversesItsOwnListOfSharedArrays extends OfOneValue {
+        @Override
+        Deferred<?> describe(Pipeline data) {
+            List<long[]> cells = new ArrayList<>(List.of(new long[] {1}, new long[] {2}));
+            Deferred<Long> count = data.from(cells).count();
+            return data.broadcast(() -> {
+                Collections.reverse(cells);
+                return cells.getFirst()[0] + " of " + count.get();
+            });
+        }
+    }
+
+    @Ends("the function of a broadcast captures it")
+    public static final class CountsInTwoPipelines extends OnNumbers {
+        @Override
+        Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
+            int[] counter = {0};
+            Deferred<Integer> first = Pipeline.of(wiring).broadcast(() -> ++counter[0]);
+            return numbers.map(_ -> first.get() + counter[0]);
+        }
+    }
+
     @Ends("result.txt = [8, 8, 8]")
     public static final class AfterCopies extends WearsDownInALoop {
         @Override

@@ -94,11 +94,11 @@ final class Datasets {
         }
     }
 
-    @Ends("the keys of a coGroup hold java.lang.Long on the left and java.lang.String on the right")
+    @Ends("the keys of a coGroup hold java.lang.Long on the left and java.lang.Integer on the right")
     public static final class CoGroupsListsOfOtherTypes extends OnNumbers {
         @Override
         Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
-            return numbers.coGroup(numbers, number -> List.of(1, number), number -> List.of(1, "" + number));
+            return numbers.coGroup(numbers, number -> List.of(1, number), number -> List.of(1, number.intValue()));
         }
     }
 
@@ -115,6 +115,33 @@ final class Datasets {
             return numbers.<Party, Long, Long>leftJoin(
                             numbers, Person::new, number -> new Firm("" + number), (left, right) -> right.orElse(left))
                     .sortBy(number -> number);
+        }
+    }
+
+    @Ends("result.txt = [false, false, false]")
+    public static final class JoinsListsWithOtherTags extends OnNumbers {
+        @Override
+        Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
+            return numbers.leftJoin(
+                    numbers,
+                    id -> List.of("policy", id),
+                    id -> List.of("region", "r" + id),
+                    (_, match) -> match.isPresent());
+        }
+    }
+
+    @Ends("result.txt = [0, 1, 2]")
+    public static final class NeverCallsAnAccessor extends OnNumbers {
+        record Timed(long id, long at) {
+            @Override
+            public long at() {
+                return System.nanoTime();
+            }
+        }
+
+        @Override
+        Dataset<?> describe(Wiring wiring, Dataset<Long> numbers) {
+            return numbers.map(id -> new Timed(id, 0)).map(Timed::id);
         }
     }
 

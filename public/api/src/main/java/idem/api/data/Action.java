@@ -1,7 +1,6 @@
 package idem.api.data;
 
 import idem.api.Sender;
-import idem.api.TableWriter;
 import idem.api.Wiring;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,16 +16,14 @@ final class Action {
     private final int mostWorkers;
     private final Sender driver;
     private final List<Job.Work> works = new ArrayList<>();
-
-    /** The functions of all its stages, and the blocks of each. */
-    private final List<Object> held = new ArrayList<>();
+    private final Errands errands;
 
     /** The collector is then to be asked for the outcome. It writes to {@code table}, if there is one. */
-    Action(Pipeline pipeline, String kind, Stage.Input last, @Nullable TableWriter table) {
+    Action(Pipeline pipeline, String kind, Stage.Input last, @Nullable RowWriter table) {
         wiring = pipeline.wiring;
         name = Pipeline.uniqueName(kind);
         mostWorkers = pipeline.workers;
-        noteAllIn(last, pipeline.errands);
+        errands = pipeline.errands;
         Driver reference = wiring.declare(name + "-driver", Driver.class);
         driver = wiring.sender(reference);
         collector = wiring.declare(name, Collector.class);
@@ -34,16 +31,6 @@ final class Action {
         wiring.define(collector, new RowCollector(feedOf(stage), table));
         wiring.define(reference, new PassDriver(stage, pipeline.memoryBytes));
         reference.start(works);
-    }
-
-    private void noteAllIn(Stage.Input input, Errands errands) {
-        Stage stage = input.stage();
-        List<Object> ofStage = List.of(input.tail(), stage.steps(), stage.sources());
-        held.addAll(ofStage);
-        errands.noteHeld(ofStage);
-        for (Stage.Input before : stage.inputs()) {
-            noteAllIn(before, errands);
-        }
     }
 
     private PassDriver.Stage wire(Stage.Input input, List<Inlet> receivers) {
@@ -62,7 +49,7 @@ final class Action {
             inputs.add(wire(before, new ArrayList<>(workers)));
             feeds.add(feedOf(inputs.getLast()));
         }
-        List<Source> blocks = Source.Listed.marked(stage.sources(), heldBeside(stage.sources()));
+        List<Source> blocks = Source.Listed.marked(stage.sources());
         for (int index = 0; index < workers.size(); index++) {
             List<Source> sources = new ArrayList<>();
             for (int block = index; block < blocks.size(); block += workers.size()) {
@@ -70,15 +57,11 @@ final class Action {
             }
             wiring.define(workers.get(index), new StageWorker(shape, index, driver, sources, feeds, receivers));
         }
+        errands.noteFunctions(works.get(number));
+        if (stage.head() == Head.LIST) {
+            errands.noteElements(stage.sources(), workers);
+        }
         return new PassDriver.Stage(number, shape, workers, inputs);
-    }
-
-    /** A dataset that two stages use is computed twice, so it shares nothing with itself. */
-    @SuppressWarnings("ReferenceEquality")
-    private List<Object> heldBeside(List<Source> blocks) {
-        List<Object> others = new ArrayList<>(held);
-        others.removeIf(each -> each == blocks);
-        return others;
     }
 
     private Feed feedOf(PassDriver.Stage stage) {

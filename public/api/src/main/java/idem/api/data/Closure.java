@@ -42,14 +42,22 @@ record Closure(Object code, List<Future<?>> futures) {
         return of(code, new ArrayList<>());
     }
 
-    /** Opens the functions that have just arrived, and lists the parts of their {@link Deferred}s' values that were {@code shared}. */
-    static Object open(Object code, List<Object> shared) {
+    /**
+     * Opens the functions that have just arrived. Among some of their {@code parts}, it puts each future's value in its place. It lists
+     * the parts of those values that were {@code shared}.
+     */
+    static Object open(Object code, List<Object> parts, List<Object> shared) {
         List<Deferred<?>> slots = new ArrayList<>();
         Closure closure = of(code, slots);
         List<Object> values = closure.values();
         for (int slot = 0; slot < values.size(); slot++) {
             if (slots.get(slot) instanceof Awaited<?> awaited) {
                 shared.addAll(awaited.shared.get().in(values.get(slot)));
+            }
+        }
+        for (int at = 0; at < parts.size(); at++) {
+            if (parts.get(at) instanceof Future<?> future && closure.futures.contains(future)) {
+                parts.set(at, values.get(closure.futures.indexOf(future)));
             }
         }
         return fill(closure.code, values);

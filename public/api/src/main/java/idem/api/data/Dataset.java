@@ -147,7 +147,7 @@ public final class Dataset<T> {
      */
     public void write(String name, Class<T> type, Column... columns) {
         TableWriter table = TableWriter.to(pipeline.wiring.publisher(name), name, RecordTables.columns(type, columns));
-        new Action(pipeline, "write", new Stage.Input(stage, new Tail.All()), table).collector.write();
+        new Action(pipeline, "write", new Stage.Input(stage, new Tail.All()), new RowWriter(table)).collector.write();
     }
 
     private Dataset<T> sort(Head head, Fn<? super T, ?> key, Object[] furtherKeys) {

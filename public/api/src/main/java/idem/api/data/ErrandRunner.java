@@ -4,7 +4,9 @@ import idem.api.Future;
 import idem.api.Idem;
 import idem.api.Publisher;
 import idem.api.spi.Columns;
+import idem.api.spi.Holdings;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +16,7 @@ final class ErrandRunner implements Errand {
     private record Opened(Object function, Watch watch) {}
 
     private final @Nullable Publisher results;
-    private final List<Integer> sharedVariables = new ArrayList<>();
+    private final BitSet heldElsewhere = new BitSet();
     private @Nullable Object code;
     private SharedParts sharedInValue = SharedParts.none();
 
@@ -45,8 +47,8 @@ final class ErrandRunner implements Errand {
     }
 
     @Override
-    public void share(int variable) {
-        sharedVariables.add(variable);
+    public void share(BitSet parts) {
+        heldElsewhere.or(parts);
     }
 
     /** Copies the value itself, to say which it was if it can't travel. */
@@ -56,7 +58,7 @@ final class ErrandRunner implements Errand {
         Object value = ((Fn.Source<?>) opened.function).get();
         opened.watch.check();
         try {
-            sharedInValue = opened.watch.sharedIn(value);
+            sharedInValue = new SharedParts(opened.watch.findShared(SharedParts.columnsOf(value)), false);
             return Future.of(Columns.copy(value));
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(
@@ -73,15 +75,16 @@ final class ErrandRunner implements Errand {
     }
 
     private Opened open(String name) {
-        List<Object> sharedInDeferreds = new ArrayList<>();
-        Object function = Closure.open(Objects.requireNonNull(code), sharedInDeferreds);
+        Object arrived = Objects.requireNonNull(code);
         code = null;
-        List<Watch.Function> shared = new ArrayList<>();
-        for (int variable : sharedVariables) {
-            shared.add(
-                    new Watch.Function(name, Objects.requireNonNull(Columns.components((Record) function)[variable])));
+        List<Object> held = Holdings.numbered(arrived, heldElsewhere);
+        List<Object> sharedInDeferreds = new ArrayList<>();
+        Object function = Closure.open(arrived, held, sharedInDeferreds);
+        List<Watch.Function> captures = new ArrayList<>();
+        for (Object part : held) {
+            captures.add(new Watch.Function(name, part));
         }
-        Watch watch = Watch.ofCaptures(shared);
+        Watch watch = Watch.ofCaptures(captures);
         watch.addShared(sharedInDeferreds);
         return new Opened(function, watch);
     }

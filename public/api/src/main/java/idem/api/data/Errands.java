@@ -1,40 +1,88 @@
 package idem.api.data;
 
 import idem.api.Wiring;
-import idem.api.spi.Columns;
 import idem.api.spi.Holdings;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.TreeMap;
 
-/** Wires a pipeline's broadcasts and reports. Only the wiring can see which of them capture the same array or {@link Deferred}. */
+/**
+ * Wires the broadcasts and reports of a wiring's pipelines. Only the wiring can see which of them, and which lists given to {@code from},
+ * hold the same array or {@link Deferred}. It tells their objects, which serve all its requests before they do any work.
+ */
 final class Errands {
-    /** The number of all holders that change nothing, or whose changes are caught anyway. */
-    private static final int ACTIONS = -1;
+    /** The number of all functions of actions, whose changes are caught anyway. */
+    private static final int FUNCTIONS = -1;
 
-    private static final class Variable {
-        final Errand errand;
-        final int number;
-        boolean isShared;
+    private interface Holder {
+        /** Hears the numbers of some parts that are held elsewhere too. */
+        void share(BitSet parts);
+    }
 
-        Variable(Errand errand, int number) {
+    private static final class Function implements Holder {
+        private final Errand errand;
+        private final BitSet told = new BitSet();
+
+        Function(Errand errand) {
             this.errand = errand;
-            this.number = number;
+        }
+
+        @Override
+        public void share(BitSet parts) {
+            parts.andNot(told);
+            if (!parts.isEmpty()) {
+                told.or(parts);
+                errand.share(parts);
+            }
+        }
+    }
+
+    /** A list that was given to {@code from}. Each action starts from its own copy, so those don't count as sharing it. */
+    private static final class Elements implements Holder {
+        private final List<Source> blocks;
+        private final List<Worker> untold = new ArrayList<>();
+        private boolean isShared;
+
+        Elements(List<Source> blocks) {
+            this.blocks = blocks;
+        }
+
+        void readBy(List<Worker> workers) {
+            untold.addAll(workers);
+            tellIfShared();
+        }
+
+        @Override
+        public void share(BitSet parts) {
+            isShared = true;
+            tellIfShared();
+        }
+
+        private void tellIfShared() {
+            while (isShared && !untold.isEmpty()) {
+                untold.removeLast().shareSources();
+            }
         }
     }
 
     private final Wiring wiring;
     private final Object holdings = Holdings.none();
-    private final List<Variable> variables = new ArrayList<>();
+    private final List<Holder> holders = new ArrayList<>();
 
-    Errands(Wiring wiring) {
+    private Errands(Wiring wiring) {
         this.wiring = wiring;
+    }
+
+    static Errands of(Wiring wiring) {
+        return (Errands) Holdings.oneForTheWiring(new Errands(wiring));
     }
 
     Deferred<Object> broadcast(Fn.Source<?> source) {
         Errand errand = wiring.create(Pipeline.uniqueName("broadcast"), Errand.class, new ErrandRunner(null));
         var value = new Closure.Awaited<>(errand.broadcast(source), errand.sharedParts());
-        noteCaptures(errand, source);
+        add(new Function(errand), source);
         return value;
     }
 
@@ -42,34 +90,45 @@ final class Errands {
         var runner = new ErrandRunner(wiring.publisher(patterns));
         Errand errand = wiring.create(Pipeline.uniqueName("publish"), Errand.class, runner);
         errand.report(report);
-        noteCaptures(errand, report);
+        add(new Function(errand), report);
     }
 
-    /** Notes the functions or the elements of an action. */
-    void noteHeld(Object value) {
-        note(ACTIONS, value);
+    void noteFunctions(Job.Work work) {
+        note(FUNCTIONS, work);
     }
 
-    private void noteCaptures(Errand errand, Object function) {
-        @Nullable Object[] captured = function instanceof Record record ? Columns.components(record) : new Object[0];
-        for (int number = 0; number < captured.length; number++) {
-            variables.add(new Variable(errand, number));
-            note(variables.size() - 1, captured[number]);
+    /** Hears that some workers read the blocks of a list. */
+    @SuppressWarnings("ReferenceEquality")
+    void noteElements(List<Source> blocks, List<Worker> workers) {
+        for (Holder holder : holders) {
+            if (holder instanceof Elements known && known.blocks == blocks) {
+                known.readBy(workers);
+                return;
+            }
         }
+        var elements = new Elements(blocks);
+        elements.readBy(workers);
+        add(elements, blocks);
     }
 
-    private void note(int holder, @Nullable Object value) {
-        for (int other : Holdings.add(holdings, holder, value)) {
-            share(holder);
-            share(other);
+    private void add(Holder holder, Object value) {
+        holders.add(holder);
+        note(holders.size() - 1, value);
+    }
+
+    private void note(int holder, Object value) {
+        int[] places = Holdings.add(holdings, holder, value);
+        Map<Integer, BitSet> partsByHolder = new TreeMap<>();
+        for (int at = 0; at < places.length; at += 2) {
+            // What a list shares only with itself has exact marks.
+            boolean isWithinAList =
+                    places[at] == places[at ^ 2] && holder != FUNCTIONS && holders.get(holder) instanceof Elements;
+            if (places[at] != FUNCTIONS && !isWithinAList) {
+                partsByHolder.computeIfAbsent(places[at], _ -> new BitSet()).set(places[at + 1]);
+            }
         }
-    }
-
-    private void share(int holder) {
-        if (holder != ACTIONS && !variables.get(holder).isShared) {
-            Variable variable = variables.get(holder);
-            variable.isShared = true;
-            variable.errand.share(variable.number);
+        for (Map.Entry<Integer, BitSet> parts : partsByHolder.entrySet()) {
+            holders.get(parts.getKey()).share(parts.getValue());
         }
     }
 }

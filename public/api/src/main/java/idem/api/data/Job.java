@@ -95,9 +95,9 @@ record Job(Object code, List<Object> captured, long[] fingerprints, Rows left, R
             feed(work, pieces, watch);
             rows = pieces.finish();
         } else {
-            Tail.Output output = work.tail.open();
+            Tail.Output output = work.tail.open(watch);
             feed(work, output, watch);
-            rows = output.finish(watch);
+            rows = output.finish();
         }
         watch.check();
         return rows;

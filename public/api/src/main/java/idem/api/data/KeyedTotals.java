@@ -10,16 +10,15 @@ import java.util.Objects;
 final class KeyedTotals {
     private static final int FIRST_KEYS = 1 << 10;
 
-    private final Fn.Binary<Object, Object, Object> reducer;
+    private final Reductions reductions;
     private final PlaceIndex index = new PlaceIndex(FIRST_KEYS);
     private final List<Object> keys = new ArrayList<>();
     private final List<Object> totals = new ArrayList<>();
 
-    KeyedTotals(Fn.Binary<Object, Object, Object> reducer) {
-        this.reducer = reducer;
+    KeyedTotals(Reductions reductions) {
+        this.reductions = reductions;
     }
 
-    /** Something else may hold the value, so a key's first is copied before the reducer can change it. */
     void add(Object key, Object value) {
         int place = Keys.placeOf(key);
         int entry = index.find(place);
@@ -30,9 +29,10 @@ final class KeyedTotals {
         }
         if (entry == keys.size()) {
             keys.add(key);
-            totals.add(Columns.copy(value));
+            reductions.noteKept(key);
+            totals.add(reductions.first(value));
         } else {
-            totals.set(entry, Reductions.next(reducer, totals.get(entry), value));
+            totals.set(entry, reductions.next(totals.get(entry), value));
         }
     }
 
@@ -45,7 +45,7 @@ final class KeyedTotals {
     }
 
     Rows toRows() {
-        return Keys.hashed(keys.toArray(), totals.toArray());
+        return reductions.mark(Keys.hashed(keys.toArray(), totals.toArray()));
     }
 
     /** Does the same for rows, which have their places already, and whose values nothing else holds. */
@@ -55,7 +55,7 @@ final class KeyedTotals {
         Object[] totals = Columns.values(rows.values());
         int[] places = rows.places();
         int[] firstRows = new int[rows.count()];
-        long[] marks = new long[rows.marks().length];
+        long[] shared = rows.sharedContents();
         for (int row = 0; row < firstRows.length; row++) {
             int known = index.size();
             int entry = index.find(places[row]);
@@ -63,9 +63,6 @@ final class KeyedTotals {
                 entry = index.add(places[row]);
             } else if (!keys.areEqual(row, firstRows[entry])) {
                 entry = index.findOrAddDisplaced(keys.get(row));
-            }
-            if (marks.length > 0) {
-                marks[entry] |= rows.marks()[row];
             }
             // No entry is beyond its first row, so totals overwrite only values that have been used.
             if (entry == known) {
@@ -77,11 +74,12 @@ final class KeyedTotals {
         }
         int[] kept = Arrays.copyOf(firstRows, index.size());
         return new Rows(
-                kept.length,
-                (int[]) Columns.gather(places, kept),
-                Columns.gather(rows.keys(), kept),
-                Columns.of(Arrays.copyOf(totals, kept.length)),
-                marks.length == 0 ? marks : Arrays.copyOf(marks, kept.length));
+                        kept.length,
+                        (int[]) Columns.gather(places, kept),
+                        Columns.gather(rows.keys(), kept),
+                        Columns.of(Arrays.copyOf(totals, kept.length)),
+                        new long[0])
+                .markedByContent(shared);
     }
 
     /** Compares whole numbers without boxing them. */

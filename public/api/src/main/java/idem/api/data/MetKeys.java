@@ -9,6 +9,8 @@ import java.util.TreeSet;
 
 /** The {@linkplain KeyClasses classes of the keys} on each side of a join or a coGroup. An {@code int} never equals a {@code long}. */
 record MetKeys(Map<String, Set<String>> left, Map<String, Set<String>> right) {
+    private static final String NUMBERS = "java\\.(lang\\.(Byte|Short|Integer|Long|Float|Double)|math\\..*)";
+
     MetKeys() {
         this(new TreeMap<>(), new TreeMap<>());
     }
@@ -28,13 +30,21 @@ record MetKeys(Map<String, Set<String>> left, Map<String, Set<String>> right) {
     void requireAlike(Head head) {
         for (Map.Entry<String, Set<String>> place : left.entrySet()) {
             Set<String> others = right.get(place.getKey());
-            if (others != null && Collections.disjoint(place.getValue(), others)) {
+            // A list may begin with a tag that says what follows, so within keys only numbers of two types are taken
+            // for a mistake.
+            if (others != null
+                    && Collections.disjoint(place.getValue(), others)
+                    && (place.getKey().isEmpty() || (areNumbers(place.getValue()) && areNumbers(others)))) {
                 throw new IllegalArgumentException("the keys of a " + (head.isJoin() ? "join" : "coGroup")
                         + (place.getKey().isEmpty() ? " are " : " hold ") + String.join(" or ", place.getValue())
                         + " on the left and " + String.join(" or ", others)
                         + " on the right, which are never equal; have both functions for keys return the same type");
             }
         }
+    }
+
+    private static boolean areNumbers(Set<String> classes) {
+        return classes.stream().allMatch(name -> name.matches(NUMBERS));
     }
 
     private static void addAll(Map<String, Set<String>> more, Map<String, Set<String>> into) {

@@ -2,7 +2,6 @@ package idem.api.data;
 
 import idem.api.spi.Aliases;
 import idem.api.spi.Columns;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Collects a task's output, and hands it over in pieces of about so many bytes. Only a {@code flatMap} can make more than its cut allows for. */
@@ -32,7 +31,7 @@ final class Pieces implements Sink {
         this.watch = watch;
         this.pieceBytes = pieceBytes;
         this.taker = taker;
-        output = tail.open();
+        output = tail.open(watch);
     }
 
     @Override
@@ -53,16 +52,14 @@ final class Pieces implements Sink {
 
     /** Returns the rows so far. Nothing is kept of earlier pieces, so among several, whatever an element holds counts as shared. */
     Rows finish() {
-        Rows rows = output.finish(watch);
-        output = tail.open();
+        Rows rows = output.finish();
+        output = tail.open(watch);
         weighedRows = 0;
         bytes = 0;
         if (taker == null || tail.reducer() != null || !Aliases.hasParts(rows.values())) {
             return rows;
         }
-        long[] marks = new long[rows.count()];
-        Arrays.fill(marks, -1);
-        rows = rows.withMarks(marks);
+        rows = rows.allMarked();
         watch.replaceSent(rows);
         return rows;
     }

@@ -41,7 +41,7 @@ public final class Pipeline {
 
     /** {@return a pipeline with 32 workers and 512 MiB of memory} */
     public static Pipeline of(Wiring wiring) {
-        return new Pipeline(wiring, DEFAULT_WORKERS, DEFAULT_MEMORY_BYTES, new Errands(wiring));
+        return new Pipeline(wiring, DEFAULT_WORKERS, DEFAULT_MEMORY_BYTES, Errands.of(wiring));
     }
 
     /** {@return a pipeline that shares each stage out among up to so many objects} That changes no result. */

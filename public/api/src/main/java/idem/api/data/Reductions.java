@@ -1,25 +1,77 @@
 package idem.api.data;
 
+import idem.api.spi.Aliases;
 import idem.api.spi.Columns;
 import idem.api.spi.Parts;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Calls a reducer, which may change its first argument. So a total never shares a part with an element, which others may hold too: it
- * begins as a copy of one, and is copied again whenever the reducer has taken a part of its second argument into it.
+ * Calls a task's reducer, which may change its first argument. So a total never shares a part with an element, which others may hold too:
+ * it begins as a copy of one, and whatever the reducer takes into it from another is copied. Those copies are told by their content if
+ * their originals were shared.
  */
 final class Reductions {
-    private Reductions() {}
+    /** Originals are kept until they weigh this much, and are then searched for what they share. */
+    private static final long KEPT_BYTES = 8 << 20;
 
-    static Object next(Fn.Binary<Object, Object, Object> reducer, Object total, Object element) {
+    private final Fn.Binary<Object, Object, Object> reducer;
+    private final Watch watch;
+    private final List<Object> originals = new ArrayList<>();
+    private long[] sharedContents = new long[0];
+    private long keptBytes;
+
+    /** Whether the reducer has been seen to take a small part into a large total. */
+    private boolean copiesElements;
+
+    Reductions(Fn.Binary<Object, Object, Object> reducer, Watch watch) {
+        this.reducer = reducer;
+        this.watch = watch;
+    }
+
+    Object first(Object element) {
+        noteKept(element);
+        return Columns.copy(element);
+    }
+
+    Object next(Object total, Object element) {
         if (Parts.haveNone(element)) {
             return reducer.apply(total, element);
-        } else if (!Parts.areFew(total)) {
-            // Searching a large total after each element would take quadratic time.
-            return reducer.apply(total, Parts.canAnyChange(element) ? Columns.copy(element) : element);
+        } else if (copiesElements || !Parts.areFew(total)) {
+            // Searching or copying a large total after each element would take quadratic time.
+            return reducer.apply(total, Parts.canAnyChange(element) ? first(element) : element);
         }
         Object next = reducer.apply(total, element);
-        return Parts.overlap(next, element) ? Columns.copy(next) : next;
+        if (!Parts.overlap(next, element)) {
+            return next;
+        }
+        noteKept(element);
+        copiesElements = Columns.weight(next) > 2 * Columns.weight(element);
+        return Columns.copy(next);
+    }
+
+    /** Hears of a key or an element whose parts, or copies of them, may be among the totals. */
+    void noteKept(Object original) {
+        if (!Parts.haveNone(original)) {
+            originals.add(original);
+            keptBytes += Columns.weight(original);
+            if (keptBytes > KEPT_BYTES) {
+                searchOriginals();
+            }
+        }
+    }
+
+    /** Marks the parts of the keys and totals that are still as something shared was. */
+    Rows mark(Rows totals) {
+        searchOriginals();
+        return totals.markedByContent(sharedContents);
+    }
+
+    private void searchOriginals() {
+        List<Object> column = List.of(originals);
+        sharedContents = Aliases.contents(Aliases.marked(column, watch.findShared(column)), sharedContents);
+        originals.clear();
+        keptBytes = 0;
     }
 
     /** Makes a reduction's last step, which is the only one that sees its start. */

@@ -3,9 +3,8 @@ package idem.api.data;
 import idem.api.Future;
 import idem.api.Selective;
 import idem.api.Sender;
-import idem.api.TableWriter;
+import idem.api.spi.Aliases;
 import idem.api.spi.Columns;
-import idem.api.spi.RecordTables;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,11 +14,11 @@ import org.jspecify.annotations.Nullable;
 /** Takes the last stage's rows, and writes them as they come or makes one value of them. */
 final class RowCollector implements Collector, Selective {
     private final Feed feed;
-    private final @Nullable TableWriter table;
+    private final @Nullable RowWriter table;
     private Pile pile = new Pile(null);
     private SharedParts shared = SharedParts.none();
 
-    RowCollector(Feed feed, @Nullable TableWriter table) {
+    RowCollector(Feed feed, @Nullable RowWriter table) {
         this.feed = feed;
         this.table = table;
     }
@@ -35,12 +34,14 @@ final class RowCollector implements Collector, Selective {
         pile = new Pile(reducer == null ? null : Closure.of(reducer));
         feed.serve(0, feed.blocks);
         Rows rows = pile.all();
-        if (rows.marks().length > 0) {
-            shared = reducer == null ? new SharedParts(rows.marks(), true) : SharedParts.anyButTheFirst();
-        }
+        long[] contents = reducer == null ? new long[0] : rows.sharedContents();
         List<Object> elements = new ArrayList<>(Arrays.asList(Columns.values(rows.values())));
         pile = new Pile(null);
-        return Future.of(((Fn<List<Object>, Object>) Closure.of(finish).open()).apply(elements));
+        Object value = ((Fn<List<Object>, Object>) Closure.of(finish).open()).apply(elements);
+        shared = reducer == null
+                ? new SharedParts(rows.marks(), true)
+                : new SharedParts(Aliases.findByContent(SharedParts.columnsOf(value), contents), false);
+        return Future.of(value);
     }
 
     @Override
@@ -59,10 +60,7 @@ final class RowCollector implements Collector, Selective {
         if (table == null) {
             pile.add(rows);
         } else {
-            for (Object record : Columns.values(rows.values())) {
-                RecordTables.add(table, Accessors.asShown((Record) record));
-                table.endRow();
-            }
+            table.add(rows);
         }
         feed.took(rows, endsBlock);
     }

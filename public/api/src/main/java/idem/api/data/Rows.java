@@ -43,6 +43,22 @@ record Rows(int count, int[] places, Object keys, Object values, long[] marks) {
         return new Rows(count, places, keys, values, found);
     }
 
+    Rows allMarked() {
+        long[] all = new long[count];
+        Arrays.fill(all, -1);
+        return withMarks(all);
+    }
+
+    /** Returns the {@linkplain Aliases#contents contents} of the parts that have marks. */
+    long[] sharedContents() {
+        return Aliases.contents(Aliases.marked(List.of(keys, values), marks), new long[0]);
+    }
+
+    /** A reducer moves parts about and copies them, so a total's can only be known again by what they hold. */
+    Rows markedByContent(long[] contents) {
+        return withMarks(Aliases.findByContent(List.of(keys, values), contents));
+    }
+
     /** Takes batches that are not empty. */
     static Rows concat(List<Rows> batches) {
         if (batches.size() <= 1) {

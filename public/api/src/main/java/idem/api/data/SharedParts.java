@@ -14,16 +14,12 @@ record SharedParts(long[] marks, boolean isOfRows) {
         return new SharedParts(new long[0], false);
     }
 
-    static SharedParts of(Object value, List<Object> heldElsewhere) {
-        return new SharedParts(Aliases.find(List.of(Collections.singletonList(value)), heldElsewhere), false);
-    }
-
-    /** Nothing says where an {@code addAll} has put the shared parts of two containers, so any part but the first may be one. */
-    static SharedParts anyButTheFirst() {
-        return new SharedParts(new long[] {~1L}, false);
+    /** Returns the columns in which a value is the only row. */
+    static List<Object> columnsOf(Object value) {
+        return List.of(Collections.singletonList(value));
     }
 
     List<Object> in(Object copy) {
-        return Aliases.marked(List.of(isOfRows ? copy : Collections.singletonList(copy)), marks);
+        return Aliases.marked(isOfRows ? List.of(copy) : columnsOf(copy), marks);
     }
 }

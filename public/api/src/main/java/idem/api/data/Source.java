@@ -38,15 +38,15 @@ sealed interface Source {
             return Rows.unkeyed(elements.size(), Columns.of(elements.toArray())).withMarks(marks);
         }
 
-        /** Marks what the elements of some blocks share with each other or with what is {@code heldElsewhere}, if they are of a list. */
-        static List<Source> marked(List<Source> blocks, List<Object> heldElsewhere) {
+        /** Marks what the elements of some blocks share with each other, if they are of a list. */
+        static List<Source> marked(List<Source> blocks) {
             List<Object> all = new ArrayList<>();
             for (Source block : blocks) {
                 if (block instanceof Listed listed) {
                     all.addAll(listed.elements);
                 }
             }
-            long[] marks = Aliases.find(List.of(all), heldElsewhere);
+            long[] marks = Aliases.find(List.of(all), List.of());
             if (marks.length == 0) {
                 return blocks;
             }

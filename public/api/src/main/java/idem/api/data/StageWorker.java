@@ -28,6 +28,7 @@ final class StageWorker implements Worker, Selective {
     /** Null unless rows are being joined, or placed for a sort, as they come. */
     private @Nullable BlockRun streamed;
 
+    private boolean areSourcesShared;
     private boolean isFirstPass;
     private int side;
 
@@ -45,6 +46,11 @@ final class StageWorker implements Worker, Selective {
     @Override
     public Sender nextSender() {
         return driver;
+    }
+
+    @Override
+    public void shareSources() {
+        areSourcesShared = true;
     }
 
     @Override
@@ -131,7 +137,10 @@ final class StageWorker implements Worker, Selective {
     private List<Rows> batches(int block, int ofSide) {
         if (buckets != null) {
             return buckets.batches(block, ofSide);
+        } else if (ofSide != LEFT) {
+            return List.of();
         }
-        return ofSide == LEFT ? List.of(sources.get(block / stage.workers()).read()) : List.of();
+        Rows rows = sources.get(block / stage.workers()).read();
+        return List.of(areSourcesShared ? rows.allMarked() : rows);
     }
 }

@@ -13,7 +13,7 @@ sealed interface Tail {
 
     interface Output extends Sink {
         /** Returns the rows, with marks on what they share. */
-        Rows finish(Watch watch);
+        Rows finish();
 
         /** Returns how many rows it has, unless it makes only one. */
         default int count() {
@@ -26,7 +26,27 @@ sealed interface Tail {
         }
     }
 
-    Output open();
+    /** An output with a row for each element. */
+    abstract class Keeper implements Output {
+        final List<Object> elements = new ArrayList<>();
+
+        @Override
+        public void accept(Object element) {
+            elements.add(element);
+        }
+
+        @Override
+        public int count() {
+            return elements.size();
+        }
+
+        @Override
+        public Object newest() {
+            return elements.getLast();
+        }
+    }
+
+    Output open(Watch watch);
 
     default List<Watch.Function> functions() {
         return List.of();
@@ -40,27 +60,11 @@ sealed interface Tail {
     /** Keeps the elements. */
     record All() implements Tail {
         @Override
-        public Output open() {
-            List<Object> elements = new ArrayList<>();
-            return new Output() {
+        public Output open(Watch watch) {
+            return new Keeper() {
                 @Override
-                public void accept(Object element) {
-                    elements.add(element);
-                }
-
-                @Override
-                public int count() {
-                    return elements.size();
-                }
-
-                @Override
-                public Object newest() {
-                    return elements.getLast();
-                }
-
-                @Override
-                public Rows finish(Watch watch) {
-                    return watch.mark(Rows.unkeyed(elements.size(), Columns.of(elements.toArray())), false, true);
+                public Rows finish() {
+                    return watch.mark(Rows.unkeyed(elements.size(), Columns.of(elements.toArray())), false);
                 }
             };
         }
@@ -77,25 +81,28 @@ sealed interface Tail {
             Fn.Binary<Object, Object, Object> reducer)
             implements Tail {
         @Override
-        public Output open() {
+        public Output open(Watch watch) {
             List<Object> total = new ArrayList<>(1);
+            var reductions = new Reductions(next, watch);
             return new Output() {
                 @Override
                 public void accept(Object element) {
                     if (total.isEmpty()) {
-                        total.add(empty == null ? Columns.copy(element) : next.apply(empty.get(), element));
+                        total.add(empty == null ? reductions.first(element) : next.apply(empty.get(), element));
                     } else if (empty == null) {
-                        total.set(0, Reductions.next(next, total.getFirst(), element));
+                        total.set(0, reductions.next(total.getFirst(), element));
                     } else {
                         total.set(0, next.apply(total.getFirst(), element));
                     }
                 }
 
                 @Override
-                public Rows finish(Watch watch) {
-                    return total.isEmpty()
-                            ? Rows.none()
-                            : watch.mark(Keys.hashed(new Object[] {0}, total.toArray()), false, empty != null);
+                public Rows finish() {
+                    if (total.isEmpty()) {
+                        return Rows.none();
+                    }
+                    Rows one = Keys.hashed(new Object[] {0}, total.toArray());
+                    return empty == null ? reductions.mark(one) : watch.mark(one, false);
                 }
             };
         }
@@ -110,8 +117,8 @@ sealed interface Tail {
     record Combine(Fn<Object, Object> key, Fn<Object, Object> value, Fn.Binary<Object, Object, Object> reducer)
             implements Tail {
         @Override
-        public Output open() {
-            var totals = new KeyedTotals(reducer);
+        public Output open(Watch watch) {
+            var totals = new KeyedTotals(new Reductions(reducer, watch));
             return new Output() {
                 @Override
                 public void accept(Object element) {
@@ -129,8 +136,8 @@ sealed interface Tail {
                 }
 
                 @Override
-                public Rows finish(Watch watch) {
-                    return watch.mark(totals.toRows(), true, false);
+                public Rows finish() {
+                    return totals.toRows();
                 }
             };
         }
@@ -147,32 +154,21 @@ sealed interface Tail {
     /** Places each element by its key's hash. One that is to be sorted gets its place later. */
     record ByKey(Fn<Object, Object> key, boolean isHashed) implements Tail {
         @Override
-        public Output open() {
+        public Output open(Watch watch) {
             List<Object> keys = new ArrayList<>();
-            List<Object> elements = new ArrayList<>();
-            return new Output() {
+            return new Keeper() {
                 @Override
                 public void accept(Object element) {
                     keys.add(key.apply(element));
-                    elements.add(element);
+                    super.accept(element);
                 }
 
                 @Override
-                public int count() {
-                    return elements.size();
-                }
-
-                @Override
-                public Object newest() {
-                    return elements.getLast();
-                }
-
-                @Override
-                public Rows finish(Watch watch) {
+                public Rows finish() {
                     Rows rows = isHashed
                             ? Keys.hashed(keys.toArray(), elements.toArray())
                             : Rows.keyed(new int[keys.size()], keys.toArray(), elements.toArray());
-                    return watch.mark(rows, isHashed, true);
+                    return watch.mark(rows, isHashed);
                 }
             };
         }

@@ -68,7 +68,7 @@ final class Watch {
 
     /** Adds what was shared when the stage before gave up some rows. */
     void addMarked(Rows rows, boolean keysAreSeen) {
-        addShared(Aliases.marked(columnsOf(rows, keysAreSeen, true), rows.marks()));
+        addShared(Aliases.marked(columnsOf(rows, keysAreSeen), rows.marks()));
     }
 
     void addShared(List<Object> shared) {
@@ -84,19 +84,18 @@ final class Watch {
     void replaceSent(Rows rows) {
         checkFirst(sent.size(), sent);
         sent.clear();
-        for (Object part : Aliases.marked(columnsOf(rows, false, true), rows.marks())) {
+        for (Object part : Aliases.marked(columnsOf(rows, false), rows.marks())) {
             sent.add(new Watched(part, Fingerprints.of(part), Holder.ELEMENTS));
         }
     }
 
     /** Marks what some rows share with each other or with anything watched, for the next stage. */
-    Rows mark(Rows rows, boolean keysAreSeen, boolean valuesMayBeShared) {
-        return rows.withMarks(Aliases.find(columnsOf(rows, keysAreSeen, valuesMayBeShared), parts));
+    Rows mark(Rows rows, boolean keysAreSeen) {
+        return rows.withMarks(findShared(columnsOf(rows, keysAreSeen)));
     }
 
-    /** Does the same for a broadcast's value. */
-    SharedParts sharedIn(Object value) {
-        return SharedParts.of(value, parts);
+    long[] findShared(List<Object> columns) {
+        return Aliases.find(columns, parts);
     }
 
     /**
@@ -130,8 +129,8 @@ final class Watch {
         checkFirst(sent.size(), sent);
     }
 
-    private static List<Object> columnsOf(Rows rows, boolean withKeys, boolean withValues) {
-        return List.of(withKeys ? rows.keys() : List.of(), withValues ? rows.values() : List.of());
+    private static List<Object> columnsOf(Rows rows, boolean withKeys) {
+        return List.of(withKeys ? rows.keys() : List.of(), rows.values());
     }
 
     private void add(List<Object> more, Holder holder) {

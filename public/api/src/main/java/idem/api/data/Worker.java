@@ -18,6 +18,9 @@ interface Worker extends Inlet {
             @Nullable Route route,
             @Nullable Ranges ranges) {}
 
+    /** Hears from the wiring that something else holds a part of the list that it reads, so no function may change its elements. */
+    void shareSources();
+
     /** Takes the buckets from {@code from} up to {@code to}. The first pass may keep fewer. */
     void load(@Nullable Closure reducer, int from, int to, boolean isFirst, long roomBytes);
 

@@ -9,6 +9,10 @@ import org.jspecify.annotations.Nullable;
 public abstract class Activity {
     private static final ThreadLocal<@Nullable Activity> CURRENT = new ThreadLocal<>();
 
+    /** What a wiring's pipelines have in common. It is null in any other activity. */
+    @Nullable
+    Object ofPipelines;
+
     /** {@return the calling thread's activity} */
     public static Activity current() {
         Activity activity = CURRENT.get();

@@ -1,9 +1,12 @@
 package idem.api.spi;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /**
  * Remembers which {@link Parts} of some rows were shared before the rows were copied, since a copy shares nothing. Only {@link
@@ -22,7 +25,7 @@ public final class Aliases {
         return !listsIn(List.of(column)).isEmpty();
     }
 
-    /** {@return the marks for the parts that are twice in some {@link Columns}, or also in what is {@code heldElsewhere}} */
+    /** {@return the marks for the parts that are twice in some {@link Columns}, or also in what is {@code heldElsewhere}} Nothing says what a view shows, so one always counts. */
     public static long[] find(List<Object> columns, List<?> heldElsewhere) {
         List<List<?>> lists = listsIn(columns);
         if (lists.isEmpty()) {
@@ -30,23 +33,53 @@ public final class Aliases {
         }
         IdentityHashMap<Object, Boolean> isShared =
                 new IdentityHashMap<>(lists.getFirst().size());
-        Predicate<Object> isNew =
-                part -> !Parts.canChange(part) || isShared.putIfAbsent(part, false) == null || !note(isShared, part);
+        Predicate<Object> isNew = part -> !Parts.canChange(part)
+                || isShared.putIfAbsent(part, Parts.isAView(part)) == null
+                || !note(isShared, part);
         lists.forEach(list -> list.forEach(value -> Parts.visit(value, isNew)));
         heldElsewhere.forEach(value -> Parts.visit(value, part -> !note(isShared, part)));
         if (!isShared.containsValue(true)) {
             return new long[0];
         }
+        return marksOf(lists, part -> isShared.getOrDefault(part, false));
+    }
+
+    /** {@return the sorted fingerprints of some parts and of all the parts in them, with the {@code earlier} ones} */
+    public static long[] contents(List<Object> parts, long[] earlier) {
+        LongStream.Builder found = LongStream.builder();
+        Set<Object> seen = Parts.newSet();
+        parts.forEach(outer -> Parts.visit(outer, part -> {
+            boolean isNew = seen.add(part);
+            if (isNew && Parts.canChange(part)) {
+                found.add(Fingerprints.of(part));
+            }
+            return isNew;
+        }));
+        return LongStream.concat(found.build(), Arrays.stream(earlier))
+                .sorted()
+                .distinct()
+                .toArray();
+    }
+
+    /** {@return the marks for the parts of some {@link Columns} that have one of those {@link #contents}} */
+    public static long[] findByContent(List<Object> columns, long[] contents) {
+        List<List<?>> lists = contents.length == 0 ? List.of() : listsIn(columns);
+        return lists.isEmpty()
+                ? new long[0]
+                : marksOf(lists, part -> Arrays.binarySearch(contents, Fingerprints.of(part)) >= 0);
+    }
+
+    private static long[] marksOf(List<List<?>> lists, Predicate<Object> isShared) {
         long[] marks = new long[lists.getFirst().size()];
         for (int row = 0; row < marks.length; row++) {
             int at = row;
             walk(lists, row, (part, bit) -> {
-                boolean is = isShared.getOrDefault(part, false);
+                boolean is = isShared.test(part);
                 marks[at] |= is ? bit : 0;
                 return is;
             });
         }
-        return marks;
+        return Arrays.stream(marks).anyMatch(ofRow -> ofRow != 0) ? marks : new long[0];
     }
 
     /** {@return the parts that were shared, in a copy of the columns for which {@link #find} gave the marks} */

@@ -51,14 +51,11 @@ public final class Parts {
         }
     };
 
-    private static final ClassValue<Boolean> IS_UNMODIFIABLE = new ClassValue<>() {
-        @Override
-        protected Boolean computeValue(Class<?> type) {
-            return type.getName()
-                    .matches(
-                            "java\\.util\\.(ImmutableCollections\\$|Collections\\$(Unmodifiable|Empty|Singleton|Copies)).*");
-        }
-    };
+    private static final ClassValue<Boolean> IS_UNMODIFIABLE =
+            named("java\\.util\\.(ImmutableCollections\\$|Collections\\$(Unmodifiable|Empty|Singleton|Copies)).*");
+
+    private static final ClassValue<Boolean> IS_A_VIEW = named(
+            "java\\.util\\..*(SubList|ReverseOrderListView).*|idem\\.verifier\\.runtime\\.(MapView|Reversed|TreeRange|TreeKeys).*");
 
     private Parts() {}
 
@@ -141,6 +138,20 @@ public final class Parts {
      */
     static boolean canChange(Object part) {
         return part.getClass().isArray() ? Array.getLength(part) > 0 : !IS_UNMODIFIABLE.get(part.getClass());
+    }
+
+    /** Says whether a change to a part would go to another collection. */
+    static boolean isAView(Object part) {
+        return !part.getClass().isArray() && IS_A_VIEW.get(part.getClass());
+    }
+
+    private static ClassValue<Boolean> named(String pattern) {
+        return new ClassValue<>() {
+            @Override
+            protected Boolean computeValue(Class<?> type) {
+                return type.getName().matches(pattern);
+            }
+        };
     }
 
     static Kind kindOf(@Nullable Object value) {

@@ -187,6 +187,13 @@ class JsonTest {
 
     public static final class OwnAccessor extends Scenario {
         record Loss(String name, long cents) {
+            static final Loss DEFAULT = new Loss("b", 1);
+
+            @Override
+            public String name() {
+                return DEFAULT.name;
+            }
+
             @Override
             public long cents() {
                 return Math.max(0, cents);
@@ -203,7 +210,7 @@ class JsonTest {
     @Test
     void aRecordIsWrittenAsItsAccessorsShowIt() {
         assertThat(LibrariesTest.endOf(LibrariesTest.check(OwnAccessor.class)))
-                .isEqualTo("[{\"name\":\"a\",\"cents\":0}]");
+                .isEqualTo("[{\"name\":\"b\",\"cents\":0}]");
     }
 
     public static final class OneNameTwice extends Scenario {

@@ -75,7 +75,10 @@ class ResourcesTest {
         List<String> paths = List.of("data/rate", "data/extra", "data/later", "META-INF/edition", "data/", "data");
         Compiled program = reading(paths.stream()
                         .map(path -> "Files.text(Main.class.getResourceAsStream(\"/" + path + "\"))")
-                        .collect(Collectors.joining(" + ' ' + ", "", " + ' ' + Files.named(\"/data/rate\")")))
+                        .collect(Collectors.joining(
+                                " + ' ' + ",
+                                "",
+                                " + ' ' + Files.named(\"/data/rate\") + ' ' + Files.named(\"/data\")")))
                 .withManifest("Multi-Release: " + isMultiRelease);
         Map<String, byte[]> library = new TreeMap<>(Map.of(
                 "data/", new byte[0],
@@ -92,8 +95,8 @@ class ResourcesTest {
 
         List<String> expected = new ArrayList<>();
         try (var java = new URLClassLoader(new URL[] {jar.toUri().toURL()}, null)) {
-            for (String path :
-                    Stream.concat(paths.stream(), Stream.of("data/rate")).toList()) {
+            for (String path : Stream.concat(paths.stream(), Stream.of("data/rate", "data"))
+                    .toList()) {
                 try (InputStream in = java.getResourceAsStream(path)) {
                     expected.add(in == null ? "none" : "" + Arrays.hashCode(in.readAllBytes()));
                 }

@@ -10,6 +10,7 @@ import idem.api.data.Pipeline;
 import idem.reference.Rehearsal;
 import idem.verifier.MemoryInput;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -138,6 +139,51 @@ class LargeCollectionsTest {
     void nobodyKnowsWhatThoseShareSoNoneMayBeChanged() {
         assertThat(run(ChangesWhatCameInPieces.class, PLENTY).outcome().report().toString())
                 .contains("flatMap made too many to tell");
+    }
+
+    /** A map of the total's has a key that counts how often it is hashed, which each copy of the map does. */
+    public static final class KeepsASmallPartInALargeTotal extends WithMemory {
+        record Counted(int[] hashings) {
+            @Override
+            public int hashCode() {
+                hashings[0]++;
+                return 0;
+            }
+
+            @Override
+            public boolean equals(Object other) {
+                return other instanceof Counted;
+            }
+        }
+
+        record Summary(Map<Counted, long[]> histogram, long[] latest) {}
+
+        static Summary add(Summary first, Summary second) {
+            return new Summary(
+                    !first.histogram.isEmpty()
+                            ? first.histogram
+                            : !second.histogram.isEmpty()
+                                    ? second.histogram
+                                    : Map.of(new Counted(new int[1]), new long[1_000]),
+                    second.latest);
+        }
+
+        @Override
+        Deferred<?> describe(Pipeline data) {
+            Deferred<Summary> total = data.range(0, 1)
+                    .flatMap(_ -> Collections.nCopies(1_000, 0))
+                    .map(_ -> new Summary(Map.of(), new long[1]))
+                    .reduce(new Summary(Map.of(), new long[0]), KeepsASmallPartInALargeTotal::add);
+            return data.broadcast(
+                    () -> total.get().histogram.keySet().iterator().next().hashings[0]);
+        }
+    }
+
+    @Test
+    void aLargeTotalIsNotCopiedForEachElement() {
+        assertThat(Integer.parseInt(
+                        rehearse(KeepsASmallPartInALargeTotal.class, PLENTY).text("value")))
+                .isBetween(1, 100);
     }
 
     private static long requests(Rehearsal run, String method) {

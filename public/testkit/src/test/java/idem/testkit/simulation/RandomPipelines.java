@@ -153,10 +153,7 @@ public final class RandomPipelines implements Program {
                         lefts.addAll(rights);
                         return lefts;
                     }));
-                case 13 -> {
-                    mayShare = false;
-                    yield note("reduceByKey", rows).reducedByKey(reducer());
-                }
+                case 13 -> note("reduceByKey", rows).reducedByKey(reducer());
                 default -> join(rows);
             };
         }

@@ -43,12 +43,10 @@ public final class JarResources implements Resources {
 
     /** As in Java, a folder's entry reads as an empty file, with or without its slash. */
     private void addEntries(Map<String, String> entries, Reader ofEntry) {
-        places.add(new Place(
-                () -> entries.keySet().stream().filter(path -> !path.isEmpty() && !path.endsWith("/")),
-                (path, mostBytes) -> {
-                    String entry = entries.getOrDefault(path, entries.get(path + "/"));
-                    return entry == null ? null : ofEntry.read(entry, mostBytes);
-                }));
+        places.add(new Place(entries.keySet()::stream, (path, mostBytes) -> {
+            String entry = entries.getOrDefault(path, entries.get(path + "/"));
+            return entry == null ? null : ofEntry.read(entry, mostBytes);
+        }));
     }
 
     public void addFolder(Path folder) {

@@ -87,8 +87,10 @@ public final class ResourceClass {
             doubt = "its name is computed, and a folder of the Class-Path can't be listed";
             return;
         }
-        List<String> data =
-                tried.stream().filter(ResourceCalls::isData).distinct().toList();
+        List<String> data = tried.stream()
+                .filter(path -> ResourceCalls.isData(path) && !path.endsWith("/"))
+                .distinct()
+                .toList();
         if (tried.size() == MOST_PATHS_TRIED || data.size() > MOST_FILES) {
             doubt = "its name is computed, and the program has over " + MOST_FILES
                     + " resources; make the name a constant";
@@ -97,7 +99,13 @@ public final class ResourceClass {
         doubt = resources.areAllListed()
                 ? ""
                 : "its name is computed, and in a test only folders are searched for those";
-        take(data, resources);
+        Stream<String> folders = tried.stream()
+                .filter(path -> ResourceCalls.isData(path) && path.endsWith("/"))
+                .distinct()
+                .sorted()
+                .limit(MOST_FILES)
+                .flatMap(path -> Stream.of(path, path.substring(0, path.length() - 1)));
+        take(Stream.concat(data.stream(), folders).toList(), resources);
     }
 
     private void take(List<String> paths, Resources resources) throws IOException {

@@ -14,7 +14,7 @@ public interface Resources {
     /** {@return no more than {@code mostBytes} of the file that Java would find at a path, or null if it would find none} */
     byte @Nullable [] read(String path, int mostBytes) throws IOException;
 
-    /** {@return the paths of the files, in any order} The caller closes it. */
+    /** {@return the paths of the files, and of a jar's folders, in any order} The caller closes it. */
     Stream<String> paths() throws IOException;
 
     /** {@return whether {@link #paths} has all that {@link #read} can find} */

@@ -80,7 +80,10 @@ public final class OwnAccessors implements Function<String, byte @Nullable []> {
         List<AbstractInsnNode> code = Arrays.stream(accessor.instructions.toArray())
                 .filter(instruction -> instruction.getOpcode() >= 0)
                 .toList();
-        return code.size() == 3 && code.get(1) instanceof FieldInsnNode read && read.name.equals(component.name);
+        return code.size() == 3
+                && code.getFirst().getOpcode() == Opcodes.ALOAD
+                && code.get(1) instanceof FieldInsnNode read
+                && read.name.equals(component.name);
     }
 
     private static void addCalls(ClassNode type) {
