@@ -6,24 +6,24 @@ import idem.cluster.consensus.VoterDisk;
 import idem.cluster.leader.Leadership;
 import idem.cluster.leader.runs.RunPorts;
 import idem.cluster.membership.Membership;
+import idem.cluster.node.watchdog.Backlog;
 import idem.cluster.protocol.Calls;
 import idem.cluster.protocol.Leader;
 import idem.cluster.protocol.VoterId;
 import idem.cluster.store.Holders;
 import idem.cluster.store.Repairer;
 import idem.cluster.time.Loop;
-import idem.cluster.time.ThreadProgress;
-import idem.cluster.time.Timeouts;
+import idem.cluster.time.Tasks;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.Transport;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -104,31 +104,21 @@ final class ControlLoop implements AutoCloseable {
     }
 
     /**
-     * Completes once this loop has had a turn, and the replicas have synced and applied all that their logs held then. Ratis sends
-     * heartbeats whatever becomes of either, so the other voters can't tell that a leader is stuck.
-     *
-     * @param awaits hears which thread is being waited for, or that none is, but the disk
+     * Lists a turn of this loop, and the syncing and applying of all that the replicas' logs hold now. Ratis sends heartbeats whatever
+     * becomes of those, so the other voters can't tell that a leader is stuck. It may block.
      */
-    CompletableFuture<?> caughtUp(Consumer<Optional<ThreadProgress>> awaits) {
-        if (!ticking) {
-            return CompletableFuture.completedFuture(null);
+    List<Backlog> backlogs() {
+        List<Backlog> all = new ArrayList<>();
+        if (ticking) {
+            all.add(new Backlog(loop.progress(), Tasks.call(() -> true, loop)::isDone));
+            for (Replica voter : replicas.loaded().toList()) {
+                long index = voter.report().log().index();
+                BooleanSupplier hasStopped = () -> replicas.loaded().noneMatch(voter::equals);
+                all.add(new Backlog(Optional.empty(), () -> hasStopped.getAsBoolean() || voter.hasSynced(index)));
+                all.add(new Backlog(voter.applying(), () -> hasStopped.getAsBoolean() || voter.hasApplied(index)));
+            }
         }
-        awaits.accept(loop.progress());
-        return CompletableFuture.completedFuture(null)
-                .thenComposeAsync(
-                        _ -> {
-                            CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
-                            for (Replica voter : replicas.loaded().toList()) {
-                                long index = voter.report().log().index();
-                                done = done.thenRun(() -> awaits.accept(Optional.empty()))
-                                        .thenCompose(_ -> until(voter, () -> voter.hasSynced(index)))
-                                        .thenRun(() -> awaits.accept(voter.applying()))
-                                        .thenCompose(_ -> until(voter, () -> voter.hasApplied(index)));
-                            }
-                            return done;
-                        },
-                        loop)
-                .whenComplete((_, _) -> awaits.accept(Optional.empty()));
+        return all;
     }
 
     @Override
@@ -139,14 +129,6 @@ final class ControlLoop implements AutoCloseable {
         coordinating.close();
         repairing.close();
         replicas.close();
-    }
-
-    /** It looks on another thread, or a wait for this loop would be put down to the replica. */
-    private CompletableFuture<Void> until(Replica voter, BooleanSupplier isDone) {
-        return loop.offload(() -> replicas.loaded().noneMatch(voter::equals) || isDone.getAsBoolean())
-                .thenCompose(done -> done
-                        ? CompletableFuture.completedFuture(null)
-                        : transport.loop().pause(Timeouts.RETRY).thenCompose(_ -> until(voter, isDone)));
     }
 
     /** Ratis calls this before it completes a proposal, so the tick comes before whatever awaits the proposal. */

@@ -33,7 +33,9 @@ import idem.cluster.transport.TurnedAwayException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -100,7 +102,7 @@ final class ClusterRecoverCommand extends Subcommand {
                 recovery.recall(cluster.rememberedHolds().read());
                 recovery.countAsDestroyed(gone);
                 recovery.compareWith(cluster.memory().read());
-                return dryRun ? foretell(recovery) : carryOut(recovery, archive, config, submitted);
+                return dryRun ? foretell(recovery) : carryOut(recovery, config, submitted);
             }
         } catch (TurnedAwayException e) {
             throw CommandException.badUsage(String.valueOf(e.getMessage()));
@@ -177,7 +179,7 @@ final class ClusterRecoverCommand extends Subcommand {
         return print(new RecoveryReport(recovery.forecast(), List.of()), recovery, lines);
     }
 
-    private int carryOut(Recovery recovery, ArchiveInRecovery archive, ClusterConfig config, SubmissionLog submitted)
+    private int carryOut(Recovery recovery, ClusterConfig config, SubmissionLog submitted)
             throws IOException, InterruptedException {
         recovery.requireFence();
         var unfinished = new UnfinishedRecovery(cluster.folder());
@@ -187,24 +189,7 @@ final class ClusterRecoverCommand extends Subcommand {
         note(unfinished::end, "delete its file `recovering`");
         ClusterStatus status = done.status();
         cluster.memory().startOverAt(status);
-        archive.acknowledge(status);
-        List<String> deeds = new ArrayList<>();
-        for (RunStatus run : status.runs()) {
-            if (done.found().runs().stream()
-                    .map(FoundRun::listing)
-                    .anyMatch(old -> old.identity().equals(run.identity())
-                            && old.number() != run.id()
-                            && old.number() != RunListing.NO_NUMBER)) {
-                deeds.add("run " + run.identity() + " is now run " + run.id() + ", since another has its number");
-            }
-            String key = run.origin().booking().key();
-            status.runs().stream()
-                    .filter(other -> other.origin().booking().hasKey(key))
-                    .findFirst()
-                    .filter(first -> first.id() != run.id())
-                    .ifPresent(first -> deeds.add("run " + run.id() + " has the same key as run " + first.id()
-                            + ", which that key now names"));
-        }
+        List<String> deeds = new ArrayList<>(changesOfNames(done));
         status.nodes().stream()
                 .filter(NodeRecord::vanishedAhead)
                 .forEach(disk -> deeds.add("did without the disk that was at " + disk.address()
@@ -249,6 +234,28 @@ final class ClusterRecoverCommand extends Subcommand {
                                 .toList()),
                 recovery,
                 deeds);
+    }
+
+    /** Tells of the runs that have lost their numbers or keys to others. */
+    private static List<String> changesOfNames(Recovery.Report done) {
+        Map<String, Long> oldNumbers = new HashMap<>();
+        done.found().runs().stream()
+                .map(FoundRun::listing)
+                .forEach(old -> oldNumbers.put(old.identity(), old.number()));
+        Map<String, Long> firstByKey = new HashMap<>();
+        List<String> changes = new ArrayList<>();
+        for (RunStatus run : done.status().runs()) {
+            long old = oldNumbers.getOrDefault(run.identity(), RunListing.NO_NUMBER);
+            if (old != run.id() && old != RunListing.NO_NUMBER) {
+                changes.add("run " + run.identity() + " is now run " + run.id() + ", since another has its number");
+            }
+            String key = run.origin().booking().key();
+            Long first = key.isEmpty() ? null : firstByKey.putIfAbsent(key, run.id());
+            if (first != null) {
+                changes.add("run " + run.id() + " has the same key as run " + first + ", which that key now names");
+            }
+        }
+        return changes;
     }
 
     /** The recovery is over, and its report is made only once, so nothing may come in the way of that. */
