@@ -51,4 +51,18 @@ The first two are open as `collections-miss-some-changes`, and `UnseenChangesTes
 
 ## Cost
 
-Not yet measured.
+These are a node's core-seconds for the second, third and fourth submission of each pipeline, in turn with 0.3.0, on one node with four cores and 3 GiB. The machine's load was over 200, so differences of a fifth mean nothing.
+Every result had the bytes of 0.3.0's. They were taken before totals got their marks, which adds a look at each array or collection that a total keeps.
+
+| pipeline | 0.3.0 | now |
+| --- | --- | --- |
+| 20 million flat rows, summed for 200,000 skewed keys | 10.5, 8.7, 7.5 | 9.3, 11.5, 8.9 |
+| 10 million joined with 200,000, and summed | 8.6, 8.0, 6.7 | 8.9, 6.7, 7.1 |
+| 3 million rows with an array each, grouped | 12.6, 12.3, 13.0 | 10.6, 12.9, 13.0 |
+| 20 million arrays of 16 doubles, added in place | 5.8, 4.4, 4.2 | 9.9, 4.6, 5.1 |
+| 5 million maps of one entry, merged into one of 500 | 1.6, 2.8, 1.5 | 3.6, 2.5, 3.0 |
+| 10 million look-ups in a broadcast array of 16 MB | 6.2, 7.1, 6.4 | 7.3, 7.6, 6.6 |
+| the same in a broadcast map of 100,000 records | 14.8, 11.4, 13.6 | 12.8, 14.3, 17.3 |
+
+At first each task also took its captures' fingerprints at its start, and the last two rows took 1.3 to 1.7 times as long as on 0.3.0. One task now does that for the whole stage.
+The maps took up to three times as long while each was copied, though a `Map.of` can't change.
