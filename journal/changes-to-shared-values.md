@@ -25,16 +25,44 @@ No table of identities outlives a call of `spi`, since a checkpoint could not ho
 **Reducers.** Copying every element would be simplest, but a reducer that wears down its second argument would then silently change a copy. So it gets the element itself, and the total is copied if it has taken in a part of that.
 Searching a total of thousands of entries after each element would take quadratic time, so beyond 64 members the element is copied instead.
 
-**Broadcasts and reports** run once, and often sort a list that only they read. So the wiring notes who captures each array and `Deferred`, and tells the object which of its variables something else holds.
+**Broadcasts and reports** run once, and often sort a list that only they read. So the wiring notes who captures each array and `Deferred`, and tells the object which of its parts something else holds.
 A first version dropped the marks at `toList`, so a report that wore down the limits of a join's rows in a plain loop was still wrong. A `Deferred` now has a second future, with its value's marks.
-An `addAll` moves parts about, so if any container of a `collect` had a shared part, all but the outermost count.
 
-**What it does not see.**
+**What a tester then found.**
+
+| find | cause | now |
+| --- | --- | --- |
+| After `reduceByKey` had gathered a join's rows, a `map` wore down copies of one limit. | A total's parts are copies, and had no marks. | A reducer moves parts about, so marks can't follow their places. The fingerprints of the shared originals are kept, and a total's part is marked while it has one of them. A sum of shared curves is then the total's own, and may be changed. |
+| A change to an element of `from` was missed if a report or a second list held it, or if it was a `subList`. | Only the action's own functions were searched, and a view has an identity of its own. | The wiring tells that list's workers, which then mark all its elements. A view always counts as shared. All of a wiring's pipelines have one record of who holds what. |
+| A report could not sort its own list of shared arrays. | Sharing was noted for a whole captured variable. | It is noted for each part. |
+| A reduction went from 8 s to 117 s. | A total with one long array counted as small, and was copied whenever it took an element's short one. | After the first such copy, the elements are copied instead. |
+| An accessor that nothing called was checked in any pipeline. | The collector could always write. | Only `write` makes a `RowWriter`. |
+
+## What it does not see
+
+The first two are open as `collections-miss-some-changes`, and `UnseenChangesTest` is expected to fail.
 
 - A change that is undone before the task ends. One function alone then gives Java's answer. Two that capture one array have a copy each, so a flag that one sets for the other can be missed. Small captures are
   therefore also compared after the 1st, 2nd, 3rd, 5th and 8th element, and so on. A flag that is set for one element in thousands, and cleared by the next, can still slip through.
-- Two actions each start from the sources, so neither sees what the other does to the elements of `from`. They have no order in which plain Java could run them.
+- An `addAll` that changes an array which `add` has kept from a shared element. It works on a copy, and gives the sum that was meant, where a plain loop would spoil the shared array. A worker does not know a reducer, which may do that, from an `addAll`. Nor is a reducer watched that changes its second argument once that is copied.
+- Two actions on one dataset each start from its sources, so neither sees what the other does to the elements of `from`.
 - An `empty` of `collect` that makes a container with something in it counts once for each task, as in a parallel stream. Adding two empty containers to find that out would fail sound programs, such as a mean that divides by its count.
 - Once a value has left the collections, [its copies share nothing](bugs/sent-values-differ-from-java.md).
 
-**Cost.** Not yet measured.
+## Cost
+
+These are a node's core-seconds for the second, third and fourth submission of each pipeline, in turn with 0.3.0, on one node with four cores and 3 GiB. The machine's load was over 200, so differences of a fifth mean nothing.
+Every result had the bytes of 0.3.0's. They were taken before totals got their marks, which adds a look at each array or collection that a total keeps.
+
+| pipeline | 0.3.0 | now |
+| --- | --- | --- |
+| 20 million flat rows, summed for 200,000 skewed keys | 10.5, 8.7, 7.5 | 9.3, 11.5, 8.9 |
+| 10 million joined with 200,000, and summed | 8.6, 8.0, 6.7 | 8.9, 6.7, 7.1 |
+| 3 million rows with an array each, grouped | 12.6, 12.3, 13.0 | 10.6, 12.9, 13.0 |
+| 20 million arrays of 16 doubles, added in place | 5.8, 4.4, 4.2 | 9.9, 4.6, 5.1 |
+| 5 million maps of one entry, merged into one of 500 | 1.6, 2.8, 1.5 | 3.6, 2.5, 3.0 |
+| 10 million look-ups in a broadcast array of 16 MB | 6.2, 7.1, 6.4 | 7.3, 7.6, 6.6 |
+| the same in a broadcast map of 100,000 records | 14.8, 11.4, 13.6 | 12.8, 14.3, 17.3 |
+
+At first each task also took its captures' fingerprints at its start, and the last two rows took 1.3 to 1.7 times as long as on 0.3.0. One task now does that for the whole stage.
+The maps took up to three times as long while each was copied, though a `Map.of` can't change.
