@@ -71,6 +71,7 @@ DERIVED = {
     "D135": (listing(lambda run: run.get("allotted_nodes")), f"{WRONG}|{LOST}|U1", ""),
     "D136": (scenarios("staying_clients"), "D36|D74|D75|D111", ""),
     "D137": (scenarios("stalled_voters"), f"{WRONG}|{LOST}|{STOPPED}|D1|D3", ""),
+    "D139": (lambda e: e["op"] == "options" and e.get("large"), f"{WRONG}|{LOST}|{STOPPED}", ""),
     "L1": (scenarios("founder_rolled_back"), f"{LOST}|D1|D3", ""),
     "L2": (scenarios("two_old_disks"), f"{LOST}|D1|D3", ""),
     "L4": (scenarios(".*_and_restarted"), f"{STOPPED}|U4", ""),

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import idem.cluster.local.ProcessSplit;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.FreePorts;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,12 +70,19 @@ class LaunchedServerTest {
         assertThat(root.resolve("data/worker")).doesNotExist();
     }
 
+    private static boolean isSplit(int founders, int place) {
+        List<Address> addresses = IntStream.range(0, founders)
+                .mapToObj(each -> Address.loopback(each + 1))
+                .toList();
+        return ProcessSplit.suitsCluster(ClusterConfig.onLoopback(addresses), Address.loopback(place + 1));
+    }
+
     @Test
     void onlyLikelyVotersWithRoomAreSplit() {
-        assertThat(ProcessSplit.suitsCluster(3, -1)).isTrue();
-        assertThat(ProcessSplit.suitsCluster(64, 4)).isTrue();
-        assertThat(ProcessSplit.suitsCluster(64, 5)).isFalse();
-        assertThat(ProcessSplit.suitsCluster(500, 0)).isFalse();
+        assertThat(isSplit(3, 7)).isTrue();
+        assertThat(isSplit(64, 4)).isTrue();
+        assertThat(isSplit(64, 5)).isFalse();
+        assertThat(isSplit(500, 0)).isFalse();
         assertThat(ProcessSplit.suitsMachine(512, 1, List.of())).isFalse();
         assertThat(ProcessSplit.suitsMachine(256, 2, List.of())).isFalse();
         assertThat(ProcessSplit.suitsMachine(Integer.MAX_VALUE, 2, List.of())).isFalse();

@@ -1,5 +1,7 @@
 package idem.testkit.simulation;
 
+import idem.cluster.transport.ClusterConfig;
+import idem.engine.ports.ClusterScale;
 import idem.engine.ports.Member;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -47,6 +49,11 @@ final class Detector {
 
     private Member memberOf(Node node) {
         boolean voter = node.machine.index < cluster.log.voters.size();
-        return new Member(node.number, node.former, node.machine.disk.id, node.cores, voter, node.draining);
+        return new Member(node.number, node.former, node.machine.disk.id, node.cores, voter, node.draining)
+                .sparedIfItVotes(scale().isLarge());
+    }
+
+    ClusterScale scale() {
+        return cluster.machines.size() >= ClusterConfig.USUAL_LARGE_FROM ? ClusterScale.LARGE : ClusterScale.SMALL;
     }
 }

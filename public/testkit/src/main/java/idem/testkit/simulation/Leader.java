@@ -110,6 +110,7 @@ final class Leader {
     private void update() {
         if (applied != null) {
             List<Member> members = detector.members();
+            coordinator.setScale(detector.scale());
             coordinator.update(applied.state, members, detector.absentFrom(members));
         }
     }

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.cluster.ledger.Ledger;
-import idem.engine.placement.Rebalancer;
+import idem.cluster.transport.ClusterConfig;
 import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
@@ -47,7 +47,7 @@ class LeaderLoadTest {
 
     @Test
     void theVotersOfALargeClusterAreSentNoCheckpoints() {
-        int nodes = Rebalancer.SPARE_VOTERS_FROM;
+        int nodes = ClusterConfig.USUAL_LARGE_FROM;
         var scene = new Scene(Periods.on(nodes, 2_000), nodes, SEED);
         scene.await("a commit", 60, () -> !scene.world.history.ledger().layers().isEmpty());
         Ledger ledger = scene.world.history.ledger();

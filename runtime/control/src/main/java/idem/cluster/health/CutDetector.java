@@ -41,12 +41,6 @@ final class CutDetector {
     /** A rack returns a few nodes at a time, and each revival sends a view to every node. Stragglers after a second revival wait twice as long. */
     private static final long REVIVAL_GAP_MS = 400;
 
-    /**
-     * A judge that was cut off accuses the nodes that it could not hear, in frames that arrive after its return, and goes on until its connections
-     * are back. From so many nodes on, challenging all those would swamp the leader, and the accused have other judges.
-     */
-    private static final int CROWDED_NODES = 100;
-
     private static final Logger LOG = LoggerFactory.getLogger(CutDetector.class);
 
     private final class Case {
@@ -259,7 +253,9 @@ final class CutDetector {
         if (!returned.isEmpty()) {
             boolean followsAnother = revivalDueMs > 0 && nowMs - revivalDueMs < REVIVAL_GAP_MS;
             revivalDueMs = nowMs + (followsAnother ? 2 : 1) * REVIVAL_GAP_MS;
-            if (live.size() >= CROWDED_NODES) {
+            // A judge that was cut off accuses the nodes that it could not hear, until its connections are back.
+            // Challenging all those would swamp a large cluster's leader, and the accused have other judges.
+            if (court.roster().scale().isLarge()) {
                 returned.forEach(node -> believedFromMs.put(node, nowMs + FailureDetector.RECONNECTING_MS));
             }
             commit(new Entry.Revive(returned));

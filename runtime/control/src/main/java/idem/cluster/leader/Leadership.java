@@ -23,6 +23,7 @@ import idem.cluster.leader.nodes.NodeHandler;
 import idem.cluster.leader.nodes.NodeReaper;
 import idem.cluster.leader.nodes.Readiness;
 import idem.cluster.leader.nodes.Registrar;
+import idem.cluster.leader.nodes.ScaleKeeper;
 import idem.cluster.leader.queue.RunQueue;
 import idem.cluster.leader.runs.Coordinators;
 import idem.cluster.leader.runs.DeletionHandler;
@@ -120,6 +121,7 @@ public final class Leadership implements BlobCatalogue {
     private final CompletableFuture<Void> rollCall;
     private final LateNodeNotifier lateNodes;
     private final NodeReaper reaper;
+    private final ScaleKeeper scale;
     private final FallbackKeeper fallbacks;
     private final RequestQueue requests;
     private final LayerLocations layers = new LayerLocations();
@@ -212,6 +214,7 @@ public final class Leadership implements BlobCatalogue {
         this.nodes = new NodeHandler(term, replicas, audit, policy, layers, indexes, calls);
         this.fallbacks = new FallbackKeeper(term, policy, layers);
         this.reaper = new NodeReaper(term, replicas, audit);
+        this.scale = new ScaleKeeper(membership.config(), term::commit);
         this.requests = new RequestQueue(loop, node -> replicas.addresses().contains(node));
         this.lateNodes = new LateNodeNotifier(self, calls, registrar::ofOtherFoundings);
     }
@@ -249,6 +252,7 @@ public final class Leadership implements BlobCatalogue {
         lateNodes.tick(ledger.roster(), clock.millis());
         fallbacks.tick(ledger, clock.millis());
         reaper.tick(ledger.roster(), clock.millis());
+        scale.tick(ledger.roster(), replicas.addresses(), clock.millis());
     }
 
     /** Answers a {@link Request.ForLeader} or a {@link Request.Since} in its turn. May be called from any thread. */

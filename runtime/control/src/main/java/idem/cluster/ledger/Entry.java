@@ -2,6 +2,7 @@ package idem.cluster.ledger;
 
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterGeneration;
+import idem.engine.ports.ClusterScale;
 import idem.engine.run.RunCommand;
 import idem.engine.run.RunState;
 import idem.engine.run.SavedResult;
@@ -46,6 +47,9 @@ public sealed interface Entry {
             this(nodes, true);
         }
     }
+
+    @Tag(23)
+    record Rescale(@Tag(1) ClusterScale scale) implements Entry {}
 
     @Tag(9)
     record Remove(@Tag(1) int disk) implements Entry {}

@@ -74,6 +74,7 @@ public record Ledger(
             case Entry.Drain drain -> with(roster.drain(drain, next));
             case Entry.Leave leave -> with(roster.leave(leave.node(), next));
             case Entry.Forget gone -> with(roster.forget(gone, next));
+            case Entry.Rescale rescale -> with(roster.with(rescale.scale()));
             case Entry.Remove remove -> with(roster.remove(remove.disk(), next));
             case Entry.Forfeit forfeit -> with(roster.forfeit(forfeit.disk(), forfeit.inARow(), next));
             case Entry.Accounted found -> with(roster.account(found.node(), found.account(), next));

@@ -3,6 +3,7 @@ package idem.cluster.ledger;
 import idem.cluster.store.ReplicationPolicy;
 import idem.cluster.store.Site;
 import idem.cluster.transport.Address;
+import idem.engine.ports.ClusterScale;
 import idem.verifier.stored.Tag;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -26,6 +28,7 @@ import java.util.stream.Stream;
  * @param missed where nodes were that did not answer a recovery, and may yet return in an earlier generation
  * @param erasedAt the ledger's version when records were last erased, or 0
  * @param restored whether the ledger has gone back to a backup, and no recovery has ended since
+ * @param scale as a leader last decided it
  */
 public record Roster(
         @Tag(1) long history,
@@ -34,11 +37,17 @@ public record Roster(
         @Tag(4) List<NodeRecord> disks,
         @Tag(5) List<Address> missed,
         @Tag(6) long erasedAt,
-        @Tag(7) boolean restored) {
+        @Tag(7) boolean restored,
+        @Tag(8) ClusterScale scale) {
     /** Every node is sent the whole roster after an erasure, so records are erased many at a time. */
     private static final int ERASED_AT_ONCE = 64;
 
-    static final Roster EMPTY = new Roster(0, LeaderHistory.EMPTY, 0, List.of(), List.of(), 0, false);
+    static final Roster EMPTY =
+            new Roster(0, LeaderHistory.EMPTY, 0, List.of(), List.of(), 0, false, ClusterScale.SMALL);
+
+    public Roster {
+        scale = Objects.requireNonNullElse(scale, ClusterScale.SMALL);
+    }
 
     public Optional<NodeRecord> disk(int number) {
         // A record is at the place of its number, or before it.
@@ -164,7 +173,15 @@ public record Roster(
                                     : DiskReconciliation.OPEN,
                             version));
         }
-        return new Roster(lives == 0 ? who.life() : history, leaderHistory, lives + 1, next, missed, erasedAt, restored)
+        return new Roster(
+                        lives == 0 ? who.life() : history,
+                        leaderHistory,
+                        lives + 1,
+                        next,
+                        missed,
+                        erasedAt,
+                        restored,
+                        scale)
                 .alignWorkerAt(who.address(), version);
     }
 
@@ -174,15 +191,19 @@ public record Roster(
     }
 
     Roster with(LeaderHistory next) {
-        return new Roster(history, next, lives, disks, missed, erasedAt, restored);
+        return new Roster(history, next, lives, disks, missed, erasedAt, restored, scale);
     }
 
     public Roster withDisks(List<NodeRecord> next) {
-        return new Roster(history, leaderHistory, lives, next, missed, erasedAt, restored);
+        return new Roster(history, leaderHistory, lives, next, missed, erasedAt, restored, scale);
     }
 
     Roster withRestored(boolean now) {
-        return new Roster(history, leaderHistory, lives, disks, missed, erasedAt, now);
+        return new Roster(history, leaderHistory, lives, disks, missed, erasedAt, now, scale);
+    }
+
+    Roster with(ClusterScale next) {
+        return new Roster(history, leaderHistory, lives, disks, missed, erasedAt, restored, next);
     }
 
     Roster missing(List<Address> nodes) {
@@ -193,7 +214,8 @@ public record Roster(
                 disks,
                 Stream.concat(missed.stream(), nodes.stream()).distinct().toList(),
                 erasedAt,
-                restored);
+                restored,
+                scale);
     }
 
     Roster move(List<Integer> nodes, NodeState from, NodeState to, long version) {
@@ -215,7 +237,7 @@ public record Roster(
                 .toList();
         Roster rest = disks.size() - kept.size() < ERASED_AT_ONCE
                 ? this
-                : new Roster(history, leaderHistory, lives, kept, missed, version, restored);
+                : new Roster(history, leaderHistory, lives, kept, missed, version, restored, scale);
         return rest.move(gone.nodes(), NodeState.SUSPECTED, NodeState.FORGOTTEN, version);
     }
 

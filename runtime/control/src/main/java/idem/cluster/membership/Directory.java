@@ -11,7 +11,7 @@ import idem.cluster.store.DiskDirectory;
 import idem.cluster.store.ReplicationPolicy;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
-import idem.engine.placement.Rebalancer;
+import idem.engine.ports.ClusterScale;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
@@ -43,6 +43,7 @@ public final class Directory implements DiskDirectory {
     private volatile Index index = Index.EMPTY;
     private volatile @Nullable Address leader;
     private volatile List<Address> voters = List.of();
+    private volatile ClusterScale scale = ClusterScale.SMALL;
     private List<Address> nextVoters = List.of();
 
     /** Is made when it is first wanted, since most changes to a large cluster come while nothing is being stored. */
@@ -68,16 +69,21 @@ public final class Directory implements DiskDirectory {
 
     @Override
     public boolean isBusyLeading(Disk disk) {
-        return disk.address().equals(leader) && sparesVoters();
+        return disk.address().equals(leader) && scale.isLarge();
     }
 
     @Override
     public boolean isSparedVoter(Disk disk) {
-        return sparesVoters() && voters.contains(disk.address().node());
+        return scale.isLarge() && voters.contains(disk.address().node());
     }
 
-    private boolean sparesVoters() {
-        return index.live().size() >= Rebalancer.SPARE_VOTERS_FROM;
+    void setScale(ClusterScale decided) {
+        scale = decided;
+    }
+
+    /** Returns that of the latest view. */
+    public ClusterScale scale() {
+        return scale;
     }
 
     /** Takes in records, keeping whichever is newer for each disk. */

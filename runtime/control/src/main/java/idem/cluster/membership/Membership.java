@@ -135,6 +135,10 @@ public final class Membership {
         search.remember(nodes);
     }
 
+    public ClusterConfig config() {
+        return config;
+    }
+
     public Directory directory() {
         return directory;
     }
@@ -224,6 +228,7 @@ public final class Membership {
         }
         directory.update(news.changed(), news.voters(), news.nextVoters());
         directory.setLeader(news.leader().address());
+        directory.setScale(news.scale());
         search.votersAre(news.voters());
         if (!news.voters().equals(transport.grid().voters())) {
             LOG.info("the voters are now {}", news.voters());

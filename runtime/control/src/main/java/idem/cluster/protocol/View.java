@@ -5,6 +5,7 @@ import idem.cluster.ledger.NodeRecord;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.RunSerial;
 import idem.engine.ports.BlobRef;
+import idem.engine.ports.ClusterScale;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,7 @@ public record View(
         long erasedAt,
         List<Address> voters,
         List<Address> nextVoters,
+        ClusterScale scale,
         Map<Long, BlobRef> plans,
         Map<Long, String> identities,
         Map<Long, RunSerial> serials,
@@ -111,6 +113,7 @@ public record View(
                 erasedAt,
                 voters,
                 nextVoters,
+                scale,
                 plans,
                 identities,
                 serials,

@@ -107,7 +107,7 @@ public final class StealRating {
             return;
         }
         StealMeter own = meter;
-        long wakingNs = directory.known().size() >= Steals.LEAST_NODES ? wakeUpNs.getAsLong() : 0;
+        long wakingNs = directory.scale().isLarge() ? wakeUpNs.getAsLong() : 0;
         machine.get()
                 .flatMap(times -> own.read(times, wakingNs))
                 .ifPresent(steal -> send(leading.address(), new StealMessage.Lost(self, steal)));
@@ -125,7 +125,7 @@ public final class StealRating {
                 .retainAll(Set.copyOf(members.stream().map(NodeRecord::node).toList()));
         // A node that is suspected keeps its verdict, which it would need again at its return.
         Steals before = steals;
-        steals = before.review(members.stream().map(NodeRecord::node).sorted().toList(), reports);
+        steals = before.review(members.stream().map(NodeRecord::node).sorted().toList(), reports, directory.scale());
         if (!steals.preempted().equals(before.preempted())) {
             List<Integer> newcomers = steals.preempted().stream()
                     .filter(node -> !before.preempted().contains(node))

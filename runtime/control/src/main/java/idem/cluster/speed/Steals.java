@@ -1,5 +1,6 @@
 package idem.cluster.speed;
 
+import idem.engine.ports.ClusterScale;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +17,6 @@ import java.util.stream.Collectors;
  */
 public record Steals(Map<Integer, Integer> permilleByNode, Set<Integer> preempted) {
     public static final Steals NONE = new Steals(Map.of(), Set.of());
-
-    /** A smaller cluster seldom waits for a stall, and has more need of every core. */
-    static final int LEAST_NODES = 100;
 
     private static final int NODES_PER_PREEMPTED = 6;
 
@@ -46,8 +44,8 @@ public record Steals(Map<Integer, Integer> permilleByNode, Set<Integer> preempte
         return permilleByNode.getOrDefault(node, 0);
     }
 
-    /** Judges the {@code live} nodes afresh, by their latest reports. */
-    Steals review(List<Integer> live, Map<Integer, Steal> reports) {
+    /** Judges the {@code live} nodes afresh, by their latest reports. A small cluster seldom waits for a stall, and has more need of every core. */
+    Steals review(List<Integer> live, Map<Integer, Steal> reports, ClusterScale scale) {
         List<Integer> heard = live.stream().filter(reports::containsKey).toList();
         long[] wakeUps = heard.stream()
                 .mapToLong(node -> reports.getOrDefault(node, Steal.NONE).wakeUpNs())
@@ -63,7 +61,7 @@ public record Steals(Map<Integer, Integer> permilleByNode, Set<Integer> preempte
         long saturated = heard.stream()
                 .filter(node -> reports.getOrDefault(node, Steal.NONE).isSaturated())
                 .count();
-        if (live.size() < LEAST_NODES
+        if (!scale.isLarge()
                 || saturated > (preempted.isEmpty() ? SATURATED_SHARE : SATURATED_SHARE_WITHOUT_THEM) * live.size()) {
             return latest;
         }

@@ -18,6 +18,7 @@ import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.FreePorts;
 import idem.cluster.transport.Transport;
+import idem.engine.ports.ClusterScale;
 import idem.verifier.logs.LogMessage;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -112,6 +113,7 @@ class NodeLogsTest {
                         0,
                         List.of(),
                         List.of(),
+                        ClusterScale.SMALL,
                         Map.of(),
                         Map.of(1L, "run"),
                         Map.of(),

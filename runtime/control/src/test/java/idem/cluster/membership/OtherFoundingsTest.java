@@ -15,6 +15,7 @@ import idem.cluster.transport.Address;
 import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.FreePorts;
 import idem.cluster.transport.Transport;
+import idem.engine.ports.ClusterScale;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -80,6 +81,7 @@ class OtherFoundingsTest {
                 0,
                 List.of(),
                 List.of(),
+                ClusterScale.SMALL,
                 Map.of(),
                 Map.of(),
                 Map.of(),

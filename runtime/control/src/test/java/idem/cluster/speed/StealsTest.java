@@ -2,6 +2,7 @@ package idem.cluster.speed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import idem.engine.ports.ClusterScale;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +37,7 @@ class StealsTest {
 
         assertThat(before.preempted()).hasSize(5);
         assertThat(review(before, NODES, losses, true).preempted()).isEmpty();
-        Steals small = review(before, Steals.LEAST_NODES - 1, losses, false);
+        Steals small = review(before, NODES, losses, false, ClusterScale.SMALL);
         assertThat(small.preempted()).isEmpty();
         assertThat(small.permilleOf(0)).isEqualTo(300);
     }
@@ -48,8 +49,9 @@ class StealsTest {
                 .collect(Collectors.toMap(node -> node, node -> new Steal(node < 5 ? 300 : 0, node >= 40, 0)));
         Steals before = review(Steals.NONE, NODES, node -> node < 5 ? 300 : 0, false);
 
-        assertThat(before.review(all, reports).preempted()).hasSize(5);
-        assertThat(Steals.NONE.review(all, reports).preempted()).isEmpty();
+        assertThat(before.review(all, reports, ClusterScale.LARGE).preempted()).hasSize(5);
+        assertThat(Steals.NONE.review(all, reports, ClusterScale.LARGE).preempted())
+                .isEmpty();
     }
 
     @Test
@@ -69,7 +71,8 @@ class StealsTest {
                 .collect(Collectors.toMap(
                         node -> node, node -> new Steal(0, false, node == 7 ? 200_000 : 90_000 + 200L * node)));
 
-        assertThat(Steals.NONE.review(all, reports).preempted()).containsExactly(7);
+        assertThat(Steals.NONE.review(all, reports, ClusterScale.LARGE).preempted())
+                .containsExactly(7);
     }
 
     @Test
@@ -103,9 +106,14 @@ class StealsTest {
     }
 
     private static Steals review(Steals before, int nodes, IntUnaryOperator permille, boolean saturated) {
+        return review(before, nodes, permille, saturated, ClusterScale.LARGE);
+    }
+
+    private static Steals review(
+            Steals before, int nodes, IntUnaryOperator permille, boolean saturated, ClusterScale scale) {
         List<Integer> all = IntStream.range(0, nodes).boxed().toList();
         Map<Integer, Steal> reports = all.stream()
                 .collect(Collectors.toMap(node -> node, node -> new Steal(permille.applyAsInt(node), saturated, 0)));
-        return before.review(all, reports);
+        return before.review(all, reports, scale);
     }
 }

@@ -5,6 +5,7 @@ import static java.util.function.Predicate.not;
 import idem.engine.placement.Rebalancer;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
+import idem.engine.ports.ClusterScale;
 import idem.engine.ports.Effort;
 import idem.engine.ports.Member;
 import idem.engine.ports.Network;
@@ -137,6 +138,14 @@ public final class Coordinator {
     /** See {@link Effort}. */
     public synchronized void chargeTo(LongConsumer usualNs) {
         effort.chargeTo(usualNs);
+    }
+
+    /** Until it is told otherwise, it takes the cluster to be small. */
+    public synchronized void setScale(ClusterScale scale) {
+        pool.setScale(scale);
+        if (known != null) {
+            known.rebalancer().hearScale(scale);
+        }
     }
 
     /** Names the live nodes that must compute nothing of this run, though their disks may keep its checkpoints. */
@@ -339,8 +348,8 @@ public final class Coordinator {
 
     private Rebalancer newRebalancer(RunState state) {
         ExecutionState execution = state.execution();
-        var rebalancer =
-                new Rebalancer(state.line(), execution.shards().size(), pool.live(), effort, nanoClock.getAsLong());
+        var rebalancer = new Rebalancer(
+                state.line(), execution.shards().size(), pool.live(), pool.scale(), effort, nanoClock.getAsLong());
         // A new leader houses the old one's shards before any host has reported. Nodes are numbered as they join, so
         // these were there
         // when the run was at its widest, and have probably compiled it.

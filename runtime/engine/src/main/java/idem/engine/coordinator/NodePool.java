@@ -3,6 +3,7 @@ package idem.engine.coordinator;
 import static java.util.function.Predicate.not;
 
 import idem.engine.placement.Rebalancer;
+import idem.engine.ports.ClusterScale;
 import idem.engine.ports.Member;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
@@ -31,6 +32,7 @@ final class NodePool {
     private final Set<Integer> complaining = new HashSet<>();
 
     private final Doubts doubts = new Doubts();
+    private ClusterScale scale = ClusterScale.SMALL;
     private List<Member> live = List.of();
     private List<Integer> slow = List.of();
     private List<Member> suspected = List.of();
@@ -48,8 +50,9 @@ final class NodePool {
         this.nanoClock = nanoClock;
     }
 
-    /** Takes the latest membership, and says whether the live nodes have changed. */
-    boolean see(List<Member> members, List<Member> absent) {
+    /** Takes the latest membership, and says whether the live nodes have changed. A run that has only spared nodes has none. */
+    boolean see(List<Member> present, List<Member> absent) {
+        List<Member> members = present.stream().allMatch(Member::spared) ? List.of() : present;
         fillsToTheBrim &= absent.size() == suspected.size();
         suspected = absent;
         if (members.equals(live)) {
@@ -62,7 +65,7 @@ final class NodePool {
                 .filter(not(Member::slow))
                 .map(Member::drainedIfPreempted)
                 .toList();
-        wanted = needsEveryHeap || well.stream().allMatch(Member::draining) ? live : well;
+        wanted = needsEveryHeap || well.stream().noneMatch(Member::takesShards) ? live : well;
         coresByNode.clear();
         live.forEach(member -> coresByNode.put(member.node(), member.cores()));
         liveCores = live.stream().mapToInt(Member::cores).sum();
@@ -122,8 +125,17 @@ final class NodePool {
         return live;
     }
 
+    void setScale(ClusterScale decided) {
+        scale = decided;
+    }
+
+    ClusterScale scale() {
+        return scale;
+    }
+
+    /** Says that of the whole cluster, since its runs share one leader, however few nodes each is allotted. */
     boolean isLarge() {
-        return live.size() >= Rebalancer.LARGE_FROM;
+        return scale.isLarge();
     }
 
     /** Has a sum over all the hosts taken only a few times a second, in a large cluster. */
@@ -167,7 +179,7 @@ final class NodePool {
         List<Member> trusted = admitted().stream()
                 .filter(member -> !doubted.contains(member.node()))
                 .toList();
-        return trusted.stream().allMatch(Member::draining) ? admitted() : trusted;
+        return trusted.stream().noneMatch(Member::takesShards) ? admitted() : trusted;
     }
 
     Set<Integer> unadmitted(Set<Integer> nodes) {
@@ -217,7 +229,7 @@ final class NodePool {
                 ? Stream.empty()
                 : wanted.stream().filter(not(Set.copyOf(admitted)::contains));
         // If every node is draining, the run has them all.
-        Stream<Member> drained = draining.size() < live.size() ? draining.stream() : Stream.empty();
+        Stream<Member> drained = live.stream().anyMatch(Member::takesShards) ? draining.stream() : Stream.empty();
         return Stream.concat(suspected.stream(), Stream.concat(setAside, drained))
                 .toList();
     }

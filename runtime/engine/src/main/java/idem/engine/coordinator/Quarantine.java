@@ -79,7 +79,7 @@ final class Quarantine {
         }
         List<Member> admitted =
                 live.stream().filter(member -> !holds(member.node(), nowNs)).toList();
-        return admitted.stream().allMatch(Member::draining) ? live : admitted;
+        return admitted.stream().noneMatch(Member::takesShards) ? live : admitted;
     }
 
     /** Breaks may be found in waves. A node that was let back while the next wave is being waited out would begin another. */

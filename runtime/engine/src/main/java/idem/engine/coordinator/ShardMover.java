@@ -95,7 +95,7 @@ final class ShardMover {
         }
         heldNsByNode.values().removeIf(heldNs -> nowNs - heldNs > HELD_LAPSES_NS);
         List<Member> free = pool.admitted().stream()
-                .filter(member -> !member.draining() && !heldNsByNode.containsKey(member.node()))
+                .filter(member -> member.takesShards() && !heldNsByNode.containsKey(member.node()))
                 .toList();
         if (!free.isEmpty()) {
             Map<Integer, Integer> homes = now.rebalancer().house(now.nodes(), free, Map.of());
@@ -187,8 +187,7 @@ final class ShardMover {
 
     void nameSuccessors(EpochContext now) {
         long nowNs = nanoClock.getAsLong();
-        Set<Integer> shards =
-                standbys.due(now.state().line().dedicated(), pool.live().size(), nowNs);
+        Set<Integer> shards = standbys.due(now.state().line().dedicated(), pool, nowNs);
         if (!shards.isEmpty()) {
             ExecutionState execution = now.execution();
             standbys.name(

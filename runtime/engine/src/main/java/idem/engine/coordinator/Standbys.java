@@ -1,6 +1,5 @@
 package idem.engine.coordinator;
 
-import idem.engine.placement.Rebalancer;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
@@ -57,9 +56,9 @@ final class Standbys {
     }
 
     /** Returns the shards to find successors for now. */
-    Set<Integer> due(int[] dedicatedHubs, int nodes, long nowNs) {
-        boolean mayWait = nodes >= Rebalancer.LARGE_FROM
-                && nowNs - namedNs < GAP_NS_PER_NODE * nodes
+    Set<Integer> due(int[] dedicatedHubs, NodePool pool, long nowNs) {
+        boolean mayWait = pool.isLarge()
+                && nowNs - namedNs < GAP_NS_PER_NODE * pool.live().size()
                 && IntStream.of(dedicatedHubs).noneMatch(wanted::contains);
         return nowNs - dueNs >= 0 && !mayWait ? wanted : Set.of();
     }

@@ -36,11 +36,15 @@ final class Bottlenecks {
 
     private final Map<Integer, Double> waitedUsByNode = new TreeMap<>();
     private final Map<Integer, Double> penaltiesByNode = new HashMap<>();
-    private final double memoryUs;
+    private double memoryUs;
     private double totalUs;
     private long publishedUs;
 
     Bottlenecks(boolean amongHundreds) {
+        setAmongHundreds(amongHundreds);
+    }
+
+    void setAmongHundreds(boolean amongHundreds) {
         memoryUs = amongHundreds ? WAITS_MEMORY_AMONG_HUNDREDS_US : WAITS_MEMORY_US;
     }
 

@@ -3,6 +3,7 @@ package idem.engine.placement;
 import static idem.engine.placement.PlacementProblem.NOWHERE;
 
 import idem.engine.partition.PlacementOrder;
+import idem.engine.ports.ClusterScale;
 import idem.engine.ports.Effort;
 import idem.engine.ports.Member;
 import idem.engine.trace.ResultTrace;
@@ -27,12 +28,6 @@ import java.util.stream.IntStream;
  * each shard, and answers with the new node of each shard that should move. A new leader learns it all again in seconds.
  */
 public final class Rebalancer {
-    /** From this size on, the control group's nodes run no shards: they cost little, and the leader needs its core. */
-    public static final int SPARE_VOTERS_FROM = 100;
-
-    /** Some node of such a cluster is always in trouble, and whatever involves every host is dear. */
-    public static final int LARGE_FROM = SPARE_VOTERS_FROM;
-
     /** The time between two measurements, and between two searches. After moves, a search waits for twice as long. */
     private static final long ROUND_NS = 1_000_000_000;
 
@@ -74,7 +69,6 @@ public final class Rebalancer {
     private final Effort effort;
     private final LoadEstimator loads;
     private final Bottlenecks bottlenecks;
-    private final boolean isLarge;
     private final MoveDamper damper = new MoveDamper();
     private final Evacuation evacuation = new Evacuation();
     private final Returns returns;
@@ -88,6 +82,7 @@ public final class Rebalancer {
     /** The nodes that have run some of the shards, and so have compiled the program. */
     private final BitSet warm = new BitSet();
 
+    private boolean isLarge;
     private int[] lastOwners = {};
     private long measuredNs;
     private long searchDueNs;
@@ -99,16 +94,17 @@ public final class Rebalancer {
     private boolean sized;
     private boolean outgrewNode;
 
-    public Rebalancer(PlacementOrder line, int shards, List<Member> members, long nowNs) {
-        this(line, shards, members, new Effort(), nowNs);
+    public Rebalancer(PlacementOrder line, int shards, List<Member> members, ClusterScale scale, long nowNs) {
+        this(line, shards, members, scale, new Effort(), nowNs);
     }
 
-    public Rebalancer(PlacementOrder line, int shards, List<Member> members, Effort effort, long nowNs) {
+    public Rebalancer(
+            PlacementOrder line, int shards, List<Member> members, ClusterScale scale, Effort effort, long nowNs) {
         this.effort = effort;
         this.line = line;
         loads = new LoadEstimator(shards);
         members.forEach(member -> loads.assumeWarm(member.node()));
-        isLarge = members.size() >= LARGE_FROM;
+        isLarge = scale.isLarge();
         bottlenecks = new Bottlenecks(isLarge);
         returns = new Returns(members, nowNs);
         traffic = new Traffic[shards];
@@ -137,6 +133,11 @@ public final class Rebalancer {
     /** Hears which nodes are live. Call it before each question. */
     public void hearLive(List<Member> members, long nowNs) {
         returns.see(members, nowNs);
+    }
+
+    public void hearScale(ClusterScale scale) {
+        isLarge = scale.isLarge();
+        bottlenecks.setAmongHundreds(isLarge);
     }
 
     /** Hears what a result waited for. */
@@ -534,13 +535,13 @@ public final class Rebalancer {
         return (double) roomBytesByNode.getOrDefault(member.node(), Long.MAX_VALUE);
     }
 
-    /** Lists those that are given shards, in the order of their numbers. */
+    /** Lists those that are given shards, in the order of their numbers. Those that are draining get them only if no others can. */
     public static List<Member> willing(List<Member> live) {
-        List<Member> willing = live.stream()
-                .filter(member -> !member.draining() && !(member.voter() && live.size() >= SPARE_VOTERS_FROM))
+        boolean isAnyWilling = live.stream().anyMatch(Member::takesShards);
+        return live.stream()
+                .filter(member -> isAnyWilling ? member.takesShards() : !member.spared())
+                .sorted(Comparator.comparingInt(Member::node))
                 .toList();
-        return (willing.isEmpty() ? live : willing)
-                .stream().sorted(Comparator.comparingInt(Member::node)).toList();
     }
 
     private static Map<Integer, Integer> moves(int[] owners, int[] positions, List<Member> members) {

@@ -7,12 +7,13 @@ package idem.engine.ports;
  * @param former the number of the process that had its disk before it, or its own if none had
  * @param disk the one that it serves, as a {@link BlobRef} names it
  * @param cores how many threads it has for running shards
- * @param voter whether it is in the control group, and so is better spared in a large cluster
+ * @param voter whether it is in the control group
  * @param draining whether its shards should move elsewhere
  * @param speed how it did in a recent test that every node takes, or 0 if that is not known
  * @param slow whether that was far behind the other nodes, so that a run is better off without it
  * @param stolenPermille how much of its time its hypervisor has lately taken
  * @param preempted whether that makes it hold a run up by more than it adds, though it is well enough to hand its shards over
+ * @param spared whether it must be given no shards, as a voter of a large cluster
  */
 public record Member(
         int node,
@@ -24,9 +25,24 @@ public record Member(
         int speed,
         boolean slow,
         int stolenPermille,
-        boolean preempted) {
+        boolean preempted,
+        boolean spared) {
     /** No node or disk has this number, or a lower one. */
     private static final int FIRST_VACANCY = -2;
+
+    public Member(
+            int node,
+            int former,
+            int disk,
+            int cores,
+            boolean voter,
+            boolean draining,
+            int speed,
+            boolean slow,
+            int stolenPermille,
+            boolean preempted) {
+        this(node, former, disk, cores, voter, draining, speed, slow, stolenPermille, preempted, false);
+    }
 
     public Member(int node, int former, int disk, int cores, boolean voter, boolean draining, int speed, boolean slow) {
         this(node, former, disk, cores, voter, draining, speed, slow, 0, false);
@@ -46,15 +62,25 @@ public record Member(
         return node <= FIRST_VACANCY;
     }
 
+    public boolean takesShards() {
+        return !draining && !spared;
+    }
+
+    public Member sparedIfItVotes(boolean spares) {
+        return spares && voter
+                ? new Member(node, former, disk, cores, true, draining, speed, slow, stolenPermille, preempted, true)
+                : this;
+    }
+
     /** Returns it as it would be once its drain was undone, or it had been started again. */
     public Member undrained() {
-        return new Member(node, former, disk, cores, voter, false, speed, slow, stolenPermille, preempted);
+        return new Member(node, former, disk, cores, voter, false, speed, slow, stolenPermille, preempted, spared);
     }
 
     /** The answer is {@link #preempted} only if that is its sole reason to drain. */
     public Member drainedIfPreempted() {
         return preempted
-                ? new Member(node, former, disk, cores, voter, true, speed, slow, stolenPermille, !draining)
+                ? new Member(node, former, disk, cores, voter, true, speed, slow, stolenPermille, !draining, spared)
                 : this;
     }
 }

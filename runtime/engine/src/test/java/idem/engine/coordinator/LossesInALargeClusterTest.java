@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.engine.partition.PlacementOrder;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.Blobs;
+import idem.engine.ports.ClusterScale;
 import idem.engine.ports.Member;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
@@ -50,6 +51,7 @@ class LossesInALargeClusterTest {
             new Coordinator(new Listening(), UNUSED, this::apply, () -> nowMs * 1_000_000);
 
     LossesInALargeClusterTest() {
+        coordinator.setScale(ClusterScale.LARGE);
         pass(100);
     }
 
@@ -145,6 +147,20 @@ class LossesInALargeClusterTest {
 
         pass(1_000);
         assertThat(called).isTrue();
+    }
+
+    @Test
+    void aRunThatIsAllottedFewNodesStillGathersItsRecoveries() {
+        members.subList(80, NODES).clear();
+        pass(500);
+        int alarmed = state.ownerOf(8);
+        coordinator.alarmed(Set.of(alarmed));
+        pass(100);
+        assertThat(state.execution().nodes()).contains(alarmed);
+
+        loseOwnerOf(7);
+
+        assertThat(state.execution().nodes()).doesNotContain(alarmed);
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.engine.partition.Graph;
 import idem.engine.partition.Graphs;
 import idem.engine.partition.Partition;
+import idem.engine.ports.ClusterScale;
 import idem.engine.ports.Member;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,8 @@ class DedicationTest {
     private final int[] hubs = partition.line().dedicated();
     private final List<Member> members =
             IntStream.range(0, NODES).mapToObj(node -> member(node, false)).toList();
-    private final Rebalancer rebalancer = new Rebalancer(partition.line(), partition.shards(), members, 0);
+    private final Rebalancer rebalancer =
+            new Rebalancer(partition.line(), partition.shards(), members, ClusterScale.SMALL, 0);
     private final int[] owners = new int[partition.shards()];
 
     DedicationTest() {
@@ -129,7 +131,7 @@ class DedicationTest {
     @Test
     void aNewLeaderLetsEvenTheFirstOfThemWait() {
         List<Member> later = preempting(owners[partition.shards() / 2]);
-        var next = new Rebalancer(partition.line(), partition.shards(), later, 0);
+        var next = new Rebalancer(partition.line(), partition.shards(), later, ClusterScale.SMALL, 0);
 
         assertThat(next.improve(owners.clone(), later, 0)).isEmpty();
         assertThat(next.improve(owners.clone(), later, 3_000_000_000L)).isEmpty();

@@ -3,6 +3,7 @@ package idem.engine.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.partition.PlacementOrder;
+import idem.engine.ports.ClusterScale;
 import idem.engine.ports.Member;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,11 @@ class LinkLoadsTest {
     private final int[] owners =
             IntStream.rangeClosed(0, HUB).map(shard -> shard % NODES).toArray();
     private final Rebalancer rebalancer = new Rebalancer(
-            new PlacementOrder(new int[0], new int[0], HUB).withDedicated(new int[] {HUB}), owners.length, members, 0);
+            new PlacementOrder(new int[0], new int[0], HUB).withDedicated(new int[] {HUB}),
+            owners.length,
+            members,
+            ClusterScale.SMALL,
+            0);
     private IntToDoubleFunction coresOf = _ -> 0.1;
     private IntFunction<Traffic> trafficOf = _ -> Traffic.NONE;
     private long nowNs;

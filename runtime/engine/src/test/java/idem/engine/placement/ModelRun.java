@@ -1,6 +1,7 @@
 package idem.engine.placement;
 
 import idem.engine.partition.PlacementOrder;
+import idem.engine.ports.ClusterScale;
 import idem.engine.ports.Member;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -51,7 +52,7 @@ final class ModelRun {
 
     ModelRun(int nodes, int shards, double workEach, PlacementOrder line) {
         members = members(nodes);
-        rebalancer = new Rebalancer(line, shards, members, 0);
+        rebalancer = new Rebalancer(line, shards, members, scaleOf(nodes), 0);
         work = new double[shards];
         Arrays.fill(work, workEach);
         sentBytes = new long[shards];
@@ -63,8 +64,13 @@ final class ModelRun {
 
     static List<Member> members(int count) {
         return IntStream.range(0, count)
-                .mapToObj(node -> new Member(node, node, node, 1, node < 5, false))
+                .mapToObj(node -> new Member(node, node, node, 1, node < 5, false)
+                        .sparedIfItVotes(scaleOf(count).isLarge()))
                 .toList();
+    }
+
+    private static ClusterScale scaleOf(int nodes) {
+        return nodes >= 100 ? ClusterScale.LARGE : ClusterScale.SMALL;
     }
 
     void weigh(long bytesEach) {
@@ -79,7 +85,7 @@ final class ModelRun {
             double rounds = stalled ? 0 : 1 / roundSeconds();
             report(rounds);
             double capacity = members.stream()
-                    .filter(member -> !member.voter() || members.size() < 100)
+                    .filter(member -> !member.spared())
                     .mapToDouble(member -> 1 / slowness.applyAsDouble(member.node()))
                     .sum();
             sum += rounds * Arrays.stream(work).sum() / capacity;

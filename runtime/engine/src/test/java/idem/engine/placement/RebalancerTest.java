@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.bugs.OpenBug;
 import idem.engine.partition.PlacementOrder;
+import idem.engine.ports.ClusterScale;
 import idem.engine.ports.Member;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,7 +38,8 @@ class RebalancerTest {
 
     @Test
     void shardsThatStartTogetherArePartedIfTheyFillTheirNode() {
-        var small = new Rebalancer(PlacementOrder.EMPTY.withColocated(new int[] {0, 1, 2}), 60, run.members, 0);
+        var small = new Rebalancer(
+                PlacementOrder.EMPTY.withColocated(new int[] {0, 1, 2}), 60, run.members, ClusterScale.SMALL, 0);
         var nodes = small.start(run.members, 0);
         assertThat(nodes.get(0)).isEqualTo(nodes.get(1)).isEqualTo(nodes.get(2));
         assertThat(nodes.values().stream().distinct()).hasSize(NODES);

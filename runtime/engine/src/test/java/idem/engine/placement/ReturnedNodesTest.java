@@ -3,6 +3,7 @@ package idem.engine.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import idem.engine.partition.PlacementOrder;
+import idem.engine.ports.ClusterScale;
 import idem.engine.ports.Member;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -55,7 +56,7 @@ class ReturnedNodesTest {
     }
 
     private void elect() {
-        rebalancer = new Rebalancer(PlacementOrder.EMPTY, owners.length, members, 0);
+        rebalancer = new Rebalancer(PlacementOrder.EMPTY, owners.length, members, ClusterScale.SMALL, 0);
         warm.stream().forEach(rebalancer::hearWarm);
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.api.Program;
 import idem.api.Wiring;
 import idem.engine.plan.Submission;
+import idem.engine.ports.ClusterScale;
 import idem.verifier.MemoryInput;
 import idem.verifier.ProgramSource;
 import idem.verifier.Verifier;
@@ -68,7 +69,7 @@ class RingStartTest {
     @Test
     void differentRunsStartOnDifferentNodesAndSpareTheVoters() {
         var members = ModelRun.members(NODES);
-        var rebalancer = new Rebalancer(submission.line(), submission.shards(), members, 0);
+        var rebalancer = new Rebalancer(submission.line(), submission.shards(), members, ClusterScale.SMALL, 0);
         assertThat(IntStream.range(0, 10)
                         .map(lot -> rebalancer.start(members, lot).get(0))
                         .distinct())

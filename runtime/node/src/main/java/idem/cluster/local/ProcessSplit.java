@@ -2,8 +2,9 @@ package idem.cluster.local;
 
 import com.sun.management.OperatingSystemMXBean;
 import idem.cluster.protocol.VoterId;
+import idem.cluster.transport.Address;
+import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.SharedPort;
-import idem.engine.placement.Rebalancer;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Objects;
@@ -12,7 +13,6 @@ import java.util.stream.Stream;
 
 /** Decides whether a server runs programs in an {@link AttachedWorker}, if its operator has not said. See journal/two-processes.md. */
 public final class ProcessSplit {
-    /** In a cluster that is founded with so few nodes, any server may well come to vote. */
     private static final int FEW_FOUNDERS = 16;
 
     /** A smaller node is for trying things out. */
@@ -39,14 +39,16 @@ public final class ProcessSplit {
                 && SharedPort.isAvailable();
     }
 
-    /**
-     * Says whether a server is likely both to vote and to be given shards.
-     *
-     * @param place among the founders, or -1 if it is not one
-     */
-    public static boolean suitsCluster(int founders, int place) {
-        return founders <= FEW_FOUNDERS
-                || (founders < Rebalancer.SPARE_VOTERS_FROM && place >= 0 && place < VoterId.MOST);
+    /** Says whether a server is likely both to vote and to be given shards. */
+    public static boolean suitsCluster(ClusterConfig config, Address server) {
+        int place = config.founders().indexOf(server);
+        return !config.isFoundedLarge()
+                && (suitsEachOf(config.founders().size()) || (place >= 0 && place < VoterId.MOST));
+    }
+
+    /** Says whether any server of a cluster with so many founders may well come to vote. */
+    public static boolean suitsEachOf(int founders) {
+        return founders <= FEW_FOUNDERS;
     }
 
     private static long memoryMiB() {

@@ -4,7 +4,7 @@ import idem.cluster.node.threads.ThreadPriorities;
 import idem.cluster.store.Disk;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Transport;
-import idem.engine.placement.Rebalancer;
+import idem.engine.ports.ClusterScale;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -21,12 +21,22 @@ final class NetworkPriority {
 
     private final AtomicBoolean given = new AtomicBoolean();
 
-    /** Says, once, that the time has come. Nodes that share a machine must not give way to each other, so machines are counted. */
-    boolean isDue(Address self, List<Address> voters, List<Disk> live) {
+    /** Says, once, that the time has come. Nodes that share a machine must not give way to each other, and some may have yet to join. */
+    boolean isDue(Address self, List<Address> voters, ClusterScale scale, List<Address> founders, List<Disk> live) {
         return !given.get()
                 && voters.contains(self)
-                && live.stream().map(Disk::machine).distinct().count() >= Rebalancer.SPARE_VOTERS_FROM
+                && scale.isLarge()
+                && founders.stream().noneMatch(other -> other.host().equals(self.host()) && !other.equals(self))
+                && hasMachineToItself(self, live)
                 && given.compareAndSet(false, true);
+    }
+
+    private static boolean hasMachineToItself(Address self, List<Disk> live) {
+        return live.stream()
+                .filter(own -> own.address().equals(self))
+                .anyMatch(own -> live.stream()
+                        .filter(other -> other.machine().equals(own.machine()))
+                        .allMatch(other -> other.address().node().equals(self)));
     }
 
     /** It may block. */

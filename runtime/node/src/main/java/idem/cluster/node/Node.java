@@ -494,7 +494,13 @@ public final class Node implements AutoCloseable {
             logs.viewed(view, member.disk());
             remembered.viewed(view);
             List<Disk> live = member.membership().directory().live();
-            if (!isCrowded() && priority.isDue(settings.address(), view.voters(), live)) {
+            if (!isCrowded()
+                    && priority.isDue(
+                            settings.address(),
+                            view.voters(),
+                            view.scale(),
+                            settings.config().founders(),
+                            live)) {
                 var _ = transport.loop().offload(NetworkPriority::give);
             }
         }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param founders the nodes that the cluster began with, and through which others find it
  * @param credentials for mutual TLS, or null if the cluster is confined to loopback
  * @param directUpTo the most nodes that all connect to each other; more than that talk through a {@link Grid}
+ * @param largeFrom the fewest nodes that follow the rules for hundreds; only tests change it
  * @param generation the one that a node's data folder is in. A client reaches nodes of that generation, or of a later one.
  * @param folder where it is kept, or null if nowhere
  */
@@ -30,9 +31,11 @@ public record ClusterConfig(
         List<Address> founders,
         @Nullable Credentials credentials,
         int directUpTo,
+        int largeFrom,
         ClusterGeneration generation,
         @Nullable Path folder) {
     public static final int USUAL_DIRECT_UP_TO = 48;
+    public static final int USUAL_LARGE_FROM = 100;
 
     private static final int MANY_CORES = 4;
     private static final long DIRECT_FACTOR_OF_MANY_CORES = 3;
@@ -50,7 +53,7 @@ public record ClusterConfig(
     }
 
     public ClusterConfig(String id, List<Address> founders, @Nullable Credentials credentials, int directUpTo) {
-        this(id, founders, credentials, directUpTo, ClusterGeneration.FIRST, null);
+        this(id, founders, credentials, directUpTo, USUAL_LARGE_FROM, ClusterGeneration.FIRST, null);
     }
 
     public ClusterConfig(String id, List<Address> founders, @Nullable Credentials credentials) {
@@ -83,6 +86,7 @@ public record ClusterConfig(
                 founders,
                 secured ? Authority.create(folder) : null,
                 directUpTo,
+                USUAL_LARGE_FROM,
                 ClusterGeneration.FIRST,
                 folder);
         Secrets.write(
@@ -125,6 +129,11 @@ public record ClusterConfig(
             throw new IOException(folder.resolve(FILE) + " has last-run=" + value + "; write a run's number there");
         }
         return Long.parseLong(value);
+    }
+
+    /** Has a cluster of so few nodes follow the rules for hundreds, so that a test can run them. Call it before any node starts. */
+    public static void countAsLargeFrom(Path folder, int nodes) throws IOException {
+        append(folder, "largeFrom=" + nodes);
     }
 
     /** Has submissions that are made with this folder confirmed, unless they say otherwise. */
@@ -205,6 +214,8 @@ public record ClusterConfig(
                     required(values, "tls").equals("false") || !withCredentials ? null : Credentials.load(folder),
                     Integer.parseInt(values.getProperty("directUpTo", "" + USUAL_DIRECT_UP_TO)
                             .strip()),
+                    Integer.parseInt(values.getProperty("largeFrom", "" + USUAL_LARGE_FROM)
+                            .strip()),
                     ClusterGeneration.parse(values.getProperty("era", ClusterGeneration.FIRST.toString())
                             .strip()),
                     folder);
@@ -216,7 +227,12 @@ public record ClusterConfig(
     }
 
     public ClusterConfig in(ClusterGeneration other) {
-        return new ClusterConfig(id, founders, credentials, directUpTo, other, folder);
+        return new ClusterConfig(id, founders, credentials, directUpTo, largeFrom, other, folder);
+    }
+
+    /** Says whether the cluster follows the rules for hundreds from its first moment. That is all that a node can know of its scale before it has joined. */
+    public boolean isFoundedLarge() {
+        return founders.size() >= largeFrom;
     }
 
     /** Says whether the cluster is too large for all to connect to all, when it has, or was founded with, so many. */

@@ -57,6 +57,10 @@ final class ClusterInitCommand extends Subcommand {
                             + ClusterConfig.USUAL_DIRECT_UP_TO + ").")
     private int directUpTo = ClusterConfig.USUAL_DIRECT_UP_TO;
 
+    /** Lets a test run the rules for hundreds of nodes on a dozen. Elsewhere it only idles the voters. See journal/one-scale-for-the-cluster.md. */
+    @Option(names = "--large-from", hidden = true)
+    private @Nullable Integer largeFrom;
+
     @Option(
             names = "--confirm",
             description = "Make --confirm the default of submissions. Start some nodes with --twin.")
@@ -73,6 +77,9 @@ final class ClusterInitCommand extends Subcommand {
     public Integer call() throws IOException {
         Path folder = cluster.folder();
         ClusterConfig config = Setup.attempt(() -> ClusterConfig.create(folder, founders(), tls, directUpTo));
+        if (largeFrom != null) {
+            ClusterConfig.countAsLargeFrom(folder, largeFrom);
+        }
         if (confirm) {
             ClusterConfig.confirmByDefault(folder);
         }

@@ -163,7 +163,7 @@ public final class LocalOptions {
     NodeOptions forEachStandingOf(int count) {
         NodeOptions sized = forEachOf(count);
         NodeOptions options = sized.withTwoProcesses(processes.areTwo(() -> sized.faults() == null
-                && ProcessSplit.suitsCluster(count, -1)
+                && ProcessSplit.suitsEachOf(count)
                 && ProcessSplit.suitsMachine(sized.heapMiB(), sized.cores(), jvmOptions)));
         return warmUpS == null && options.suitWarmingUp(count)
                 ? options.withWarmUp(Duration.ofSeconds(USUAL_WARM_UP_S))

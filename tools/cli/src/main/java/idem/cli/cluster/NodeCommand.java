@@ -159,11 +159,10 @@ public final class NodeCommand extends Subcommand {
 
     /** Is asked before the node's JVM starts. Injected faults would reach only the server. */
     boolean wantsTwoProcesses(boolean suitsMachine) {
-        List<Address> founders = cluster.load().founders();
+        ClusterConfig config = cluster.load();
         return !isWorker()
-                && processes.areTwo(() -> suitsMachine
-                        && !allowFaults
-                        && ProcessSplit.suitsCluster(founders.size(), founders.indexOf(Address.parse(address))));
+                && processes.areTwo(() ->
+                        suitsMachine && !allowFaults && ProcessSplit.suitsCluster(config, Address.parse(address)));
     }
 
     private boolean isWorker() {

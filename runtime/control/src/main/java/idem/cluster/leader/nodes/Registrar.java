@@ -281,7 +281,7 @@ public final class Registrar {
                             && node.disk() <= issued.changed().getLast().disk())
                     || !plans.isEmpty();
         }
-        changes |= !plans.equals(issued.plans());
+        changes |= !plans.equals(issued.plans()) || ledger.roster().scale() != issued.scale();
         reviewedVersion = ledger.version();
     }
 
@@ -303,6 +303,7 @@ public final class Registrar {
                 ledger.roster().erasedAt(),
                 replicas.addresses(),
                 replicas.nextAddresses(),
+                ledger.roster().scale(),
                 plans,
                 identities,
                 serials,

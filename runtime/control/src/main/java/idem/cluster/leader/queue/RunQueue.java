@@ -18,7 +18,6 @@ import idem.cluster.protocol.Scheduling;
 import idem.cluster.speed.Ratings;
 import idem.cluster.transport.Address;
 import idem.engine.coordinator.Rivals;
-import idem.engine.placement.Rebalancer;
 import idem.engine.run.ExecutionState;
 import idem.engine.run.Phase;
 import idem.engine.run.RunUsage;
@@ -94,7 +93,7 @@ public final class RunQueue {
             learn(nowMs);
             claims = claims(nowMs);
             Set<Integer> slowNodes = ratings.get().slow();
-            boolean sparesVoters = live.size() >= Rebalancer.SPARE_VOTERS_FROM;
+            boolean sparesVoters = ledger.roster().scale().isLarge();
             List<NodeRecord> usable = live.stream()
                     .filter(node -> node.stays() && !slowNodes.contains(node.node()))
                     .filter(node ->

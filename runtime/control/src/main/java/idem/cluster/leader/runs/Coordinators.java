@@ -4,6 +4,7 @@ import idem.cluster.leader.Term;
 import idem.cluster.leader.copies.RejectedBlobs;
 import idem.cluster.leader.copies.ReplicationCheck;
 import idem.cluster.leader.nodes.Readiness;
+import idem.cluster.leader.nodes.SparedVoters;
 import idem.cluster.leader.queue.RunQueue;
 import idem.cluster.ledger.Entry;
 import idem.cluster.ledger.Ledger;
@@ -262,6 +263,7 @@ public final class Coordinators {
                 Tagged tagged = byRun.computeIfAbsent(run.id(), _ -> create(run));
                 if (tagged != null) {
                     Coordinator coordinator = tagged.coordinator();
+                    coordinator.setScale(ledger.roster().scale());
                     coordinator.alarmed(ports.ratings().alarmed());
                     coordinator.setWorkersWithWellServers(latest.attached());
                     coordinator.setBystanders(pool.bystanders());
@@ -312,10 +314,11 @@ public final class Coordinators {
         Predicate<NodeRecord> onSide = node -> !node.standing().isRetired() && sides.isOnSideOf(run, node);
         Predicate<NodeRecord> usable =
                 onSide.and(node -> node.isLive() && node.who().build().equals(build));
+        boolean sparesVoters = SparedVoters.inRunOn(usable, facts.roster(), facts.voters());
         return new Pool(
-                members(facts, usable),
-                members(facts, onSide.and(usable.negate())),
-                members(facts, usable.negate().and(NodeRecord::isLive)));
+                members(facts, usable, sparesVoters),
+                members(facts, onSide.and(usable.negate()), sparesVoters),
+                members(facts, usable.negate().and(NodeRecord::isLive), sparesVoters));
     }
 
     private Set<Integer> workersWithWellServers(Roster roster) {
@@ -372,14 +375,14 @@ public final class Coordinators {
             return suspected;
         }
         Stream<Member> vacancies =
-                members(facts, node -> node.standing() == NodeState.FORGOTTEN && !node.isServer()).stream()
+                members(facts, node -> node.standing() == NodeState.FORGOTTEN && !node.isServer(), false).stream()
                         .limit(1)
                         .flatMap(like -> IntStream.range(0, lacking - suspected.size())
                                 .mapToObj(index -> Member.vacancy(index, like.cores())));
         return Stream.concat(suspected.stream(), vacancies).toList();
     }
 
-    private List<Member> members(Facts facts, Predicate<NodeRecord> which) {
+    private List<Member> members(Facts facts, Predicate<NodeRecord> which, boolean sparesVoters) {
         Ratings ratings = ports.ratings();
         Steals steals = ports.steals();
         return facts.roster().disks().stream()
@@ -395,6 +398,7 @@ public final class Coordinators {
                         ratings.slow().contains(node.node()),
                         steals.permilleOf(node.node()),
                         steals.preempted().contains(node.node())))
+                .map(member -> member.sparedIfItVotes(sparesVoters))
                 .toList();
     }
 

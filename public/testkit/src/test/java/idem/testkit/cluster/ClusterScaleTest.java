@@ -1,0 +1,97 @@
+package idem.testkit.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import idem.cluster.ledger.NodeRecord;
+import idem.cluster.protocol.Reply;
+import idem.cluster.protocol.Request;
+import idem.testkit.simulation.Timeline;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The voters of a cluster of 104 nodes get shards only once it has really shrunk. */
+class ClusterScaleTest {
+    private static final int NODES = 104;
+
+    private final Scene scene = new Scene(Periods.on(20, 20_000), NODES, 1);
+    private final World world = scene.world;
+
+    @Test
+    void halfOfTheNodesMayPause() {
+        scene.spares().subList(0, 54).forEach(server -> world.pause(server, Scene.seconds(20)));
+
+        passWithoutShardsOn(scene.voters(), 15);
+        awaitResults();
+        passWithoutShardsOn(scene.voters(), 10);
+    }
+
+    @Test
+    void aNewLeaderKnowsItThoughNodesAreAway() {
+        List<Server> voters = scene.followers();
+        List<Server> spares = scene.spares();
+        spares.subList(0, 10).forEach(server -> world.kill(server, true));
+        passWithoutShardsOn(voters, 3);
+
+        world.kill(world.leader(), true);
+        spares.subList(10, 70).forEach(server -> world.kill(server, true));
+
+        passWithoutShardsOn(voters, 15);
+    }
+
+    @Test
+    void aRunWaitsOutACutThatLeavesOnlyTheVoters() {
+        List<Server> voters = scene.voters();
+        world.partition(voters, Scene.seconds(20));
+
+        passWithoutShardsOn(voters, 25);
+        awaitResults();
+    }
+
+    @Test
+    void theVotersGoOnWithARunOnceAllTheOthersStayAway() {
+        List<Server> voters = scene.voters();
+        scene.spares().forEach(server -> world.kill(server, true));
+
+        scene.await("shards on the voters", 75, () -> ownShards(voters));
+        awaitResults();
+    }
+
+    @Test
+    void theyTakeTheShardsOfAllTheOthersIfThoseAreDrained() {
+        List<Server> voters = scene.voters();
+        List<Server> others = scene.spares();
+        for (Server other : others) {
+            var drained = scene.simulation.client.ask(new Request.Drain(other.address, true), Reply.Done.class);
+            scene.await("a drain", 10, drained::isDone);
+        }
+
+        scene.await("the end of the drains", 90, () -> !ownShards(others));
+        assertThat(ownShards(voters)).isTrue();
+        awaitResults();
+    }
+
+    private void passWithoutShardsOn(List<Server> servers, double seconds) {
+        long startNs = world.timeline.nowNs();
+        assertThat(scene.simulation.holdsWithin(Scene.seconds(seconds), () -> ownShards(servers)))
+                .withFailMessage(
+                        () -> "a voter has a shard after " + (world.timeline.nowNs() - startNs) / Timeline.MS + " ms")
+                .isFalse();
+    }
+
+    private void awaitResults() {
+        int saved = scene.simulation.client.results.size();
+        scene.await("results", 60, () -> scene.simulation.client.results.size() > saved + 3);
+    }
+
+    private boolean ownShards(List<Server> servers) {
+        Set<Integer> nodes = servers.stream()
+                .flatMap(server -> world.history.ledger().roster().at(server.address).stream())
+                .map(NodeRecord::node)
+                .collect(Collectors.toSet());
+        return IntStream.of(world.history.run().orElseThrow().execution().nodes())
+                .anyMatch(nodes::contains);
+    }
+}
