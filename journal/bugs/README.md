@@ -593,6 +593,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [verify-starves-behind-endless-objects](verify-starves-behind-endless-objects.md): `verify` never ended on a cancelled run with as many endless objects as cores.
 - [verify-waits-for-a-failed-object](verify-waits-for-a-failed-object.md): `verify` of a stopped run waited for ever for an object that had run out of stack or heap.
 - [voters-on-one-machine-keep-one-copy](voters-on-one-machine-keep-one-copy.md): Three voters on one machine kept one copy of each result.
+- [voters-run-programs-when-five-of-104-nodes-are-away](voters-run-programs-when-five-of-104-nodes-are-away.md): A large cluster lost its protections when a few nodes were away.
 - [wait-fails-on-a-run-that-it-has-archived](wait-fails-on-a-run-that-it-has-archived.md): `wait` exited with 1 on a run that it had just fetched and archived.
 - [wait-gives-up-in-an-outage](wait-gives-up-in-an-outage.md): `wait` gave up if an outage had already begun.
 - [waiting-client-skips-results-after-a-restore](waiting-client-skips-results-after-a-restore.md): After a restore, a waiting `submit --out` left results out.
