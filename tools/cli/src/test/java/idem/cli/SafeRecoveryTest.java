@@ -35,6 +35,9 @@ class SafeRecoveryTest extends ArchivedClusterFixture {
         assertThat(idem(1, "cluster", "recover", "--destroyed", nodes.get(1)))
                 .contains("refused, since " + nodes.get(2) + " did not answer", "--destroyed " + both);
 
+        assertThat(idem(1, "cluster", "recover", "--destroyed", nodes.get(0) + "," + both))
+                .contains(nodes.get(0) + " answers, and so is not destroyed");
+
         assertThat(idem(0, "cluster", "recover", "--destroyed", both))
                 .contains("made a new control group", "hello: finished");
     }
@@ -111,6 +114,26 @@ class SafeRecoveryTest extends ArchivedClusterFixture {
 
         assertThat(idem(0, "retention")).contains("run 1 is held (audit)").doesNotContain("run 2");
         assertThat(idem(0, "runs")).contains("cancelled");
+    }
+
+    @Test
+    void itTakesThemFromAnArchiveThatHasReplacedTheBackups() throws IOException {
+        found(3, archive());
+        idem(0, "cluster", "set", "--archive", archive());
+        idem(0, "submit", "hello");
+        backUp();
+        start(0, 1, 2);
+        Path later = folder.resolve("later");
+        idem(0, "cluster", "set", "--archive", later);
+        idem(0, "hold", 1, "--reason=audit");
+        restore();
+
+        assertThat(idem(0, "cluster", "recover")).contains("was replaced", "name the later archive");
+        ClusterConfig.archiveIn(cluster(), later.toString());
+        assertThat(idem(0, "cluster", "recover")).contains("was replaced").doesNotContain("name the later archive");
+        idem(0, "cluster", "set", "--archive", later);
+
+        assertThat(idem(0, "retention")).contains("run 1 is held (audit)");
     }
 
     @Test
