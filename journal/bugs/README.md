@@ -214,6 +214,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [lending-test-rewards-a-slow-calm-run](lending-test-rewards-a-slow-calm-run.md): A test of lending rewarded a slow run without faults.
 - [library-declares-an-absent-type](library-declares-an-absent-type.md): A library was rejected for a type that it only declares.
 - [limits-of-the-roles](limits-of-the-roles.md): Limits of the roles that exceed none.
+- [load-estimates-drift](load-estimates-drift.md): Very noisy loads drove the estimates of what shards need beyond all bounds.
 - [loading-beside-a-large-run-fails-for-good](loading-beside-a-large-run-fails-for-good.md): A run failed for good if another had filled the heap while its classes loaded.
 - [log-hole-brings-a-deleted-run-back](log-hole-brings-a-deleted-run-back.md): A hole in a voter's log brought a deleted run back.
 - [log-of-changes-can-lose-records](log-of-changes-can-lose-records.md): A change is made though no disk has its record.

@@ -194,6 +194,23 @@ final class LoadEstimator {
                 history.progress = kept * history.progress + latestPace * (double) load.elapsedNs();
             }
         }
+        anchorWeights();
+    }
+
+    /** Only the product of a weight and the pace can be seen, and noise would drive the two apart. So the mean weight is kept at 1. */
+    private void anchorWeights() {
+        double mean = Arrays.stream(histories)
+                .filter(history -> history.progress > 0)
+                .mapToDouble(history -> history.busyNs / history.progress)
+                .average()
+                .orElse(0);
+        if (mean > 0) {
+            pace *= mean;
+            servingPace *= mean;
+            for (History history : histories) {
+                history.progress *= mean;
+            }
+        }
     }
 
     private Sample onUsualNode(Sample sample) {
