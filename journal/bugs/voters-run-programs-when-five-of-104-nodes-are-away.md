@@ -8,6 +8,6 @@
 
 **Fix.** [The leader decides the scale once](../one-scale-for-the-cluster.md), with hysteresis, and the ledger keeps it.
 
-**Test.** `ClusterScaleTest` on 104 simulated nodes, `DozenAsHundredsTest` on real processes, `ScaleKeeperTest`, and `LossesInALargeClusterTest.aRunThatIsAllottedFewNodesStillGathersItsRecoveries`.
+**Test.** `ClusterScaleTest` on simulated nodes, `DozenAsHundredsTest` on real processes, `ScaleKeeperTest`, and `LossesInALargeClusterTest.aRunThatIsAllottedFewNodesStillGathersItsRecoveries`.
 
 **Cost.** If only voters are left, runs wait a minute before they use them. A cluster that has come down to between 50 and 99 nodes goes on sparing them.

@@ -41,7 +41,7 @@ final class World {
     final Dice dice;
     final Conditions conditions;
     final Layout layout;
-    final ClusterConfig config;
+    ClusterConfig config;
     final History history = new History(breach(Promise.P2));
     final List<Server> servers = new ArrayList<>();
     final Set<Violation> violations = new LinkedHashSet<>();
@@ -90,6 +90,12 @@ final class World {
         VoterId.founding(config)
                 .forEach(replica -> serverAt(replica.address()).disk.replicas.put(replica.id(), ReplicaState.BLANK));
         servers.forEach(server -> timeline.after(dice.upTo(300 * Timeline.MS), () -> boot(server)));
+    }
+
+    /** Has a cluster of so few nodes follow the rules for hundreds. Call it before any time has passed. */
+    void countAsLargeFrom(int nodes) {
+        config = new ClusterConfig(
+                config.id(), config.founders(), null, config.directUpTo(), nodes, config.generation(), null);
     }
 
     static String nameOfBuild(int build) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.protocol.Reply;
 import idem.cluster.protocol.Request;
+import idem.testkit.simulation.Conditions;
 import idem.testkit.simulation.Timeline;
 import java.util.List;
 import java.util.Set;
@@ -12,16 +13,16 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The voters of a cluster of 104 nodes get shards only once it has really shrunk. */
+/** The voters of a large cluster get shards only once it has really shrunk. */
 class ClusterScaleTest {
-    private static final int NODES = 104;
+    private static final int NODES = 20;
 
-    private final Scene scene = new Scene(Periods.on(20, 20_000), NODES, 1);
+    private final Scene scene = new Scene(large());
     private final World world = scene.world;
 
     @Test
-    void halfOfTheNodesMayPause() {
-        scene.spares().subList(0, 54).forEach(server -> world.pause(server, Scene.seconds(20)));
+    void nearlyHalfOfTheNodesMayPause() {
+        scene.spares().subList(0, 9).forEach(server -> world.pause(server, Scene.seconds(20)));
 
         passWithoutShardsOn(scene.voters(), 15);
         awaitResults();
@@ -32,11 +33,11 @@ class ClusterScaleTest {
     void aNewLeaderKnowsItThoughNodesAreAway() {
         List<Server> voters = scene.followers();
         List<Server> spares = scene.spares();
-        spares.subList(0, 10).forEach(server -> world.kill(server, true));
+        spares.subList(0, 2).forEach(server -> world.kill(server, true));
         passWithoutShardsOn(voters, 3);
 
         world.kill(world.leader(), true);
-        spares.subList(10, 70).forEach(server -> world.kill(server, true));
+        spares.subList(2, 11).forEach(server -> world.kill(server, true));
 
         passWithoutShardsOn(voters, 15);
     }
@@ -71,6 +72,12 @@ class ClusterScaleTest {
         scene.await("the end of the drains", 90, () -> !ownShards(others));
         assertThat(ownShards(voters)).isTrue();
         awaitResults();
+    }
+
+    private static ClusterSimulation large() {
+        var simulation = new ClusterSimulation(Periods.on(8, 20_000), Conditions.standard(NODES), 0, 1);
+        simulation.world.countAsLargeFrom(NODES);
+        return simulation;
     }
 
     private void passWithoutShardsOn(List<Server> servers, double seconds) {

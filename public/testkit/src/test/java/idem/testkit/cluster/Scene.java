@@ -30,7 +30,11 @@ final class Scene {
     }
 
     private Scene(Subject subject, Conditions conditions, int directUpTo, Fleet fleet, long seed) {
-        simulation = new ClusterSimulation(subject, conditions, directUpTo, fleet, seed);
+        this(new ClusterSimulation(subject, conditions, directUpTo, fleet, seed));
+    }
+
+    Scene(ClusterSimulation simulation) {
+        this.simulation = simulation;
         world = simulation.world;
         verdicts = new Verdicts(world);
         simulation.start();
