@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Records in the order written: a file on a real node, and a model of it in the simulator. It blocks on the disk. */
 public interface RecordLog {
@@ -34,6 +35,9 @@ public interface RecordLog {
 
     /** Begins a log that is to take this one's place, or fails if there is no room for about so many bytes. */
     Draft beginDraft(long bytes) throws IOException;
+
+    /** Drops as many of some records as it can without further room, and leaves all others in their places. A model has room enough. */
+    default void free(long to, Predicate<byte[]> isGone) throws IOException {}
 
     interface Taker {
         void take(byte[] record) throws IOException;

@@ -10,11 +10,13 @@ import idem.cluster.transport.ClusterConfig;
 import idem.cluster.transport.FreePorts;
 import idem.cluster.transport.Transport;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -159,6 +161,15 @@ class VoteFileTest {
                 Files.readAllBytes(pipe);
             }
         }
+    }
+
+    @Test
+    void ratisStillHasTheMethodsByWhichASlowWriteIsKnown() throws ClassNotFoundException {
+        String impl = "org.apache.ratis.server.impl.";
+        assertThat(Stream.of(Class.forName(impl + "ServerState"), Class.forName(impl + "RaftServerImpl"))
+                        .flatMap(type -> Stream.of(type.getDeclaredMethods()))
+                        .map(Method::getName))
+                .containsAll(RatisReplica.TERM_WRITERS);
     }
 
     private static void awaitStop(RatisReplica voter) throws InterruptedException {
