@@ -30,6 +30,8 @@ The options below were weighed by reasoning. Only the chosen one was built.
 
 A run that can use only voters while many other nodes are in service, as early in a rolling upgrade, would wait for ever, since the cluster would not shrink. It gets the voters at once.
 
+**What failed.** The first version ended a run's wait at the first node's return. After a simulated cut of 20 s around the voters, two of 15 nodes were revived first, and were given every shard. Their own shards were 20 s ahead, so all results were withheld while two nodes replayed the work of 15, and no shard moves while results are withheld. There was no result in 60 s. `Homecoming` now holds the recovery back while nodes keep returning, and that run needs none.
+
 `NetworkPriority` counted machines so that nodes on one machine would not give way to each other. It now asks that directly. Before, a voter that shared its machine lowered its threads if 99 other machines existed.
 
 ## What it costs

@@ -49,6 +49,7 @@ class ClusterScaleTest {
 
         passWithoutShardsOn(voters, 25);
         awaitResults();
+        assertThat(world.history.run().orElseThrow().recoveries()).isZero();
     }
 
     @Test

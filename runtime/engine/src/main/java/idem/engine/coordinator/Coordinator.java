@@ -420,7 +420,7 @@ public final class Coordinator {
                 missed, pool.live(), node -> pool.hasHeard(node) && !memory.hasGivenUp(), nanoClock.getAsLong())) {
             return;
         }
-        if (lacksOwners && (awaitsFirstStatus(now) || memory.holdsRecoveryBack())) {
+        if (lacksOwners && (awaitsFirstStatus(now) || pool.isFillingUp() || memory.holdsRecoveryBack())) {
             return;
         }
         Optional<String> alarm = spotChecks == null ? Optional.empty() : spotChecks.alarm();
