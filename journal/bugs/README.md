@@ -226,6 +226,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [lending-test-rewards-a-slow-calm-run](lending-test-rewards-a-slow-calm-run.md): A test of lending rewarded a slow run without faults.
 - [library-declares-an-absent-type](library-declares-an-absent-type.md): A library was rejected for a type that it only declares.
 - [limits-of-the-roles](limits-of-the-roles.md): Limits of the roles that exceed none.
+- [load-estimates-drift](load-estimates-drift.md): Very noisy loads drove the estimates of what shards need beyond all bounds.
 - [loading-beside-a-large-run-fails-for-good](loading-beside-a-large-run-fails-for-good.md): A run failed for good if another had filled the heap while its classes loaded.
 - [log-hole-brings-a-deleted-run-back](log-hole-brings-a-deleted-run-back.md): A hole in a voter's log brought a deleted run back.
 - [log-of-changes-can-lose-records](log-of-changes-can-lose-records.md): A change is made though no disk has its record.
@@ -636,6 +637,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [verify-starves-behind-endless-objects](verify-starves-behind-endless-objects.md): `verify` never ended on a cancelled run with as many endless objects as cores.
 - [verify-waits-for-a-failed-object](verify-waits-for-a-failed-object.md): `verify` of a stopped run waited for ever for an object that had run out of stack or heap.
 - [voters-on-one-machine-keep-one-copy](voters-on-one-machine-keep-one-copy.md): Three voters on one machine kept one copy of each result.
+- [voters-run-programs-when-five-of-104-nodes-are-away](voters-run-programs-when-five-of-104-nodes-are-away.md): A large cluster lost its protections when a few nodes were away.
 - [wait-fails-in-a-recovery-with-an-archive](wait-fails-in-a-recovery-with-an-archive.md): With an archive, a recovery ended every waiting client.
 - [wait-fails-on-a-run-that-it-has-archived](wait-fails-on-a-run-that-it-has-archived.md): `wait` exited with 1 on a run that it had just fetched and archived.
 - [wait-gives-up-in-an-outage](wait-gives-up-in-an-outage.md): `wait` gave up if an outage had already begun.
