@@ -195,10 +195,10 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [kernel-skips-an-inner-loops-last-test](kernel-skips-an-inner-loops-last-test.md): A vectorized loop ran on where an inner loop should have thrown.
 - [kernel-sums-a-boolean](kernel-sums-a-boolean.md): A loop that set a flag only in its last iteration failed to compile.
 - [kernel-takes-hold-of-a-null](kernel-takes-hold-of-a-null.md): A kernel threw for a branch that no iteration took.
+- [key-answers-for-other-input-after-a-deletion](key-answers-for-other-input-after-a-deletion.md): After a deletion, a key answered for another input.
 - [key-ignores-audit](key-ignores-audit.md): `submit --key --audit` took a run that had no tapes.
 - [key-refuses-settings-in-another-order](key-refuses-settings-in-another-order.md): A retry with the same settings in another order was refused.
 - [key-retry-fails-once-its-input-run-is-deleted](key-retry-fails-once-its-input-run-is-deleted.md): A retry with a key was refused once the run of its `--input-from` had been deleted.
-- [key-retry-misses-a-removed-file](key-retry-misses-a-removed-file.md): A retry with a key does not notice a removed file.
 - [key-retry-needs-a-twin-node](key-retry-needs-a-twin-node.md): A retry with a key was refused for what only a new run needs.
 - [key-starts-a-second-run-beside-a-forgotten-one](key-starts-a-second-run-beside-a-forgotten-one.md): A key started a second run while a live disk knew the first.
 - [key-starts-a-second-run-beside-a-replaced-disk](key-starts-a-second-run-beside-a-replaced-disk.md): A key started a second run once the disk that knew the first had failed to mount.

@@ -6,7 +6,7 @@
 
 **Cause.** The earlier runs were looked for before the key was.
 
-**Fix.** A deleted run that the keyed run has read is passed over, and its files' hashes come from the keyed run's record. The leader then compares program, input and checks as for any retry. Such a submission is not wired, and can start no run. The record does not say which files were whose, so a file that the retry lacks in the deleted run's folder goes unnoticed.
+**Fix.** A deleted run that the keyed run has read is passed over, and its files' hashes come from the keyed run's record. The leader then compares program, input and checks as for any retry. Such a submission is not wired, and can start no run. The first form of this [took other input for the same](key-answers-for-other-input-after-a-deletion.md).
 
 **Test.** `DeletedMeanwhileTest.aRetryWithAKeyGoesOnWithItsRunThoughTheRunThatItReadIsGone`.
 

@@ -2,7 +2,6 @@ package idem.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import idem.bugs.OpenBug;
 import idem.cli.archive.Archive;
 import idem.cli.archive.Archiver;
 import idem.cli.archive.ObjectStore;
@@ -63,12 +62,12 @@ class DeletedMeanwhileTest extends ArchivedClusterFixture {
         idem(2, "submit", "hello", "--input-from=c=1,b=2", "--key=nightly");
         idem(2, "submit", "hello", "--input-from=a=4,b=2", "--key=nightly");
         idem(2, "submit", "hello", "--input-from=a=1", "--key=nightly");
+        idem(2, "submit", "hello", "--input-from=a=2,b=1", "--key=nightly");
         idem(2, "submit", "tree", "--input-from=a=1,b=2", "--key=nightly");
         idem(2, "submit", "hello", "--input-from=a=1,b=2", "--key=another");
     }
 
     @Test
-    @OpenBug(name = "key-retry-misses-a-removed-file", symptom = "the retry without the file")
     void aRetryThatLacksAFileIsRefusedThoughTheRunThatItReadIsGone() throws Exception {
         found(1, archive());
         Path input = Files.createDirectory(folder.resolve("input"));

@@ -4,13 +4,13 @@ import idem.cli.archive.Archive;
 import idem.cli.archive.ArchivedRun;
 import idem.cli.command.CommandException;
 import idem.cluster.client.ClusterClient;
+import idem.cluster.ledger.InputSource;
 import idem.cluster.ledger.Origin;
 import idem.cluster.ledger.RunListing;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
 import idem.cluster.recovery.FoundRun;
 import java.io.IOException;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -62,26 +62,11 @@ public final class RunOption {
                         : "this cluster has no run " + name + "; `idem status` lists those that it has"));
     }
 
-    /**
-     * Returns the one of some {@code identities} that this names, if its run has been deleted. The cluster does not remember which identity
-     * a deleted number had. So unless the folder does, it is taken for the first that is gone, and has not been {@code named} already.
-     */
-    public Optional<String> deletedAmong(
-            List<String> identities, Collection<String> named, SubmissionLog submitted, ClusterStatus cluster) {
-        if (latestMatch(cluster).isPresent()) {
-            return Optional.empty();
-        }
-        List<String> meant = submitted.all().stream()
-                .filter(run -> matches(run.number(), run.identity()))
-                .map(SubmissionLog.Submission::identity)
-                .toList();
-        return identities.stream()
-                .filter(identity ->
-                        cluster.runs().stream().noneMatch(run -> run.identity().equals(identity)))
-                .filter(identity -> identity.equals(name)
-                        || meant.contains(identity)
-                        || (meant.isEmpty() && isDeletedNumber(cluster) && !named.contains(identity)))
-                .findFirst();
+    /** Says whether this names an earlier run, and that has been deleted. */
+    public boolean namesDeleted(InputSource run, ClusterStatus cluster) {
+        return matches(run.number(), run.identity())
+                && latestMatch(cluster).isEmpty()
+                && cluster.deleted().contains(run.number());
     }
 
     private boolean isDeletedNumber(ClusterStatus cluster) {

@@ -4,11 +4,14 @@ import idem.cli.command.CommandException;
 import idem.cli.connection.RunOption;
 import idem.cli.connection.SubmissionLog;
 import idem.cluster.client.ClusterClient;
-import idem.cluster.ledger.InputHashes;
+import idem.cluster.ledger.InputNotes;
+import idem.cluster.ledger.InputSource;
 import idem.cluster.protocol.ClusterStatus;
 import idem.cluster.protocol.RunStatus;
+import idem.cluster.transport.Sha256;
 import idem.engine.run.Phase;
 import idem.engine.run.SavedResult;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -16,9 +19,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
-import java.util.SortedMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Option;
 
 /** {@code [--input-from [FOLDER=]RUN]...}. */
@@ -37,19 +41,28 @@ final class InputFromOption {
                     + " They are read where they lie.")
     private List<String> given = new ArrayList<>();
 
-    private final SequencedSet<String> identities = new LinkedHashSet<>();
+    private final SequencedSet<InputSource> sources = new LinkedHashSet<>();
+    private final Map<String, SavedResult> results = new TreeMap<>();
     private final List<String> arguments = new ArrayList<>();
-
-    /** The beginnings of the names that the results of deleted runs had in the input. */
-    private final List<String> deletedPrefixes = new ArrayList<>();
+    private boolean namesDeletedRuns;
 
     boolean isGiven() {
         return !given.isEmpty();
     }
 
-    /** Returns the runs that {@link #results} has found. */
-    List<String> identities() {
-        return List.copyOf(identities);
+    /** Describes an input that has these {@code files}, with those that {@link #results} has found. */
+    InputNotes notesOn(List<String> files, Map<String, Integer> settings, boolean hasKey) {
+        List<String> identities =
+                sources.stream().map(InputSource::identity).distinct().toList();
+        return hasKey && isGiven()
+                ? new InputNotes(identities, settings, List.copyOf(sources), hashOfOthers(files))
+                : new InputNotes(identities, settings, List.of(), "");
+    }
+
+    /** Says whether an input with these {@code files} lacks nothing of a keyed run's but the results of deleted runs. */
+    boolean repeats(InputNotes keyed, List<String> files) {
+        return sources.equals(Set.copyOf(keyed.sources()))
+                && hashOfOthers(files).equals(keyed.otherFiles());
     }
 
     /** Returns the options that give another process the same results. */
@@ -59,41 +72,34 @@ final class InputFromOption {
 
     /** Says whether {@link #results} has passed over any run. */
     boolean namesDeletedRuns() {
-        return !deletedPrefixes.isEmpty();
-    }
-
-    /** Adds those of a keyed run's {@code recorded} files that can have been results of the runs that were passed over. */
-    InputHashes withResultsOfDeletedRuns(InputHashes present, InputHashes recorded) {
-        SortedMap<String, String> byName = new TreeMap<>(recorded.byName());
-        byName.keySet().removeIf(name -> deletedPrefixes.stream().noneMatch(name::startsWith));
-        byName.putAll(present.byName());
-        return new InputHashes(byName, present.settings(), present.entry());
+        return namesDeletedRuns;
     }
 
     /**
      * Finds the runs, and returns their results by the names that they have in the input.
      *
-     * @param alreadyRead the identities of those that the run with the submission's key has read. They are passed over if they have been deleted.
+     * @param alreadyRead those that the run with the submission's key has read. They are passed over if they have been deleted.
      */
-    Map<String, SavedResult> results(ClusterClient client, SubmissionLog submitted, List<String> alreadyRead) {
+    Map<String, SavedResult> results(ClusterClient client, SubmissionLog submitted, List<InputSource> alreadyRead) {
         if (given.size() > MOST_RUNS) {
             throw CommandException.badUsage("--input-from takes at most " + MOST_RUNS + " runs, not " + given.size());
         }
         ClusterStatus status = client.status();
-        Map<String, SavedResult> results = new TreeMap<>();
         Map<String, Long> publishers = new HashMap<>();
         for (String each : given) {
             int equals = each.lastIndexOf('=');
             String prefix = equals < 0 ? "" : checkedFolder(each.substring(0, equals)) + "/";
             RunOption earlier = RunOption.naming(each.substring(equals + 1));
-            Optional<String> deleted = earlier.deletedAmong(alreadyRead, identities, submitted, status);
+            Optional<InputSource> deleted = alreadyRead.stream()
+                    .filter(read -> read.prefix().equals(prefix) && earlier.namesDeleted(read, status))
+                    .findFirst();
             if (deleted.isPresent()) {
                 note(deleted.get(), each.substring(0, equals + 1));
-                deletedPrefixes.add(prefix);
+                namesDeletedRuns = true;
                 continue;
             }
             RunStatus run = doneRun(earlier, submitted, status);
-            note(run.identity(), each.substring(0, equals + 1));
+            note(new InputSource(prefix, run.identity(), run.id()), each.substring(0, equals + 1));
             for (SavedResult result : client.results(run.id())) {
                 Long other = publishers.put(prefix + result.name(), run.id());
                 if (other != null && other != run.id()) {
@@ -106,9 +112,17 @@ final class InputFromOption {
         return results;
     }
 
-    private void note(String identity, String folderPart) {
-        identities.add(identity);
-        arguments.add("--input-from=" + folderPart + identity);
+    private void note(InputSource source, String folderPart) {
+        sources.add(source);
+        arguments.add("--input-from=" + folderPart + source.identity());
+    }
+
+    private String hashOfOthers(List<String> files) {
+        return Sha256.of(files.stream()
+                .filter(name -> !results.containsKey(name))
+                .sorted()
+                .collect(Collectors.joining("\0"))
+                .getBytes(StandardCharsets.UTF_8));
     }
 
     private static String checkedFolder(String folder) {

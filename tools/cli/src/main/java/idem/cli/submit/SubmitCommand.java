@@ -24,6 +24,7 @@ import idem.cluster.client.HashCache;
 import idem.cluster.ledger.Checks;
 import idem.cluster.ledger.InputHashes;
 import idem.cluster.ledger.InputNotes;
+import idem.cluster.ledger.InputSource;
 import idem.cluster.ledger.RunOptions;
 import idem.cluster.ledger.StoredBlobs;
 import idem.cluster.protocol.ClusterStatus;
@@ -34,6 +35,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -149,8 +152,8 @@ public final class SubmitCommand extends Subcommand {
                                 ? runWithKey(booking, client)
                                 : Optional.empty();
                 if (inputFrom.isGiven()) {
-                    List<String> read = keyed.map(
-                                    run -> run.origin().booking().notes().fromRuns())
+                    List<InputSource> read = keyed.map(
+                                    run -> run.origin().booking().notes().sources())
                             .orElse(List.of());
                     program.addResults(client, inputFrom.results(client, new SubmissionLog(cluster.folder()), read));
                 }
@@ -177,12 +180,21 @@ public final class SubmitCommand extends Subcommand {
     }
 
     private Candidate repeating(RunStatus keyed, ClusterClient client) {
+        if (!inputFrom.repeats(
+                keyed.origin().booking().notes(), program.inputAsSeen().files())) {
+            throw CommandException.badUsage(
+                    "run " + keyed.id() + " has that key, and had another input; take a new key");
+        }
         InputHashes recorded = client.fetchUnlessGone(keyed.origin().inputs())
                 .map(StoredBlobs::inputHashes)
                 .orElseThrow(() -> CommandException.runFailed("run " + keyed.id()
                         + " has that key, but the hashes of its input are lost, and a run whose results it read is deleted; use `idem wait "
                         + keyed.id() + "`"));
-        return Candidate.toRepeat(program, present -> inputFrom.withResultsOfDeletedRuns(present, recorded));
+        return Candidate.toRepeat(program, present -> {
+            SortedMap<String, String> byName = new TreeMap<>(recorded.byName());
+            byName.putAll(present.byName());
+            return new InputHashes(byName, present.settings(), present.entry());
+        });
     }
 
     private void orderSettingsAsBefore(RunOptions booking, ClusterClient client) {
@@ -225,7 +237,9 @@ public final class SubmitCommand extends Subcommand {
         cluster.require(Role.SUBMITTER);
         SubmissionLog submitted = new SubmissionLog(cluster.folder());
         ClusterStatus outline = submitted.passOverForgottenNumbers(client, stderr());
-        var notes = new InputNotes(inputFrom.identities(), SettingsOverlay.valueHashes(program.inputAsSeen()));
+        var input = program.inputAsSeen();
+        InputNotes notes = inputFrom.notesOn(
+                input.files(), SettingsOverlay.valueHashes(input), !asked.key().isEmpty());
         RunOptions booking = (twinOf == null ? asked.with(reuse.asked(client)).with(notes) : RunOptions.NONE)
                 .with(checksOn(asked, client, outline));
         timings.reached("the objects are wired");
