@@ -1,5 +1,6 @@
 package idem.testkit.cluster;
 
+import idem.testkit.simulation.SurvivedErrors;
 import idem.cluster.consensus.CachedHardState;
 import idem.cluster.consensus.RestartMarker;
 import idem.cluster.ledger.NodeState;
@@ -72,6 +73,7 @@ final class World {
     }
 
     World(Subject subject, Conditions conditions, int directUpTo, Fleet fleet, Dice dice) {
+        SurvivedErrors.reportTo(breach(Promise.PROGRESS));
         this.dice = dice;
         this.conditions = conditions;
         layoutOfBuild = build -> subject.inShards(conditions.shards() + build);

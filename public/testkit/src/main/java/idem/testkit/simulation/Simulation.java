@@ -50,6 +50,7 @@ public final class Simulation {
 
     Simulation(Subject subject, Conditions conditions, long seed, @Nullable Caches caches) {
         this.seed = seed;
+        SurvivedErrors.reportTo(breach(Promise.P5));
         cluster = new Cluster(subject, conditions, new Dice(~seed), caches);
         faults = new Faults(cluster);
         watchdog = new Watchdog(cluster, faults, subject.outcome().requests());

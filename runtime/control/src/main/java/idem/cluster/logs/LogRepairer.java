@@ -1,5 +1,6 @@
 package idem.cluster.logs;
 
+import idem.engine.errors.Errors;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.logs.LogPage.Dated;
 import idem.cluster.logs.LogPage.Loss;
@@ -87,7 +88,8 @@ final class LogRepairer {
     void start() {
         loop.every(() -> ROUND, () -> {
             if (latestRound.isDone() && hasWork()) {
-                latestRound = CompletableFuture.completedFuture(null).thenComposeAsync(_ -> round(), this::offload);
+                latestRound = CompletableFuture.completedFuture(null).thenComposeAsync(_ -> round(), this::offload).whenComplete((_, failure) -> {
+    if (failure != null) { Errors.report("the repair of logs", failure); } });
             }
         });
     }

@@ -1,5 +1,7 @@
 package idem.cluster.speed;
 
+import java.util.concurrent.CompletableFuture;
+import idem.engine.errors.Errors;
 import idem.cluster.speed.SpeedMessage.Report;
 import idem.cluster.speed.SpeedMessage.Retest;
 import idem.cluster.time.Loop;
@@ -59,6 +61,8 @@ final class SpeedProbe {
 
     private final FixedWork work;
     private final Starvation starvation;
+    private static final String WHAT = "the test of this node's speed";
+
     private final Loop loop;
     private final Consumer<Report> toLeader;
     private @Nullable Timing latest;
@@ -134,12 +138,25 @@ final class SpeedProbe {
     private void test() {
         if (!testing) {
             testing = true;
-            var _ = work.time(FixedWork.PIECES).thenAcceptAsync(this::tested, loop);
+            var _ = time(FixedWork.PIECES)
+                    .whenCompleteAsync(
+                            (timing, failure) -> {
+                                testing = false;
+                                if (failure == null) {
+                                    Errors.survive(WHAT, () -> tested(timing));
+                                } else {
+                                    Errors.report(WHAT, failure);
+                                }
+                            },
+                            loop);
         }
     }
 
+    private CompletableFuture<Timing> time(int pieces) {
+        return CompletableFuture.completedFuture(pieces).thenCompose(work::time);
+    }
+
     private void tested(Timing timing) {
-        testing = false;
         latest = timing;
         bestNetNs = Math.clamp(timing.netNs(), 1, bestNetNs);
         boolean worse = (double) timing.netNs() > NEWS * (double) reportedNetNs;
@@ -167,10 +184,17 @@ final class SpeedProbe {
         boolean hastens = (lateSamples & 1) != 0 || starvation.isSuspected();
         long gapNs = hastens ? usualNs / HASTE : hasRuns ? usualNs : IDLE_LEISURE * usualNs;
         long dueNs = loop.nanoTime() + gapNs;
-        loop.after(Duration.ofNanos(gapNs), () -> sample(dueNs));
+        loop.after(Duration.ofNanos(gapNs), () -> {
+            var _ = CompletableFuture.completedFuture(dueNs).thenCompose(this::sample).whenComplete((_, failure) -> {
+                sampleLater();
+                if (failure != null) {
+                    Errors.report(WHAT, failure);
+                }
+            });
+        });
     }
 
-    private void sample(long dueNs) {
+    private CompletableFuture<Void> sample(long dueNs) {
         // Only a node that has runs is in a hurry, and one whose last test was bad has said so already.
         boolean isWatched = hasRuns && !slow && !testing && reportedNetNs / bestNetNs < ALARMING_SINCE_BEST;
         if (starvation.observe(isWatched ? loop.nanoTime() - dueNs : 0, loop.nanoTime())) {
@@ -182,15 +206,13 @@ final class SpeedProbe {
         }
         Timing usual = latest;
         if (usual == null || slow || testing || dueNs - restedNs < 0) {
-            sampleLater();
-            return;
+            return CompletableFuture.completedFuture(null);
         }
-        var _ = work.time(1)
+        return work.time(1)
                 .thenRunAsync(
                         () -> {
                             boolean late = loop.nanoTime() - dueNs > latePieces * usual.elapsedNs() / FixedWork.PIECES;
                             lateSamples = (lateSamples << 1 | (late ? 1 : 0)) & LAST_FOUR;
-                            sampleLater();
                             if (Integer.bitCount(lateSamples) >= LATE_SAMPLES) {
                                 test();
                             }

@@ -1,5 +1,7 @@
 package idem.engine.run;
 
+import java.util.function.Supplier;
+import idem.engine.errors.Errors;
 import idem.engine.partition.PlacementOrder;
 import idem.engine.ports.BlobRef;
 import idem.engine.trace.RunTrace;
@@ -218,8 +220,9 @@ public record RunState(
         }
         try {
             return after(command);
-        } catch (RuntimeException _) {
+        } catch (RuntimeException e) {
             String kind = command.getClass().getSimpleName();
+            Errors.report("the ledger's change of a run", e);
             return stop(Phase.FAILED, null, "its log has a " + kind + " that does not fit it, which is a bug in Idem");
         }
     }
@@ -265,12 +268,12 @@ public record RunState(
         return switch (command) {
             case RunCommand.Reassign reassign ->
                 with(execution.reassign(reassign), results)
-                        .withTrace(reassign.epoch() == execution.epoch() ? trace.withLosses(reassign.losses()) : trace);
+                        .traced(() -> reassign.epoch() == execution.epoch() ? trace.withLosses(reassign.losses()) : trace);
             case RunCommand.BeginFallback _ -> with(execution.beginFallback(), results);
             case RunCommand.SecureFallback secure -> with(execution.secureFallback(secure), results);
             case RunCommand.Commit commit -> with(execution.commit(commit), results);
             case RunCommand.Save save -> save(save);
-            case RunCommand.Note note -> withTrace(trace.withSetbacks(note.setbacks()));
+            case RunCommand.Note note -> traced(() -> trace.withSetbacks(note.setbacks()));
             case RunCommand.Keep keep -> withOpenChunks(keep.chunks(), List.of());
             case RunCommand.Finish finish ->
                 with(skipping.stopped(finish.profiles())).stop(Phase.FINISHED, finish.outcome(), "");
@@ -304,7 +307,11 @@ public record RunState(
                 .filter(_ -> !openChunks.isEmpty())
                 .flatMap(result -> Objects.requireNonNull(next.named(result.name())).chunks().stream())
                 .toList();
-        return with(execution, next).withTrace(trace.with(command.traces())).withOpenChunks(List.of(), nowSaved);
+        return with(execution, next).traced(() -> trace.with(command.traces())).withOpenChunks(List.of(), nowSaved);
+    }
+
+    private RunState traced(Supplier<RunTrace> next) {
+        return withTrace(Errors.orElse("the trace of a run", next, () -> trace));
     }
 
     private RunState afterProbe(boolean isSame) {

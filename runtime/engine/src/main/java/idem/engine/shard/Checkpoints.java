@@ -1,5 +1,7 @@
 package idem.engine.shard;
 
+import idem.engine.errors.Tries;
+import idem.engine.errors.Errors;
 import idem.engine.checkpoint.Bundler;
 import idem.engine.checkpoint.Layer;
 import idem.engine.checkpoint.LayerBlob;
@@ -37,6 +39,7 @@ final class Checkpoints {
     private final ShardEnvironment world;
     private final Driver driver;
     private final Links links;
+    private final Tries tries = new Tries();
     /** The checkpoint that the control group names. */
     private List<Layer> recorded = List.of();
 
@@ -273,20 +276,8 @@ final class Checkpoints {
                     if (openEpoch != epoch) {
                         return;
                     }
-                    if (failure != null && failure.getCause() instanceof DisksFullException) {
-                        // That frees what lost shards and earlier seals have left, and the next checkpoints may be
-                        // smaller.
-                        stored = null;
-                        unstoredBytes = 0;
-                        driver.declined(epoch);
-                        return;
-                    }
                     if (failure != null) {
-                        driver.fail(
-                                "a checkpoint could not be stored: "
-                                        + Objects.requireNonNullElse(failure.getCause(), failure)
-                                                .getMessage(),
-                                failure);
+                        giveUp(epoch, Errors.unwrap(failure));
                         return;
                     }
                     Stored now = before.plus(
@@ -306,6 +297,25 @@ final class Checkpoints {
                                     now.unfilled(),
                                     now.usage()));
                 }));
+    }
+
+    /** Declining the epoch frees what lost shards and earlier seals have left, and the next checkpoints may be smaller. */
+    private void giveUp(int epoch, Throwable failure) {
+        String why = "a checkpoint could not be stored: " + failure;
+        if (failure instanceof OutOfMemoryError) {
+            driver.fail(why, failure);
+            return;
+        }
+        if (!(failure instanceof DisksFullException)) {
+            Errors.report("the storing of a checkpoint", failure);
+            if (!tries.allowAnother()) {
+                driver.fail(Tries.lastly(why), new Tries.Exhausted(failure));
+                return;
+            }
+        }
+        stored = null;
+        unstoredBytes = 0;
+        driver.declined(epoch);
     }
 
     /** Returns the content of the new layers of a checkpoint, and accounts for them. */
@@ -337,6 +347,7 @@ final class Checkpoints {
         if (last == null || last.epoch() != committedEpoch) {
             return false;
         }
+        tries.reset();
         List<Layer> layers = last.added().on(builtOn);
         startFrom(layers, layers, last.chain());
         return true;

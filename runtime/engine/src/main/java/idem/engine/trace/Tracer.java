@@ -1,5 +1,8 @@
 package idem.engine.trace;
 
+import java.util.Map;
+import java.util.List;
+import idem.engine.errors.Errors;
 import static idem.engine.trace.RunClock.NS_PER_US;
 
 import idem.engine.ports.Transit;
@@ -8,7 +11,7 @@ import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One shard's part in the trace. */
+/** One shard's part in the trace. After an error it only keeps the time, and the shard's results are untraced. */
 public final class Tracer {
     /** A path through the overlay has so many hops at most, and a batch may linger at each. */
     private static final int HOPS = 2;
@@ -33,6 +36,8 @@ public final class Tracer {
 
     private @Nullable Cause arrived;
     private Transit transit = Transit.NONE;
+    private long lookedNs;
+    private boolean isOff;
 
     /** Makes a tracer for a shard that is about to be built. {@code latest} gives the object that runs or ran last. */
     public Tracer(NodeTrace node, Naming naming, ShardOrigin birth, Supplier<@Nullable Traced> latest) {
@@ -41,23 +46,36 @@ public final class Tracer {
         this.birth = birth;
         this.latest = latest;
         clock = node.clock();
-        sheet = new TimeSheet(node, naming, clock.localNs());
+        lookedNs = clock.localNs();
+        sheet = new TimeSheet(node, naming, lookedNs);
         born = new Cause(sheet, null);
         timeline = node.timeline == null ? null : new ShardTimeline(node.timeline);
     }
 
     /** Hears what the shard's time goes on from now. One that has nothing to do is said to wait for a future. */
     public void begin(WaitKind next, long nowNs) {
-        if (timeline != null) {
-            timeline.did(sheet.doing(), nowNs - sheet.lookedNs(), latest.get(), next, nowNs);
+        lookedNs = nowNs;
+        if (isOff) {
+            return;
         }
-        sheet.look(nowNs, latest.get(), next);
+        try {
+            if (timeline != null) {
+                timeline.did(sheet.doing(), nowNs - sheet.lookedNs(), latest.get(), next, nowNs);
+            }
+            sheet.look(nowNs, latest.get(), next);
+        } catch (RuntimeException e) {
+            switchOff(e);
+        }
     }
 
     /** Hears, as an object's turn ends, of the last key that it marked or merged. */
     public void reached(Traced object, long key) {
-        if (timeline != null) {
-            timeline.reached(object, key);
+        if (timeline != null && !isOff) {
+            try {
+                timeline.reached(object, key);
+            } catch (RuntimeException e) {
+                switchOff(e);
+            }
         }
     }
 
@@ -67,7 +85,7 @@ public final class Tracer {
 
     /** Returns the last time that it was told. */
     public long lookedNs() {
-        return sheet.lookedNs();
+        return lookedNs;
     }
 
     public void sample() {
@@ -97,34 +115,52 @@ public final class Tracer {
     /** Hears that what an object waited for has come. */
     public void woke(Traced object) {
         Cause now = current();
-        if (now != null) {
+        if (now == null) {
+            return;
+        }
+        try {
             if (timeline != null && now.waiter == null && now.arrival != null) {
                 timeline.woke(object, now.arrival, now.sinceNs);
             }
             setCause(object, now);
             now.waiter = now.waiter == null ? object : now.waiter;
+        } catch (RuntimeException e) {
+            switchOff(e);
         }
     }
 
     /** Returns the cause of what is happening now, or null if the shard is doing it of its own accord. */
     public @Nullable Cause current() {
-        if (sheet.doing() == WaitKind.RUNNING) {
-            return causeOf(latest.get());
+        if (isOff) {
+            return null;
         }
-        if (arrived == null && arrival != null) {
-            arrived = new Cause(sheet, arrival);
-            arrived.transit = transit;
+        try {
+            if (sheet.doing() == WaitKind.RUNNING) {
+                return causeOf(latest.get());
+            }
+            if (arrived == null && arrival != null) {
+                arrived = new Cause(sheet, arrival);
+                arrived.transit = transit;
+            }
+            return arrived;
+        } catch (RuntimeException e) {
+            switchOff(e);
+            return null;
         }
-        return arrived;
     }
 
     /** Returns the chain for a message that is leaving because of {@code cause}. */
     public byte[] chainOf(@Nullable Cause cause) {
-        if (cause == null) {
+        if (cause == null || isOff) {
             return Arrival.NO_CHAIN;
         }
         if (cause.sent.length == 0 || cause.sentNs != sheet.lookedNs()) {
-            cause.sent = untilNow(cause).encode();
+            try {
+                cause.sent = untilNow(cause).encode();
+            } catch (RuntimeException e) {
+                switchOff(e);
+                return Arrival.NO_CHAIN;
+            }
             cause.sentNs = sheet.lookedNs();
         }
         return cause.sent;
@@ -133,6 +169,24 @@ public final class Tracer {
     /** Ends the running object's chain at a result, and starts another there. */
     public ResultTrace published(String name) {
         sample();
+        if (!isOff) {
+            try {
+                return endChainAt(name);
+            } catch (RuntimeException e) {
+                switchOff(e);
+            }
+        }
+        long nowUs = clock.toUs(lookedNs);
+        return new ResultTrace(name, WaitKind.UNTRACED, Span.NO_NODE, nowUs, List.of(), Map.of(), node.node, nowUs, nowUs);
+    }
+
+    /** Some calls come from under the program's frames, where the error would pass for the program's own. */
+    private void switchOff(RuntimeException error) {
+        isOff = true;
+        Errors.report("the tracing of a shard", error);
+    }
+
+    private ResultTrace endChainAt(String name) {
         Traced publisher = latest.get();
         Chain chain = untilNow(causeOf(publisher));
         if (publisher != null) {

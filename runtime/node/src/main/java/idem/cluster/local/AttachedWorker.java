@@ -1,5 +1,6 @@
 package idem.cluster.local;
 
+import idem.engine.errors.Errors;
 import idem.cluster.node.NodeSettings;
 import idem.cluster.node.disk.DataFolder;
 import idem.cluster.store.Folders;
@@ -108,6 +109,9 @@ public final class AttachedWorker implements AutoCloseable {
             return code != WorkerMain.CANNOT_RUN;
         } catch (IOException e) {
             LOG.warn("the node's worker can't be started: {}", e.getMessage());
+            return false;
+        } catch (RuntimeException | Error e) {
+            Errors.report("the start of the node's worker", e);
             return false;
         }
     }

@@ -62,7 +62,7 @@ public final class BlobStore implements AutoCloseable {
         operations = new Operations(disks.loop());
         spread = new BroadcastTree(disks, id, operations);
         service = new DiskService(id, volume, names, disks, spread, operations);
-        var _ = operations.<Void>start(scrub -> new Scrubber(scrub, volume, disks.loop()));
+        operations.keepUp("the check of this node's blobs", scrub -> new Scrubber(scrub, volume, disks.loop()));
         transport.onRequest(Service.BLOBS, service);
     }
 
@@ -154,7 +154,7 @@ public final class BlobStore implements AutoCloseable {
 
         RunBlobs(long run) {
             this.run = run;
-            var _ = underWay.<Void>start(scrub -> layers.scrub(scrub, betweenLayerScrubs));
+            underWay.keepUp("the check of a run's checkpoints", scrub -> layers.scrub(scrub, betweenLayerScrubs));
         }
 
         @Override

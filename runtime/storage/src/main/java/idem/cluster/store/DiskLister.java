@@ -1,5 +1,6 @@
 package idem.cluster.store;
 
+import idem.engine.errors.Errors;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.DistinctLog;
 import java.time.Duration;
@@ -69,12 +70,10 @@ final class DiskLister {
                 .sorted(Comparator.comparing(ageNs).reversed())
                 .limit(PER_ROUND)
                 .toList();
-        due.forEach(disk -> underWay.add(disk.id()));
         long quietNs = QUIET_REST_NS_PER_BLOB * wanted.hashes().size();
         due.forEach(disk -> quietUntilNs.put(disk.id(), nowNs + quietNs));
         CompletableFuture<?>[] begun = due.stream()
-                .map(disk -> listAfter(
-                        "", new Scan(disk, disks.directory().nodeOf(disk.id()), nowNs, wanted, new ArrayList<>())))
+                .map(disk -> list(new Scan(disk, disks.directory().nodeOf(disk.id()), nowNs, wanted, new ArrayList<>())))
                 .toArray(CompletableFuture<?>[]::new);
         return disks.loop()
                 .limit(CompletableFuture.allOf(begun), PATIENCE)
@@ -84,6 +83,21 @@ final class DiskLister {
     /** Has a disk scanned again within a few seconds. */
     void hurry(Disk disk) {
         quietUntilNs.remove(disk.id());
+    }
+
+    private CompletableFuture<Void> list(Scan scan) {
+        int disk = scan.disk().id();
+        underWay.add(disk);
+        return CompletableFuture.completedFuture(scan)
+                .thenCompose(_ -> listAfter("", scan))
+                .whenComplete((_, failure) -> {
+                    underWay.remove(disk);
+                    endedNs.put(disk, disks.loop().nanoTime());
+                    if (failure != null) {
+                        hurry(scan.disk());
+                        Errors.report("the scan of a disk", failure);
+                    }
+                });
     }
 
     private CompletableFuture<Void> listAfter(String hash, Scan scan) {
@@ -104,8 +118,6 @@ final class DiskLister {
                                 log.report("the disk at " + disk.address()
                                         + " did not list its blobs, and will be asked again");
                             }
-                            underWay.remove(disk.id());
-                            endedNs.put(disk.id(), disks.loop().nanoTime());
                             return CompletableFuture.completedFuture(null);
                         },
                         disks.loop());

@@ -1,5 +1,6 @@
 package idem.cluster.store;
 
+import idem.engine.errors.Errors;
 import idem.cluster.time.ChangingKeys;
 import idem.engine.ports.BlobRef;
 import java.util.ArrayList;
@@ -118,6 +119,11 @@ final class LayerRepairer {
     private void copyMore() {
         while (unreviewed.hasNext() && copying.size() < COPIES_AT_ONCE && !life.result.isDone()) {
             BlobRef layer = unreviewed.next();
+            Errors.survive("the repair of a layer", () -> repair(layer));
+        }
+    }
+
+    private void repair(BlobRef layer) {
             List<Integer> live = liveHolders(layer);
             if (!live.isEmpty()) {
                 Set<Integer> failed = failures.getOrDefault(layer.sha256(), Set.of());
@@ -131,17 +137,21 @@ final class LayerRepairer {
                         .additions(expected, candidates)
                         .forEach(disk -> copy(new BlobRef(layer.sha256(), layer.size(), live), disk));
             }
-        }
     }
 
     private void copy(BlobRef layer, Disk target) {
+        var _ = disks.ask(target, new BlobRequest.ReplicateLayer(layer), Repairer.timeToCopy(layer))
+                .thenAcceptAsync(
+                        answer -> Errors.survive("the repair of layers", () -> copied(layer, target, answer)),
+                        disks.loop());
         add(copying, layer.sha256(), target.id());
-        life.when(disks.ask(target, new BlobRequest.ReplicateLayer(layer), Repairer.timeToCopy(layer)), answer -> {
-            copying.computeIfPresent(
-                    layer.sha256(), (_, targets) -> targets.remove(target.id()) && targets.isEmpty() ? null : targets);
-            add(answer instanceof BlobAnswer.Done ? copies : failures, layer.sha256(), target.id());
-            copyMore();
-        });
+    }
+
+    private void copied(BlobRef layer, Disk target, BlobAnswer answer) {
+        copying.computeIfPresent(
+                layer.sha256(), (_, targets) -> targets.remove(target.id()) && targets.isEmpty() ? null : targets);
+        add(answer instanceof BlobAnswer.Done ? copies : failures, layer.sha256(), target.id());
+        copyMore();
     }
 
     private CopyRule targetOf(BlobRef layer) {

@@ -1,5 +1,6 @@
 package idem.cluster.store;
 
+import idem.engine.errors.Errors;
 import idem.cluster.time.Loop;
 import java.time.Duration;
 import java.util.Objects;
@@ -34,10 +35,7 @@ final class Operation<T> {
                     if (failure == null) {
                         take(() -> step.accept(value));
                     } else {
-                        result.completeExceptionally(
-                                failure instanceof CompletionException wrapped
-                                        ? Objects.requireNonNull(wrapped.getCause())
-                                        : failure);
+                        result.completeExceptionally(Errors.unwrap(failure));
                     }
                 },
                 loop);
@@ -53,7 +51,7 @@ final class Operation<T> {
             if (!result.isDone()) {
                 step.run();
             }
-        } catch (RuntimeException | OutOfMemoryError e) {
+        } catch (RuntimeException | Error e) {
             result.completeExceptionally(e);
         }
     }

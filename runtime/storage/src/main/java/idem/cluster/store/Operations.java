@@ -1,5 +1,8 @@
 package idem.cluster.store;
 
+import java.util.Optional;
+import java.time.Duration;
+import idem.engine.errors.Errors;
 import idem.cluster.time.Loop;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -10,6 +13,8 @@ import java.util.function.Consumer;
 
 /** The operations that stop together. It is thread-safe. */
 final class Operations implements AutoCloseable {
+    private static final Duration RESTART_GAP = Duration.ofSeconds(5);
+
     private final Loop loop;
     private final Set<Operation<?>> unfinished = Collections.synchronizedSet(new LinkedHashSet<>());
 
@@ -24,6 +29,21 @@ final class Operations implements AutoCloseable {
         var _ = operation.result.whenComplete((_, _) -> unfinished.remove(operation));
         operation.run(() -> firstStep.accept(operation));
         return operation.result;
+    }
+
+    /** Starts an operation that has no end, and starts it afresh whenever it fails, until these are closed. */
+    void keepUp(String what, Consumer<Operation<Void>> firstStep) {
+        var _ = this.<Void>start(supervision -> supervise(supervision, what, firstStep));
+    }
+
+    private void supervise(Operation<Void> supervision, String what, Consumer<Operation<Void>> firstStep) {
+        CompletableFuture<Void> attempt = start(firstStep);
+        supervision.when(attempt.handle((_, failure) -> Optional.ofNullable(failure)), failure -> {
+            supervision.after(RESTART_GAP, () -> supervise(supervision, what, firstStep));
+            if (!attempt.isCancelled()) {
+                failure.ifPresent(error -> Errors.report(what, error));
+            }
+        });
     }
 
     /** Cancels what is still under way. */

@@ -1,5 +1,6 @@
 package idem.cluster.store;
 
+import idem.engine.errors.Errors;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.DistinctLog;
 import idem.cluster.transport.Transport;
@@ -31,6 +32,8 @@ import java.util.stream.Stream;
  * <p>A holder that has just fallen silent is waited for, if the other copies are safe enough ({@link SilentDisks}).
  * A copy that only stands in for a holder that is away is not given the last of a disk's room. When that is back, the {@link
  * Trimmer} drops one of the two.
+ *
+ * <p>An error ends only the part of a round that met it, and the next round begins that part again.
  */
 public final class Repairer implements AutoCloseable {
     private static final RetentionClass DURABLE = new RetentionClass.Durable();
@@ -51,7 +54,7 @@ public final class Repairer implements AutoCloseable {
     private final Disks disks;
     private final BlobCatalogue catalogue;
     private final Loop loop;
-    /** Lasts until the repairer is closed. */
+    /** Lasts until the repairer is closed, so no step of it may throw. */
     private final Operation<Void> life;
 
     private final DistinctLog log = new DistinctLog();
@@ -113,17 +116,15 @@ public final class Repairer implements AutoCloseable {
 
     private void round() {
         var _ = CompletableFuture.completedFuture(wantedBefore)
-                .thenCompose(scans::next)
+                .thenCompose(wanted -> Errors.orElse(
+                        "the scan of disks", () -> scans.next(wanted), () -> CompletableFuture.completedFuture(List.of())))
                 .thenCompose(scanned -> loop.limit(catalogue.wanted(), Disks.LONG_TIMEOUT)
-                        .thenAcceptAsync(wanted -> review(scanned, wanted), loop))
+                        .thenAcceptAsync(wanted -> Errors.survive("a round of repair", () -> review(scanned, wanted)), loop))
                 .whenComplete((_, failure) -> {
-                    if (failure != null) {
-                        log.report("a round of repair was skipped: "
-                                + Objects.requireNonNullElse(failure.getCause(), failure)
-                                        .getClass()
-                                        .getSimpleName());
-                    }
                     life.after(ROUND, this::round);
+                    if (failure != null) {
+                        log.report("a round of repair was skipped: " + Errors.unwrap(failure));
+                    }
                 });
     }
 
@@ -137,24 +138,34 @@ public final class Repairer implements AutoCloseable {
         compared.retainAll(liveNodes());
         silent.update();
         scanned.forEach(scan -> note(scan, blobs));
-        boolean mayLackBytes = mayLackBytes(blobs);
-        for (DiskLister.Scan scan : scanned) {
-            if (collector.collect(scan, isKept, wanted, mayLackBytes)) {
-                scans.hurry(scan.disk());
-            }
-        }
+        boolean mayLackBytes = Errors.orElse("the count of copies", () -> mayLackBytes(blobs), () -> true);
+        clear(scanned, "the collection of garbage", scan -> collector.collect(scan, isKept, wanted, mayLackBytes));
         if (!wanted.disposal().halted()) {
-            for (DiskLister.Scan scan : scanned) {
-                if (trimmer.trim(scan, blobs, this::sound)) {
-                    scans.hurry(scan.disk());
-                }
-            }
+            clear(scanned, "the trimming of copies", scan -> trimmer.trim(scan, blobs, this::sound));
         }
         // Both leave garbage that only a scan finds.
         if (!wanted.disposal().givenUp().isEmpty() || !wanted.fallbackLayers().isEmpty()) {
             disks.directory().live().forEach(scans::hurry);
         }
         wantedBefore = blobs;
+        Errors.survive("the repair of blobs", () -> repairAll(blobs));
+        Errors.survive("the repair of layers", () -> layerRepairer.review(
+                scanned,
+                layers,
+                wanted.fallbackLayers(),
+                sha256 -> !blobs.contains(sha256) && wanted.disposal().allows(sha256)));
+    }
+
+    /** Has {@code step} clear each disk, and say whether to scan that again soon. */
+    private void clear(List<DiskLister.Scan> scanned, String what, Predicate<DiskLister.Scan> step) {
+        for (DiskLister.Scan scan : scanned) {
+            if (Errors.orElse(what, () -> step.test(scan), () -> true)) {
+                scans.hurry(scan.disk());
+            }
+        }
+    }
+
+    private void repairAll(BlobTable blobs) {
         bytesByDisk.clear();
         blobs.groups()
                 .forEach(group -> group.holders().forEach(disk -> bytesByDisk.merge(disk, group.bytes(), Long::sum)));
@@ -175,11 +186,6 @@ public final class Repairer implements AutoCloseable {
                 .toList()
                 .iterator();
         repairMore();
-        layerRepairer.review(
-                scanned,
-                layers,
-                wanted.fallbackLayers(),
-                sha256 -> !blobs.contains(sha256) && wanted.disposal().allows(sha256));
     }
 
     private Set<Integer> liveNodes() {
@@ -215,7 +221,7 @@ public final class Repairer implements AutoCloseable {
                 && !life.result.isDone()) {
             BlobRef blob = unreviewed.next();
             if (!beingRepaired.contains(blob.sha256())) {
-                repair(blob);
+                Errors.survive("the repair of a blob", () -> repair(blob));
             }
         }
     }

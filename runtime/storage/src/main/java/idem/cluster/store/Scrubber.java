@@ -1,5 +1,7 @@
 package idem.cluster.store;
 
+import java.util.concurrent.RejectedExecutionException;
+import idem.engine.errors.Errors;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Tasks;
 import idem.cluster.transport.DistinctLog;
@@ -62,7 +64,12 @@ final class Scrubber {
         }
         DurableCopy copy = copies.next();
         operation.when(
-                Tasks.call(() -> verify(copy), volume.io()).exceptionally(_ -> 0L),
+                Tasks.call(() -> verify(copy), volume.io()).exceptionally(failure -> {
+                    if (!(failure instanceof RejectedExecutionException)) {
+                        Errors.report("the check of a blob", failure);
+                    }
+                    return 0L;
+                }),
                 tookNs -> operation.after(restAfter(tookNs, restFactor), () -> checkNext(copies, restFactor)));
     }
 

@@ -1,5 +1,6 @@
 package idem.cluster.overlay;
 
+import idem.engine.errors.Errors;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Call;
@@ -226,12 +227,12 @@ public final class Router {
     }
 
     private void tick() {
-        limits.tick();
         try {
-            pairs.forEach((peer, pair) -> {
+            limits.tick();
+            pairs.forEach((peer, pair) -> Errors.survive("the timers of a path", () -> {
                 pair.tick(grid);
                 reportLoss(peer, pair);
-            });
+            }));
             if (limits.spendSweep()) {
                 sweep();
             }

@@ -1,5 +1,6 @@
 package idem.cluster.time;
 
+import idem.engine.errors.Errors;
 import java.time.Duration;
 import java.util.function.Supplier;
 
@@ -17,7 +18,7 @@ record RepeatingTask(Loop loop, Supplier<Duration> gap, Runnable task) implement
     void schedule() {
         while (true) {
             try {
-                loop.after(gap.get(), this);
+                loop.after(Errors.orElse("the timing of a repeating task", gap, () -> Timeouts.RETRY), this);
                 return;
             } catch (OutOfMemoryError full) {
                 // Each try waits for a collection, and a heap that stays full restarts the node.

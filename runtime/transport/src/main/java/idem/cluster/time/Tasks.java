@@ -16,7 +16,7 @@ public final class Tasks {
             executor.execute(() -> {
                 try {
                     result.complete(call.call());
-                } catch (Exception | OutOfMemoryError e) {
+                } catch (Exception | Error e) {
                     result.completeExceptionally(e);
                 }
             });

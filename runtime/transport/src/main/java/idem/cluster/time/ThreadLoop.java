@@ -1,5 +1,6 @@
 package idem.cluster.time;
 
+import idem.engine.errors.Errors;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -96,8 +97,8 @@ public final class ThreadLoop implements Loop {
     private static void survive(Runnable task) {
         try {
             task.run();
-        } catch (RuntimeException | OutOfMemoryError e) {
-            LOG.warn("a task of {} failed", Thread.currentThread().getName(), e);
+        } catch (RuntimeException | Error e) {
+            Errors.report("a task of " + Thread.currentThread().getName(), e);
         }
     }
 }

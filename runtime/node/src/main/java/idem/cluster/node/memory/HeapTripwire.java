@@ -1,5 +1,6 @@
 package idem.cluster.node.memory;
 
+import idem.engine.errors.Errors;
 import com.sun.management.ThreadMXBean;
 import idem.cluster.node.threads.RunWorkers;
 import java.lang.management.ManagementFactory;
@@ -86,7 +87,13 @@ final class HeapTripwire {
 
     private void run() {
         while (ThrashingDetector.pause(POLL)) {
-            check();
+            try {
+                check();
+            } catch (OutOfMemoryError _) {
+                // Logging it would need memory too, and the next check follows at once.
+            } catch (RuntimeException | Error e) {
+                Errors.report("the tripwire of the heap", e);
+            }
         }
     }
 

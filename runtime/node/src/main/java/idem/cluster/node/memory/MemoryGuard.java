@@ -1,5 +1,6 @@
 package idem.cluster.node.memory;
 
+import idem.engine.errors.Errors;
 import idem.cluster.node.threads.RunWorkers;
 import idem.engine.blocks.BlockPool;
 import idem.engine.host.MachineErrors;
@@ -155,13 +156,26 @@ public final class MemoryGuard implements AutoCloseable {
         watched = heap;
         while (isNeeded()) {
             try {
-                guard(heap);
+                guardOrRelease(heap);
             } catch (OutOfMemoryError e) {
                 // Whoever caused this is about to meet the same, or to be found in the next round.
                 LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_MS));
             } catch (InterruptedException e) {
                 return;
             }
+        }
+    }
+
+    /** The runs that a round had taken off the cores would otherwise stay so. */
+    private void guardOrRelease(Heap heap) throws InterruptedException {
+        try {
+            guard(heap);
+        } catch (OutOfMemoryError e) {
+            throw e;
+        } catch (RuntimeException | Error e) {
+            runs.keySet().forEach(RunWorkers::release);
+            Errors.report("the guard of the heap", e);
+            Thread.sleep(LONE_POLL_MS);
         }
     }
 

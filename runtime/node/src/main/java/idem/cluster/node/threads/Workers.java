@@ -1,5 +1,6 @@
 package idem.cluster.node.threads;
 
+import idem.engine.errors.Errors;
 import idem.cluster.node.memory.CrashLoopGuard;
 import idem.cluster.node.memory.MemoryGuard;
 import idem.cluster.node.memory.SmallHeapMode;
@@ -37,7 +38,6 @@ public final class Workers implements AutoCloseable {
     /** So that the workers' busy share is that of about the last half second. */
     private static final double KEPT_PER_TICK = 1 - TICK_MS / 500.0;
 
-    private static final Logger LOG = LoggerFactory.getLogger(Workers.class);
 
     private final FairPool pool;
     private final List<ProgramThread> started = new CopyOnWriteArrayList<>();
@@ -133,8 +133,8 @@ public final class Workers implements AutoCloseable {
         ticks.put(run, tick);
         if (timer == null) {
             Runnable tickAll = () -> {
-                nudge();
-                pool.replaceOverrunning();
+                survive(this::nudge);
+                survive(pool::replaceOverrunning);
                 double before = busyShare;
                 busyShare = KEPT_PER_TICK * before + (1 - KEPT_PER_TICK) * pool.runningTasks() / pool.threads();
                 ticks.values().forEach(Workers::survive);
@@ -186,8 +186,8 @@ public final class Workers implements AutoCloseable {
     private static void survive(Runnable tick) {
         try {
             tick.run();
-        } catch (RuntimeException | OutOfMemoryError e) {
-            LOG.warn("a run's tick failed", e);
+        } catch (RuntimeException | Error e) {
+            Errors.report("the tick of a run", e);
         }
     }
 }
