@@ -1,6 +1,5 @@
 package idem.testkit.cluster;
 
-import idem.testkit.simulation.SurvivedErrors;
 import idem.cluster.consensus.CachedHardState;
 import idem.cluster.consensus.RestartMarker;
 import idem.cluster.ledger.NodeState;
@@ -12,6 +11,7 @@ import idem.testkit.simulation.Coverage;
 import idem.testkit.simulation.Dice;
 import idem.testkit.simulation.Layout;
 import idem.testkit.simulation.Subject;
+import idem.testkit.simulation.SurvivedErrors;
 import idem.testkit.simulation.Timeline;
 import idem.testkit.simulation.Violation;
 import idem.testkit.simulation.Violation.Promise;

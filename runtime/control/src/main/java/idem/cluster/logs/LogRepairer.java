@@ -1,6 +1,5 @@
 package idem.cluster.logs;
 
-import idem.engine.errors.Errors;
 import idem.cluster.ledger.NodeRecord;
 import idem.cluster.logs.LogPage.Dated;
 import idem.cluster.logs.LogPage.Loss;
@@ -10,6 +9,7 @@ import idem.cluster.protocol.Request;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.Address;
+import idem.engine.errors.Errors;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -88,8 +88,13 @@ final class LogRepairer {
     void start() {
         loop.every(() -> ROUND, () -> {
             if (latestRound.isDone() && hasWork()) {
-                latestRound = CompletableFuture.completedFuture(null).thenComposeAsync(_ -> round(), this::offload).whenComplete((_, failure) -> {
-    if (failure != null) { Errors.report("the repair of logs", failure); } });
+                latestRound = CompletableFuture.completedFuture(null)
+                        .thenComposeAsync(_ -> round(), this::offload)
+                        .whenComplete((_, failure) -> {
+                            if (failure != null) {
+                                Errors.report("the repair of logs", failure);
+                            }
+                        });
             }
         });
     }

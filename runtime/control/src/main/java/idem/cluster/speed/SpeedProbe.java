@@ -1,12 +1,12 @@
 package idem.cluster.speed;
 
-import java.util.concurrent.CompletableFuture;
-import idem.engine.errors.Errors;
 import idem.cluster.speed.SpeedMessage.Report;
 import idem.cluster.speed.SpeedMessage.Retest;
 import idem.cluster.time.Loop;
+import idem.engine.errors.Errors;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -185,12 +185,14 @@ final class SpeedProbe {
         long gapNs = hastens ? usualNs / HASTE : hasRuns ? usualNs : IDLE_LEISURE * usualNs;
         long dueNs = loop.nanoTime() + gapNs;
         loop.after(Duration.ofNanos(gapNs), () -> {
-            var _ = CompletableFuture.completedFuture(dueNs).thenCompose(this::sample).whenComplete((_, failure) -> {
-                sampleLater();
-                if (failure != null) {
-                    Errors.report(WHAT, failure);
-                }
-            });
+            var _ = CompletableFuture.completedFuture(dueNs)
+                    .thenCompose(this::sample)
+                    .whenComplete((_, failure) -> {
+                        sampleLater();
+                        if (failure != null) {
+                            Errors.report(WHAT, failure);
+                        }
+                    });
         });
     }
 

@@ -1,6 +1,5 @@
 package idem.engine.run;
 
-import java.util.function.Supplier;
 import idem.engine.errors.Errors;
 import idem.engine.partition.PlacementOrder;
 import idem.engine.ports.BlobRef;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -268,7 +268,8 @@ public record RunState(
         return switch (command) {
             case RunCommand.Reassign reassign ->
                 with(execution.reassign(reassign), results)
-                        .traced(() -> reassign.epoch() == execution.epoch() ? trace.withLosses(reassign.losses()) : trace);
+                        .traced(() ->
+                                reassign.epoch() == execution.epoch() ? trace.withLosses(reassign.losses()) : trace);
             case RunCommand.BeginFallback _ -> with(execution.beginFallback(), results);
             case RunCommand.SecureFallback secure -> with(execution.secureFallback(secure), results);
             case RunCommand.Commit commit -> with(execution.commit(commit), results);

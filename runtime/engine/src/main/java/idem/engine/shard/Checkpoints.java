@@ -1,11 +1,11 @@
 package idem.engine.shard;
 
-import idem.engine.errors.Tries;
-import idem.engine.errors.Errors;
 import idem.engine.checkpoint.Bundler;
 import idem.engine.checkpoint.Layer;
 import idem.engine.checkpoint.LayerBlob;
 import idem.engine.checkpoint.NewLayers;
+import idem.engine.errors.Errors;
+import idem.engine.errors.Tries;
 import idem.engine.futures.DeferredValues;
 import idem.engine.futures.FutureName;
 import idem.engine.links.Links;

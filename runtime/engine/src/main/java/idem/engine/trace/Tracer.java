@@ -1,12 +1,12 @@
 package idem.engine.trace;
 
-import java.util.Map;
-import java.util.List;
-import idem.engine.errors.Errors;
 import static idem.engine.trace.RunClock.NS_PER_US;
 
+import idem.engine.errors.Errors;
 import idem.engine.ports.Transit;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -177,7 +177,8 @@ public final class Tracer {
             }
         }
         long nowUs = clock.toUs(lookedNs);
-        return new ResultTrace(name, WaitKind.UNTRACED, Span.NO_NODE, nowUs, List.of(), Map.of(), node.node, nowUs, nowUs);
+        return new ResultTrace(
+                name, WaitKind.UNTRACED, Span.NO_NODE, nowUs, List.of(), Map.of(), node.node, nowUs, nowUs);
     }
 
     /** Some calls come from under the program's frames, where the error would pass for the program's own. */

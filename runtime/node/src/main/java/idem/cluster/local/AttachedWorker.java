@@ -1,9 +1,9 @@
 package idem.cluster.local;
 
-import idem.engine.errors.Errors;
 import idem.cluster.node.NodeSettings;
 import idem.cluster.node.disk.DataFolder;
 import idem.cluster.store.Folders;
+import idem.engine.errors.Errors;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

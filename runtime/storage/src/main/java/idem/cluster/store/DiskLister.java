@@ -1,8 +1,8 @@
 package idem.cluster.store;
 
-import idem.engine.errors.Errors;
 import idem.cluster.time.Timeouts;
 import idem.cluster.transport.DistinctLog;
+import idem.engine.errors.Errors;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -73,7 +73,8 @@ final class DiskLister {
         long quietNs = QUIET_REST_NS_PER_BLOB * wanted.hashes().size();
         due.forEach(disk -> quietUntilNs.put(disk.id(), nowNs + quietNs));
         CompletableFuture<?>[] begun = due.stream()
-                .map(disk -> list(new Scan(disk, disks.directory().nodeOf(disk.id()), nowNs, wanted, new ArrayList<>())))
+                .map(disk ->
+                        list(new Scan(disk, disks.directory().nodeOf(disk.id()), nowNs, wanted, new ArrayList<>())))
                 .toArray(CompletableFuture<?>[]::new);
         return disks.loop()
                 .limit(CompletableFuture.allOf(begun), PATIENCE)

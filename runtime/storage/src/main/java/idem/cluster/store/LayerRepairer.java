@@ -1,7 +1,7 @@
 package idem.cluster.store;
 
-import idem.engine.errors.Errors;
 import idem.cluster.time.ChangingKeys;
+import idem.engine.errors.Errors;
 import idem.engine.ports.BlobRef;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -124,19 +124,19 @@ final class LayerRepairer {
     }
 
     private void repair(BlobRef layer) {
-            List<Integer> live = liveHolders(layer);
-            if (!live.isEmpty()) {
-                Set<Integer> failed = failures.getOrDefault(layer.sha256(), Set.of());
-                List<Disk> candidates = disks.ringFor(layer.sha256()).stream()
-                        .sorted(Comparator.comparing(disk -> failed.contains(disk.id())))
-                        .toList();
-                List<Integer> expected = Stream.concat(
-                                counted(layer).stream(), copying.getOrDefault(layer.sha256(), Set.of()).stream())
-                        .toList();
-                targetOf(layer)
-                        .additions(expected, candidates)
-                        .forEach(disk -> copy(new BlobRef(layer.sha256(), layer.size(), live), disk));
-            }
+        List<Integer> live = liveHolders(layer);
+        if (!live.isEmpty()) {
+            Set<Integer> failed = failures.getOrDefault(layer.sha256(), Set.of());
+            List<Disk> candidates = disks.ringFor(layer.sha256()).stream()
+                    .sorted(Comparator.comparing(disk -> failed.contains(disk.id())))
+                    .toList();
+            List<Integer> expected = Stream.concat(
+                            counted(layer).stream(), copying.getOrDefault(layer.sha256(), Set.of()).stream())
+                    .toList();
+            targetOf(layer)
+                    .additions(expected, candidates)
+                    .forEach(disk -> copy(new BlobRef(layer.sha256(), layer.size(), live), disk));
+        }
     }
 
     private void copy(BlobRef layer, Disk target) {

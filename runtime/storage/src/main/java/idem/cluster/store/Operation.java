@@ -1,11 +1,9 @@
 package idem.cluster.store;
 
-import idem.engine.errors.Errors;
 import idem.cluster.time.Loop;
+import idem.engine.errors.Errors;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 
 /**

@@ -1,12 +1,12 @@
 package idem.cluster.store;
 
-import java.util.Optional;
-import java.time.Duration;
-import idem.engine.errors.Errors;
 import idem.cluster.time.Loop;
+import idem.engine.errors.Errors;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

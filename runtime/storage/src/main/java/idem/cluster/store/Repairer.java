@@ -1,9 +1,9 @@
 package idem.cluster.store;
 
-import idem.engine.errors.Errors;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.DistinctLog;
 import idem.cluster.transport.Transport;
+import idem.engine.errors.Errors;
 import idem.engine.ports.BlobRef;
 import java.time.Duration;
 import java.util.Collections;
@@ -14,7 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -117,9 +116,12 @@ public final class Repairer implements AutoCloseable {
     private void round() {
         var _ = CompletableFuture.completedFuture(wantedBefore)
                 .thenCompose(wanted -> Errors.orElse(
-                        "the scan of disks", () -> scans.next(wanted), () -> CompletableFuture.completedFuture(List.of())))
+                        "the scan of disks",
+                        () -> scans.next(wanted),
+                        () -> CompletableFuture.completedFuture(List.of())))
                 .thenCompose(scanned -> loop.limit(catalogue.wanted(), Disks.LONG_TIMEOUT)
-                        .thenAcceptAsync(wanted -> Errors.survive("a round of repair", () -> review(scanned, wanted)), loop))
+                        .thenAcceptAsync(
+                                wanted -> Errors.survive("a round of repair", () -> review(scanned, wanted)), loop))
                 .whenComplete((_, failure) -> {
                     life.after(ROUND, this::round);
                     if (failure != null) {
@@ -149,11 +151,13 @@ public final class Repairer implements AutoCloseable {
         }
         wantedBefore = blobs;
         Errors.survive("the repair of blobs", () -> repairAll(blobs));
-        Errors.survive("the repair of layers", () -> layerRepairer.review(
-                scanned,
-                layers,
-                wanted.fallbackLayers(),
-                sha256 -> !blobs.contains(sha256) && wanted.disposal().allows(sha256)));
+        Errors.survive(
+                "the repair of layers",
+                () -> layerRepairer.review(
+                        scanned,
+                        layers,
+                        wanted.fallbackLayers(),
+                        sha256 -> !blobs.contains(sha256) && wanted.disposal().allows(sha256)));
     }
 
     /** Has {@code step} clear each disk, and say whether to scan that again soon. */

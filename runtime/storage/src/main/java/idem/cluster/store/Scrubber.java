@@ -1,10 +1,9 @@
 package idem.cluster.store;
 
-import java.util.concurrent.RejectedExecutionException;
-import idem.engine.errors.Errors;
 import idem.cluster.time.Loop;
 import idem.cluster.time.Tasks;
 import idem.cluster.transport.DistinctLog;
+import idem.engine.errors.Errors;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 
 /** Slowly reads a disk's durable blobs and drops the corrupt ones. The leader's next scan then misses and repairs them. */
 final class Scrubber {

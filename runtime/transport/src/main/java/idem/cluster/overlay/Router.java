@@ -1,6 +1,5 @@
 package idem.cluster.overlay;
 
-import idem.engine.errors.Errors;
 import idem.cluster.time.Loop;
 import idem.cluster.transport.Address;
 import idem.cluster.transport.Call;
@@ -11,6 +10,7 @@ import idem.cluster.transport.Links;
 import idem.cluster.transport.Peer;
 import idem.cluster.transport.Principal;
 import idem.cluster.transport.Route;
+import idem.engine.errors.Errors;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;

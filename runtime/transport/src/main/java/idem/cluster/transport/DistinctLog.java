@@ -1,8 +1,6 @@
 package idem.cluster.transport;
 
 import idem.engine.errors.Repeats;
-import java.util.HashMap;
-import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

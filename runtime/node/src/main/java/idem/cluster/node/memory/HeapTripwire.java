@@ -1,8 +1,8 @@
 package idem.cluster.node.memory;
 
-import idem.engine.errors.Errors;
 import com.sun.management.ThreadMXBean;
 import idem.cluster.node.threads.RunWorkers;
+import idem.engine.errors.Errors;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Collection;

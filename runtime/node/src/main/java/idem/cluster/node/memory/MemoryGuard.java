@@ -1,8 +1,8 @@
 package idem.cluster.node.memory;
 
-import idem.engine.errors.Errors;
 import idem.cluster.node.threads.RunWorkers;
 import idem.engine.blocks.BlockPool;
+import idem.engine.errors.Errors;
 import idem.engine.host.MachineErrors;
 import idem.engine.ports.SharedHeap;
 import java.time.Duration;

@@ -1,12 +1,12 @@
 package idem.cluster.node.threads;
 
-import idem.engine.errors.Errors;
 import idem.cluster.node.memory.CrashLoopGuard;
 import idem.cluster.node.memory.MemoryGuard;
 import idem.cluster.node.memory.SmallHeapMode;
 import idem.cluster.node.watchdog.Restart;
 import idem.cluster.protocol.Load;
 import idem.cluster.protocol.RunShare;
+import idem.engine.errors.Errors;
 import idem.engine.frames.ProgramThread;
 import idem.engine.ports.SharedHeap;
 import java.time.Duration;
@@ -25,8 +25,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The threads that run programs, which all runs share; one that ticks their hosts; and one that guards the heap. */
 public final class Workers implements AutoCloseable {
@@ -37,7 +35,6 @@ public final class Workers implements AutoCloseable {
 
     /** So that the workers' busy share is that of about the last half second. */
     private static final double KEPT_PER_TICK = 1 - TICK_MS / 500.0;
-
 
     private final FairPool pool;
     private final List<ProgramThread> started = new CopyOnWriteArrayList<>();
