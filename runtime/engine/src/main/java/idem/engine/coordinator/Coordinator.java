@@ -1,5 +1,8 @@
 package idem.engine.coordinator;
 
+import idem.engine.errors.Tries;
+import idem.engine.errors.Errors;
+import idem.engine.placement.Placement;
 import static java.util.function.Predicate.not;
 
 import idem.engine.placement.Rebalancer;
@@ -50,6 +53,9 @@ public final class Coordinator {
     /** Hosts answer a new leader within a tick or two, unless they are very many. */
     private static final long FIRST_STATUS_NS = 100_000_000;
 
+    private static final String LENDING = "the choice of borrowers";
+    private static final String METERING = "the metering of a run";
+
     private final Network network;
     private final Blobs blobs;
     private final LongSupplier nanoClock;
@@ -71,6 +77,7 @@ public final class Coordinator {
     private final ChurnDetector churn = new ChurnDetector();
     private final WorkerGrace grace = new WorkerGrace();
     private final OutageTimer outage = new OutageTimer();
+    private final Tries endings = new Tries();
 
     /** Since the last commit, or the last wait for nodes that were away. */
     private long runningSinceNs;
@@ -205,6 +212,7 @@ public final class Coordinator {
      * @param absent the nodes that are not live, but may return
      */
     public synchronized void update(RunState state, List<Member> members, List<Member> absent) {
+        proposer.requireSound();
         results.see(state);
         if (state.phase() != Phase.RUNNING) {
             known = null;
@@ -222,7 +230,8 @@ public final class Coordinator {
             int previous = known == null
                     ? execution.epoch()
                     : known.isPlaced() ? known.epoch().number() : 0;
-            Rebalancer rebalancer = known == null ? newRebalancer(state) : known.rebalancer();
+            Placement placement = known == null ? new Placement(execution.shards().size()) : known.placement();
+            placement.renew(() -> newRebalancer(state));
             effort.count(Effort.Step.SHARD_IN_EPOCH, execution.shards().size());
             boolean recovered =
                     known != null && execution.recoveries() > known.execution().recoveries();
@@ -236,7 +245,7 @@ public final class Coordinator {
             results.seeEpoch(execution);
             var epoch = new OpenEpoch(execution);
             var views = new Views(state, pool, results, () -> pool.laggards(epoch.owners()));
-            known = new EpochContext(state, epoch, views, execution.nodes(), rebalancer);
+            known = new EpochContext(state, epoch, views, execution.nodes(), placement);
             checkpointWanted = known.epoch().isPartial();
             scheduler.setHubs(known.hasHubs());
             if (logsTurns) {
@@ -247,10 +256,12 @@ public final class Coordinator {
                 broadcaster.announce(views, previous, checkpointWanted);
             }
         }
+        EpochContext now = known;
         if (spotChecks != null && !execution.ended()) {
-            spotChecks.advance(known::duties, nanoClock.getAsLong());
+            SpotChecks checks = spotChecks;
+            Errors.survive(SpotChecks.WHAT, () -> checks.advance(now::duties, nanoClock.getAsLong()));
         }
-        known.rebalancer().hearLive(pool.live(), nanoClock.getAsLong());
+        known.placement().tell(adviser -> adviser.hearLive(pool.live(), nanoClock.getAsLong()));
         decide(known);
         if (!proposer.isDeciding()) {
             if (!awaitsVerdict(known)) {
@@ -258,8 +269,8 @@ public final class Coordinator {
             }
             broadcaster.bypassFailedDeputies(known.views(), checkpointWanted);
         }
-        borrowing.review(known.views().dedicated());
-        trace.review(known, pool, results.isWithholding());
+        Errors.survive(LENDING, () -> borrowing.review(now.views().dedicated()));
+        Errors.survive(TraceKeeper.WHAT, () -> trace.review(now, pool, results.isWithholding()));
     }
 
     public synchronized void receive(int node, byte[] packet) {
@@ -269,14 +280,14 @@ public final class Coordinator {
         effort.count(Effort.Step.REPORT, 1);
         effort.count(Effort.Step.REPORT_BYTE, packet.length);
         Report heard = Report.CODEC.decode(packet);
-        trace.hear(node, heard);
+        Errors.survive(TraceKeeper.WHAT, () -> trace.hear(node, heard));
         switch (heard) {
             case Report.Status status -> hear(known, node, status);
             case Report.Agreed agreed ->
                 results.hear(node, agreed.agreement(), known.epoch().owners());
             case Report.ChunksStored stored -> results.hear(node, stored);
             case Report.Published published -> {
-                published.traces().forEach(known.rebalancer()::hear);
+                known.placement().tell(adviser -> published.traces().forEach(adviser::hear));
                 results.hear(node, published);
             }
             case Report.Standbys report -> mover.hear(known, node, report);
@@ -307,6 +318,7 @@ public final class Coordinator {
             case Report.InitialStateAway away -> awaitInitialState(known, away);
             case Report.OutOfMemory full -> memory.hear(known, node, full);
             case Report.NodeRestarted restarted -> memory.hear(known, node, restarted);
+            case Report.Broken(int epoch) -> restart(known, node, epoch);
             case Report.Failed failed -> proposer.decide(new RunCommand.Fail(failed.why()));
         }
     }
@@ -352,7 +364,7 @@ public final class Coordinator {
         List<Member> away = Stream.concat(absent.stream(), members.stream().filter(churn::presumesLost))
                 .toList();
         if (known != null && away.size() != pool.suspected().size()) {
-            known.rebalancer().hearOfFault(nanoClock.getAsLong());
+            known.placement().tell(adviser -> adviser.hearOfFault(nanoClock.getAsLong()));
         }
         if (pool.see(members.stream().filter(not(churn::presumesLost)).toList(), away)) {
             broadcaster.forgetLostNodes();
@@ -362,13 +374,14 @@ public final class Coordinator {
     private void hear(EpochContext now, int node, Report.Status status) {
         boolean wasAwaited = awaitsFirstStatus(now) && now.isPlaced() && now.hasOwnersOutside(pool.admitted());
         pool.hear(node, status);
-        meter.hear(node, status);
-        if (spotChecks != null) {
-            spotChecks.hear(status);
+        Errors.survive(METERING, () -> meter.hear(node, status));
+        SpotChecks checks = spotChecks;
+        if (checks != null) {
+            Errors.survive(SpotChecks.WHAT, () -> checks.hear(status));
         }
         now.epoch().hear(node, status, network);
         results.hear(node, status.agreement(), now.epoch().owners());
-        borrowing.hear(node, status);
+        Errors.survive(LENDING, () -> borrowing.hear(node, status));
         mover.hear(now, node, status);
         int epoch = now.epoch().number();
         if (status.epoch() == epoch && status.checkpointing() && !checkpointWanted) {
@@ -464,11 +477,21 @@ public final class Coordinator {
                                 < now.views().reportDelayNs());
     }
 
+    /** A decision that fails is made again. */
+    private synchronized CompletableFuture<RunCommand> endingFailed(Throwable failure) {
+        Errors.report("the storing of an outcome", failure);
+        return endings.allowAnother()
+                ? CompletableFuture.failedFuture(failure)
+                : CompletableFuture.completedFuture(
+                        new RunCommand.Fail(Tries.lastly("the outcome could not be stored: " + Errors.unwrap(failure))));
+    }
+
     private void finish(ExecutionState execution) {
         if (outcomes.parts() < execution.shards().size()) {
             outcomes.ask(execution.shards(), network, nanoClock.getAsLong());
         } else if (mayFinish) {
             proposer.attempt(() -> Ending.of(outcomes, skipping, blobs)
+                    .exceptionallyCompose(this::endingFailed)
                     .thenCompose(command -> proposer.propose(command))
                     .whenComplete((_, failure) -> blobs.doubtHoldersOf(TooFewCopiesException.blobsOf(failure))));
         }
@@ -536,9 +559,9 @@ public final class Coordinator {
             termination = termination.then(epoch, now.epoch().census());
             seemsOver = termination.streak() > (now.epoch().isIdle() ? 0 : 1);
             wasAtRest = seemsOver || now.epoch().isIdle();
-            now.rebalancer().hearSizes(now.epoch().byShard(Report.Usage::heapBytes));
-            meter.hearSizes(now.epoch().byShard(Report.Usage::heapBytes));
-            now.rebalancer().hearQueues(now.epoch().byShard(Report.Usage::waitingBytes));
+            now.placement().tell(adviser -> adviser.hearSizes(now.epoch().byShard(Report.Usage::heapBytes)));
+            Errors.survive(METERING, () -> meter.hearSizes(now.epoch().byShard(Report.Usage::heapBytes)));
+            now.placement().tell(adviser -> adviser.hearQueues(now.epoch().byShard(Report.Usage::waitingBytes)));
             DoubleSummaryStatistics busy = now.epoch().busyShares(pool.coresByNode());
 
             LOG.log(Level.DEBUG, () -> now.epoch().describe(busy));
@@ -577,6 +600,19 @@ public final class Coordinator {
     private void abandon(ExecutionState execution, int checkpointEpoch) {
         if (execution.checkpointEpoch() == checkpointEpoch) {
             proposer.decide(new RunCommand.Reassign(execution.epoch(), List.of()));
+        }
+    }
+
+    /** A host that has broken down is replaced once a view shows it that its shards have new incarnations. */
+    private void restart(EpochContext now, int node, int epoch) {
+        if (now.execution().shards().stream()
+                .map(ShardRecord::owner)
+                .anyMatch(owner -> owner.node() == node && owner.incarnation() <= epoch)) {
+            if (!proposer.isDeciding()) {
+                mover.restartOn(now, node);
+            }
+        } else if (now.isPlaced()) {
+            broadcaster.remind(now.views(), node, Math.min(epoch, now.epoch().number()), checkpointWanted);
         }
     }
 

@@ -35,8 +35,12 @@ final class Ending {
         }
         Map<Integer, History> histories = new TreeMap<>(parts.histories());
         return blobs.get(skipped)
-                .thenCompose(bytes -> join(own, histories, SkippedPart.CODEC.decode(bytes), blobs))
-                .exceptionally(_ -> new RunCommand.RunWhole("the histories of the skipped objects are lost"));
+                .thenApply(SkippedPart.CODEC::decode)
+                .handle((part, failure) -> failure == null
+                        ? join(own, histories, part, blobs)
+                        : CompletableFuture.<RunCommand>completedFuture(
+                                new RunCommand.RunWhole("the histories of the skipped objects are lost")))
+                .thenCompose(command -> command);
     }
 
     private static CompletableFuture<RunCommand> join(
@@ -70,10 +74,8 @@ final class Ending {
     private static CompletableFuture<RunCommand> store(Outcome outcome, List<byte[]> profiles, Blobs blobs) {
         CompletableFuture<BlobRef> stored =
                 blobs.putDurable(RecordCodec.of(Outcome.class).encode(outcome));
-        CompletableFuture<RunCommand> finish = profiles.isEmpty()
+        return profiles.isEmpty()
                 ? stored.thenApply(blob -> RunCommand.finish(outcome, blob))
                 : stored.thenCombine(blobs.putDurable(Profiles.join(profiles)), RunCommand.Finish::new);
-        return finish.exceptionally(failure -> new RunCommand.Fail("the outcome could not be stored: "
-                + Objects.requireNonNullElse(failure.getCause(), failure).getMessage()));
     }
 }

@@ -1,5 +1,6 @@
 package idem.engine.coordinator;
 
+import idem.engine.placement.Placement;
 import idem.engine.placement.Rebalancer;
 import idem.engine.ports.Member;
 import idem.engine.run.ExecutionState;
@@ -14,9 +15,9 @@ import java.util.stream.Collectors;
  * The state with which the open epoch began, and what is derived from it for as long as that epoch is open.
  *
  * @param nodes the node of each shard
- * @param rebalancer is handed on from epoch to epoch
+ * @param placement is handed on from epoch to epoch
  */
-record EpochContext(RunState state, OpenEpoch epoch, Views views, int[] nodes, Rebalancer rebalancer) {
+record EpochContext(RunState state, OpenEpoch epoch, Views views, int[] nodes, Placement placement) {
     ExecutionState execution() {
         return state.execution();
     }

@@ -1,5 +1,7 @@
 package idem.engine.coordinator;
 
+import idem.engine.placement.Rebalancer;
+import idem.engine.placement.Placement;
 import idem.engine.coordinator.Rivals.Company;
 import idem.engine.coordinator.Shortage.Relief;
 import idem.engine.coordinator.Shortage.Remedy;
@@ -144,8 +146,8 @@ final class MemoryPolicy {
             // An owner that names none has not got through the view that gave it some.
             return !now.epoch().isOwner(node) ? Relief.NEEDLESS : mayDeal ? Relief.AT_HAND : Relief.NONE;
         }
-        boolean partedAmongAll = now.rebalancer().wouldPart(shards, pool.all());
-        if ((isCurrent || partedAmongAll) && now.rebalancer().wouldPart(shards, pool.admitted())) {
+        boolean partedAmongAll = now.placement().wouldPart(shards, pool.all());
+        if ((isCurrent || partedAmongAll) && now.placement().wouldPart(shards, pool.admitted())) {
             return mayDeal ? Relief.AT_HAND : Relief.NONE;
         } else if (!partedAmongAll) {
             return Relief.NONE;
@@ -184,7 +186,7 @@ final class MemoryPolicy {
             }
             case DEAL -> deal(now);
             case WAIT -> {
-                now.rebalancer().hearOfFullNode();
+                now.placement().tell(Rebalancer::hearOfFullNode);
                 awaitNodes.run();
             }
             case MAKE_ROOM -> {
@@ -199,7 +201,7 @@ final class MemoryPolicy {
     }
 
     private void deal(EpochContext now) {
-        now.rebalancer().hearOfFullNode();
+        now.placement().tell(Rebalancer::hearOfFullNode);
         overflows.countDeal(now.execution());
         mover.deal(now);
     }

@@ -1,5 +1,6 @@
 package idem.engine.coordinator;
 
+import org.jspecify.annotations.Nullable;
 import idem.engine.run.RunCommand;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -13,6 +14,9 @@ final class Proposer {
     private final Object lock;
     private final Function<RunCommand, CompletableFuture<?>> propose;
     private boolean deciding;
+
+    /** What a sequel has thrown, in a future that nobody reads. */
+    private @Nullable RuntimeException broken;
 
     /** Takes the coordinator's {@code lock}, since proposals complete on other threads. */
     Proposer(Object lock, Function<RunCommand, CompletableFuture<?>> propose) {
@@ -45,7 +49,18 @@ final class Proposer {
     /** Runs what follows from a proposal under the coordinator's lock. Any thread may call it. */
     void underLock(Runnable sequel) {
         synchronized (lock) {
-            sequel.run();
+            try {
+                sequel.run();
+            } catch (RuntimeException e) {
+                broken = e;
+            }
+        }
+    }
+
+    /** Throws what a sequel has thrown, since that may have left the coordinator half changed. */
+    void requireSound() {
+        if (broken != null) {
+            throw broken;
         }
     }
 }

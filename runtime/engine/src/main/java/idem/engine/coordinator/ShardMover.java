@@ -1,5 +1,7 @@
 package idem.engine.coordinator;
 
+import idem.engine.errors.Errors;
+import idem.engine.placement.Placement;
 import idem.engine.placement.Rebalancer;
 import idem.engine.placement.ShardLoad;
 import idem.engine.ports.Member;
@@ -48,12 +50,12 @@ final class ShardMover {
 
     void hear(EpochContext now, int node, Report.Status status) {
         if (status.crowded()) {
-            now.rebalancer().hearOfFault(nanoClock.getAsLong());
+            now.placement().tell(adviser -> adviser.hearOfFault(nanoClock.getAsLong()));
         }
         if (status.warm()) {
-            now.rebalancer().hearWarm(node);
+            now.placement().tell(adviser -> adviser.hearWarm(node));
         }
-        now.rebalancer().hear(node, status.backlogLimitBytes(), status.loads(), nanoClock.getAsLong());
+        now.placement().tell(adviser -> adviser.hear(node, status.backlogLimitBytes(), status.loads(), nanoClock.getAsLong()));
         status.loads().stream()
                 .map(ShardLoad::shard)
                 .filter(shard -> now.nodes()[shard] == node)
@@ -98,7 +100,7 @@ final class ShardMover {
                 .filter(member -> !member.draining() && !heldNsByNode.containsKey(member.node()))
                 .toList();
         if (!free.isEmpty()) {
-            Map<Integer, Integer> homes = now.rebalancer().house(now.nodes(), free, Map.of());
+            Map<Integer, Integer> homes = now.placement().house(now.nodes(), free, Map.of());
             homes.keySet().retainAll(held.unstarted());
             move(now.execution(), movesOf(homes, RunCommand.Cause.PLACEMENT));
         }
@@ -110,7 +112,7 @@ final class ShardMover {
                 now.epoch().owners(), pool.doubts().among(pool.live().size()))) {
             ExecutionState execution = now.execution();
             standbys.prepare(
-                    now.rebalancer().house(now.nodes(), pool.trusted(), standbys.successors(execution)), execution);
+                    now.placement().house(now.nodes(), pool.trusted(), standbys.successors(execution)), execution);
         }
     }
 
@@ -123,7 +125,7 @@ final class ShardMover {
         move(
                 now.execution(),
                 movesOf(
-                        now.rebalancer()
+                        now.placement()
                                 .start(pool.admitted(), now.state().packs().hashCode(), turn),
                         RunCommand.Cause.PLACEMENT));
     }
@@ -143,13 +145,13 @@ final class ShardMover {
                         && now.epoch().hasSurvivorsOf(moves)
                         && !now.epoch().hasFrailLayer(NodePool.disksOf(pool.hosts())),
                 false,
-                trace.lossesBehind(moves, now)));
+                Errors.orElse(TraceKeeper.WHAT, () -> trace.lossesBehind(moves, now), List::of)));
     }
 
     /** Places every shard anew, among the nodes that are admitted now. */
     void deal(EpochContext now) {
         handovers.abandon();
-        move(now.execution(), movesOf(now.rebalancer().deal(pool.admitted()), RunCommand.Cause.PLACEMENT));
+        move(now.execution(), movesOf(now.placement().deal(pool.admitted()), RunCommand.Cause.PLACEMENT));
     }
 
     /** Starts a node's shards there again, from their checkpoints. */
@@ -165,7 +167,7 @@ final class ShardMover {
 
     /** As {@link #deal}, and has the shards go back to the run's fallback or its beginning. */
     void rollBack(EpochContext now, boolean afresh) {
-        List<RunCommand.Move> moves = movesOf(now.rebalancer().deal(pool.admitted()), RunCommand.Cause.LOST_CHECKPOINT);
+        List<RunCommand.Move> moves = movesOf(now.placement().deal(pool.admitted()), RunCommand.Cause.LOST_CHECKPOINT);
         propose(new RunCommand.Reassign(now.execution().epoch(), moves, false, afresh));
     }
 
@@ -175,7 +177,7 @@ final class ShardMover {
      */
     private List<RunCommand.Move> evacuation(EpochContext now) {
         List<Member> homes = pool.isLarge() && now.hasHubs() ? pool.trusted() : pool.admitted();
-        return now.rebalancer().house(now.nodes(), homes, standbys.successors(now.execution())).entrySet().stream()
+        return now.placement().house(now.nodes(), homes, standbys.successors(now.execution())).entrySet().stream()
                 .map(home -> new RunCommand.Move(
                         home.getKey(),
                         home.getValue(),
@@ -192,7 +194,7 @@ final class ShardMover {
         if (!shards.isEmpty()) {
             ExecutionState execution = now.execution();
             standbys.name(
-                    now.rebalancer().successors(now.nodes(), pool.admitted(), shards, standbys.successors(execution)),
+                    now.placement().successors(now.nodes(), pool.admitted(), shards, standbys.successors(execution)),
                     execution,
                     nowNs);
         }
@@ -210,7 +212,7 @@ final class ShardMover {
             handovers.review(execution, admittedNodes(), nowNs);
         } else if (handovers.haveEnded() && mayBegin) {
             handovers.begin(
-                    movesOf(now.rebalancer().improve(now.nodes(), pool.admitted(), nowNs), RunCommand.Cause.PLACEMENT),
+                    movesOf(now.placement().improve(now.nodes(), pool.admitted(), nowNs), RunCommand.Cause.PLACEMENT),
                     execution,
                     nowNs);
         }

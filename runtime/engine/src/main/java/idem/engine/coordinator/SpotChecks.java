@@ -1,5 +1,6 @@
 package idem.engine.coordinator;
 
+import idem.engine.errors.Errors;
 import idem.engine.ports.Member;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * the run misses a core least, which in a large cluster is on voters without shards.
  */
 public final class SpotChecks {
+    static final String WHAT = "the ordering of spot checks";
+
     /** What a run must have set aside before it may start a process. */
     private static final long START_NS = 400_000_000;
 
@@ -129,6 +132,16 @@ public final class SpotChecks {
     void hear(int checker, Report.Replayed replayed, Set<Integer> owners) {
         LOG.log(Level.DEBUG, () -> "node " + checker + " says " + replayed);
         Verdict verdict = replayed.verdict();
+        if (!verdict.difference().isEmpty() && alarm == null) {
+            alarm = "a spot check on " + machines.describe(checker) + " repeated work of "
+                    + machines.describe(replayed.source()) + " without the optimizing compiler, and disagrees about "
+                    + verdict.difference() + RunState.EITHER_IS_WRONG;
+        }
+        Errors.survive(WHAT, () -> charge(checker, replayed, owners));
+    }
+
+    private void charge(int checker, Report.Replayed replayed, Set<Integer> owners) {
+        Verdict verdict = replayed.verdict();
         isUnderWay &= replayed.check() != check;
         checksNs += replayed.overheadNs() + verdict.cpuNs();
         startsNs += verdict.startNs();
@@ -140,11 +153,6 @@ public final class SpotChecks {
                 + (owners.contains(checker)
                         ? verdict.cpuNs() / pool.coresByNode().getOrDefault(checker, 1)
                         : 0);
-        if (!verdict.difference().isEmpty() && alarm == null) {
-            alarm = "a spot check on " + machines.describe(checker) + " repeated work of "
-                    + machines.describe(replayed.source()) + " without the optimizing compiler, and disagrees about "
-                    + verdict.difference() + RunState.EITHER_IS_WRONG;
-        }
     }
 
     void advance(Supplier<Duties> duties, long nowNs) {

@@ -17,6 +17,8 @@ import java.util.stream.IntStream;
 
 /** Adds to a run's trace what only its coordinator sees: losses, slow nodes and withheld results. The coordinator calls it under its own lock. */
 final class TraceKeeper {
+    static final String WHAT = "the trace of a run";
+
     /** Results are withheld for a moment after every loss, which is not worth an entry in the ledger. */
     private static final long LEAST_WITHHELD_US = 200_000;
 

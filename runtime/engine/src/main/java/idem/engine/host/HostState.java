@@ -13,6 +13,9 @@ enum HostState {
     /** It has stopped its shards, and starts no more. It reports so until they are placed anew, and is then replaced. */
     OUT_OF_MEMORY,
 
+    /** The same after an error of Idem's own, which may have left anything half done. */
+    BROKEN,
+
     /** It has stopped its shards, takes no directions, and reports that the run must fail. */
     FAILED,
 

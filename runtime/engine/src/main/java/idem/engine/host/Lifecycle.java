@@ -1,5 +1,6 @@
 package idem.engine.host;
 
+import idem.engine.errors.Tries;
 import idem.engine.protocol.Report;
 import idem.engine.protocol.Report.OutOfMemory.Strain;
 import java.util.List;
@@ -33,6 +34,11 @@ final class Lifecycle {
     /** The latest epoch whose lack of memory the coordinator has answered. */
     private int answeredEpoch = -1;
 
+    /** It is handed on from host to host. */
+    private Tries tries = new Tries();
+
+    private volatile boolean takesAdvice = true;
+
     HostState state() {
         return state;
     }
@@ -42,7 +48,31 @@ final class Lifecycle {
     }
 
     boolean takesDirections() {
-        return state == HostState.RUNNING || state == HostState.OUT_OF_MEMORY;
+        return state == HostState.RUNNING || awaitsRelief();
+    }
+
+    /** Says whether it has stopped its shards, and is to be replaced once they are placed anew. */
+    boolean awaitsRelief() {
+        return state == HostState.OUT_OF_MEMORY || state == HostState.BROKEN;
+    }
+
+    /** It does not once it, or a host before it, has broken down. Any thread may ask. */
+    boolean takesAdvice() {
+        return takesAdvice;
+    }
+
+    void seeCommit(int epoch) {
+        tries.see(epoch);
+    }
+
+    /** Counts an error of Idem's own, which fails the run if it ends the last try. */
+    void breakDown(String why) {
+        takesAdvice = false;
+        if (!tries.allowAnother()) {
+            var _ = fail(Tries.lastly(why));
+        } else if (state == HostState.RUNNING) {
+            state = HostState.BROKEN;
+        }
     }
 
     /** Says whether this is news, so that the host must stop its shards and report. Only the first lack of memory is. */
@@ -85,7 +115,9 @@ final class Lifecycle {
     }
 
     /** Takes over from a host that is spent, and goes on making its {@code report} until that is answered. */
-    void succeed(Lifecycle spent, Report.OutOfMemory report) {
+    void succeed(Lifecycle spent, Report.@Nullable OutOfMemory report) {
+        tries = spent.tries;
+        takesAdvice = spent.takesAdvice;
         firstEpoch = spent.spentIn;
         lateReport = report;
         answeredEpoch = spent.answeredEpoch;
@@ -106,9 +138,9 @@ final class Lifecycle {
         answeredEpoch = Math.max(answeredEpoch, epoch);
     }
 
-    /** Words this host's own lack of memory, which it must have had. */
-    Report.OutOfMemory lackOfMemoryReport(int epoch, List<Integer> shards) {
-        return new Report.OutOfMemory(epoch, shards, Objects.requireNonNull(lackOfMemory), strain);
+    /** Words this host's own lack of memory, or else returns what it had to report of an earlier one. */
+    Report.@Nullable OutOfMemory lackOfMemoryReport(int epoch, List<Integer> shards) {
+        return lackOfMemory == null ? lateReport : new Report.OutOfMemory(epoch, shards, lackOfMemory, strain);
     }
 
     /** Returns the trouble that the coordinator must hear of with every report, if there is any. */
@@ -116,8 +148,10 @@ final class Lifecycle {
         if (state == HostState.FAILED) {
             return Optional.of(new Report.Failed(Objects.requireNonNull(failure)));
         }
-        if (state == HostState.OUT_OF_MEMORY) {
-            return Optional.of(lackOfMemoryReport(epoch, shardsToBlame.get()));
+        if (awaitsRelief()) {
+            return lackOfMemory == null
+                    ? Optional.of(new Report.Broken(epoch))
+                    : Optional.ofNullable(lackOfMemoryReport(epoch, shardsToBlame.get()));
         }
         return lateReport != null && lateReport.epoch() > answeredEpoch ? Optional.of(lateReport) : Optional.empty();
     }

@@ -1,5 +1,11 @@
 package idem.engine.host;
 
+import idem.engine.ports.BlobGoneException;
+import idem.engine.channels.DivergenceException;
+import idem.engine.shard.ShardCancellation;
+import java.util.Objects;
+import idem.engine.errors.Tries;
+import idem.engine.errors.Errors;
 import idem.engine.channels.Surges;
 import idem.engine.futures.ValueDivergence;
 import idem.engine.plan.GraphRules;
@@ -13,7 +19,6 @@ import java.util.regex.Pattern;
 
 /** Words the failures that are the machine's or the engine's, and that a program therefore never sees. */
 public final class MachineErrors {
-    private static final System.Logger LOG = System.getLogger(MachineErrors.class.getName());
 
     private static final String NOT_INITIALIZED = "Could not initialize class ";
     private static final Pattern BY_ACCIDENT =
@@ -58,6 +63,32 @@ public final class MachineErrors {
         return thrown instanceof OutOfMemoryError || (cause != null && isLackOfMemory(cause));
     }
 
+    /**
+     * Says whether a failure must end the run at once, since it comes of the program, a disagreement or lost data. Trying again could
+     * only repeat the first, and might hide the others.
+     */
+    static boolean isFinal(Throwable thrown) {
+        Throwable cause = thrown.getCause();
+        // The engine's audits of what was sent and served throw these.
+        boolean isOfAudit = thrown instanceof InternalError && cause == null;
+        return thrown instanceof StackOverflowError
+                || thrown instanceof ShardCancellation
+                || isWordedForUser(thrown)
+                || thrown instanceof DivergenceException
+                || thrown instanceof ValueDivergence
+                || isOfAudit
+                || thrown instanceof BlobGoneException
+                || thrown instanceof Tries.Exhausted
+                || (cause != null && isFinal(cause));
+    }
+
+    private static boolean isWordedForUser(Throwable thrown) {
+        return thrown instanceof GraphRules.Breach
+                || thrown instanceof ImageFilter.Rejected
+                || thrown instanceof UnreadableInputError
+                || thrown instanceof ValueTooLargeError;
+    }
+
     /** Describes a failure for the user. {@code object} names the one that ran last, if any did. */
     static String describe(Throwable thrown, String object) {
         try {
@@ -80,17 +111,15 @@ public final class MachineErrors {
         if (thrown instanceof StackOverflowError) {
             return "a node ran out of stack" + where + "; recurse less deeply, or hand the work to children";
         }
-        if (thrown instanceof GraphRules.Breach
-                || thrown instanceof ImageFilter.Rejected
-                || thrown instanceof UnreadableInputError
-                || thrown instanceof ValueTooLargeError) {
+        if (isWordedForUser(thrown)) {
             return String.valueOf(thrown.getMessage());
         }
         if (thrown instanceof ValueDivergence) {
             return thrown.getMessage()
                     + "; the program or a machine is not deterministic, and nothing more will be published";
         }
-        LOG.log(Level.ERROR, "a shard broke down", thrown);
-        return "a shard broke down" + where + ": " + thrown + "; the node's log has the details";
+        Errors.report("a shard", thrown);
+        Throwable cause = thrown instanceof InternalError ? thrown.getCause() : null;
+        return "a shard broke down" + where + ": " + Objects.requireNonNullElse(cause, thrown) + "; the node's log has the details";
     }
 }

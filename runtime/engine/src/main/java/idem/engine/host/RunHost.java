@@ -1,5 +1,8 @@
 package idem.engine.host;
 
+import idem.engine.wire.MalformedException;
+import idem.engine.run.RunState;
+import idem.engine.errors.Errors;
 import idem.engine.calls.SharedParts;
 import idem.engine.checkpoint.Bundler;
 import idem.engine.futures.Relay;
@@ -60,6 +63,9 @@ public final class RunHost implements AutoCloseable {
     private static final long FINDINGS_LINGER_NS = 5_000_000;
 
     private static final int TICKS_TO_REST_AT_ONCE = 10;
+    private static final int TICKS_TO_REPEAT_BREAKDOWN = 10;
+    private static final String CACHING = "the cache of tasks";
+    private static final String CHECKING = "a spot check";
 
     private final int node;
     private final BlobRef plan;
@@ -245,6 +251,17 @@ public final class RunHost implements AutoCloseable {
 
     /** Takes a packet whose way the network has timed. */
     public void receive(int fromNode, byte[] packet, Transit transit) {
+        try {
+            dispatch(fromNode, packet, transit);
+        } catch (OutOfMemoryError | MalformedException e) {
+            throw e;
+        } catch (RuntimeException | Error e) {
+            // A host that waits for a view, and can't take one, would wait for ever.
+            meet(e, PacketKind.of(packet) == PacketKind.DIRECTION);
+        }
+    }
+
+    private void dispatch(int fromNode, byte[] packet, Transit transit) {
         unreachablePeers.heard(fromNode);
         if (fromNode != node) {
             contention.packetCame();
@@ -256,7 +273,8 @@ public final class RunHost implements AutoCloseable {
             case LOAN -> receive(fromNode, TaskLoan.CODEC.decode(PacketKind.body(packet)));
             case CACHE -> {
                 if (cache != null) {
-                    cache.receive(fromNode, CacheMessage.CODEC.decode(PacketKind.body(packet)));
+                    CacheMessage message = CacheMessage.CODEC.decode(PacketKind.body(packet));
+                    Errors.survive(CACHING, () -> cache.receive(fromNode, message));
                 }
             }
             case VALUES -> relay.receive(packet);
@@ -271,6 +289,21 @@ public final class RunHost implements AutoCloseable {
             return;
         }
         ticks++;
+        try {
+            if (lifecycle.state() != HostState.BROKEN) {
+                runTimers();
+            } else if (ticks % TICKS_TO_REPEAT_BREAKDOWN == 0) {
+                reportTrouble();
+            }
+        } catch (OutOfMemoryError e) {
+            throw e;
+        } catch (RuntimeException | Error e) {
+            meet(e, false);
+        }
+    }
+
+    private void runTimers() {
+        lifecycle.seeCommit(ownership.standing().committed());
         if (lifecycle.state() != HostState.FAILED && !runners.isEmpty() && world.isCompletedExceptionally()) {
             breakDown(StateFetcher.lost("the program", world.exceptionNow()), world.exceptionNow());
         }
@@ -281,16 +314,16 @@ public final class RunHost implements AutoCloseable {
         }
         stateFetcher.lackOfMemory().ifPresent(thrown -> outOfMemory(MachineErrors.describe(thrown, "")));
         if (timeline != null) {
-            timeline.tick();
+            Errors.survive("the timeline of a node", timeline::tick);
         }
         coalescer.tick();
-        spotChecker.tick();
-        if (cache != null) {
+        Errors.survive(CHECKING, spotChecker::tick);
+        if (cache != null && !cache.isOff()) {
             cache.tick();
         }
         unreachablePeers.tick();
-        contention.sample(runners.all(), borrower.running());
-        lender.tick(taskBacklog());
+        Errors.survive("the measuring of waits", () -> contention.sample(runners.all(), borrower.running()));
+        lend(() -> lender.tick(taskBacklog()));
         stateFetcher.tick();
         adoptOrGiveUp(starter::advance);
         reviewRoomForLogs();
@@ -303,7 +336,7 @@ public final class RunHost implements AutoCloseable {
                 runner.resumeIfPaused();
             }
         }
-        inspector.tick(runners.all(), ownership.standing().committed());
+        Errors.survive("the inspection of shards", () -> inspector.tick(runners.all(), ownership.standing().committed()));
         if (reporter.isDue(runners.all(), isCrowded(), unreachablePeers.unreachable())) {
             report();
         } else {
@@ -352,6 +385,13 @@ public final class RunHost implements AutoCloseable {
         lifecycle.succeed(spent.lifecycle, report);
         starter.awaitStragglers();
         sharing.use(spent.sharing.history());
+        if (!lifecycle.takesAdvice()) {
+            // The error may have come of anything that only saves time.
+            sharing.history().spareRoomUsed();
+            if (cache != null) {
+                cache.switchOff();
+            }
+        }
         sharing.history().heapFilled();
     }
 
@@ -361,11 +401,11 @@ public final class RunHost implements AutoCloseable {
         backlog.leave();
         planFetch.cancel(false);
         if (timeline != null) {
-            timeline.write();
+            Errors.survive("the timeline of a node", timeline::write);
         }
         dismissAll();
         if (cache != null) {
-            cache.flush();
+            Errors.survive(CACHING, cache::flush);
         }
     }
 
@@ -423,6 +463,22 @@ public final class RunHost implements AutoCloseable {
         }
     }
 
+    private void lend(Runnable step) {
+        if (lifecycle.takesAdvice()) {
+            Errors.survive("the lending of tasks", step);
+        }
+    }
+
+    /** Deals with an error outside the shards. It ends a try if the host was running, or if {@code alwaysCounts}. */
+    private synchronized void meet(Throwable error, boolean alwaysCounts) {
+        Errors.report("the host of a run", error);
+        String why = "a host broke down: " + error + "; the node's log has the details";
+        if (alwaysCounts && lifecycle.awaitsRelief()) {
+            lifecycle.breakDown(why);
+        }
+        breakDown(why, error);
+    }
+
     private void breakDown(String why, Throwable cause) {
         Consumer<String> action = restart;
         if (MachineErrors.isLackOfMemory(cause)) {
@@ -432,9 +488,20 @@ public final class RunHost implements AutoCloseable {
         Optional<String> disabled = MachineErrors.disabledClass(cause);
         if (action != null && disabled.isPresent()) {
             action.accept(MachineErrors.whyDisabled(disabled.get()));
-        } else {
+        } else if (MachineErrors.isFinal(cause) || RunState.disputesResults(why)) {
             fail(why);
+        } else {
+            stopToTryAgain(why);
         }
+    }
+
+    /** One error may stop several shards, and counts once. A full report may be what throws. */
+    private synchronized void stopToTryAgain(String why) {
+        if (lifecycle.state() == HostState.RUNNING) {
+            lifecycle.breakDown(why);
+            Errors.survive("the stopping of shards", this::dismissAll);
+        }
+        reportTrouble();
     }
 
     private synchronized void fail(String why) {
@@ -465,8 +532,8 @@ public final class RunHost implements AutoCloseable {
             case Direction.RestartsForgiven _ -> sharing.history().forgiveRestarts();
             case Direction.SendFindings wanted -> sendFindings(wanted.shards());
             case Direction.LogTurns _ -> logsTurns = true;
-            case Direction.TakeSample order -> spotChecker.begin(order).ifPresent(this::offerTo);
-            case Direction.Replay asked -> spotChecker.replay(asked, planFetch);
+            case Direction.TakeSample order -> Errors.survive(CHECKING, () -> spotChecker.begin(order).ifPresent(this::offerTo));
+            case Direction.Replay asked -> Errors.survive(CHECKING, () -> spotChecker.replay(asked, planFetch));
             case Direction.SendHistories asked ->
                 asked.shards()
                         .forEach(index -> runners.tell(
@@ -474,11 +541,11 @@ public final class RunHost implements AutoCloseable {
                                 shard -> network.toCoordinator(
                                         shard.historiesSoFar(asked).toPacket())));
             case Direction.Borrowers named -> {
-                lender.see(named);
+                lend(() -> lender.see(named));
                 reporter.see(named);
             }
-            case Direction.AskForRoom(int asker) -> offerRoom(asker);
-            case Direction.Room room -> lender.lend(room, runners.all());
+            case Direction.AskForRoom(int asker) -> lend(() -> offerRoom(asker));
+            case Direction.Room room -> lend(() -> lender.lend(room, runners.all()));
             case Direction.Successors named ->
                 named.successions()
                         .forEach(each ->
@@ -514,7 +581,7 @@ public final class RunHost implements AutoCloseable {
 
     private synchronized void takeBack(int fromNode, TaskLoan.Back back) {
         runners.tell(back.shard(), shard -> shard.takeBack(back));
-        lender.hearOfResults(fromNode);
+        lend(() -> lender.hearOfResults(fromNode));
     }
 
     /** The asker's list of borrowers may be out of date. A node that is spared and has shards is a hub's. */
@@ -534,7 +601,7 @@ public final class RunHost implements AutoCloseable {
         int epoch = view.standing().epoch();
         if (view.since() > ownership.epoch() || lifecycle.isBeforeItsTime(epoch)) {
             report();
-        } else if (lifecycle.state() == HostState.OUT_OF_MEMORY) {
+        } else if (lifecycle.awaitsRelief()) {
             if (adopter.isRelievedBy(view)) {
                 lifecycle.spend(Math.max(epoch, ownership.epoch()));
             }
@@ -560,7 +627,7 @@ public final class RunHost implements AutoCloseable {
 
     private void spare(List<Integer> nodes) {
         network.dedicate(nodes);
-        lender.spare(nodes);
+        lend(() -> lender.spare(nodes));
         isSpared = nodes.contains(node);
     }
 
@@ -610,6 +677,10 @@ public final class RunHost implements AutoCloseable {
         Stream.of(runners.sealed(), starter.handovers(), stateFetcher.losses())
                 .flatMap(List::stream)
                 .forEach(each -> network.toCoordinator(each.toPacket()));
+        reportTrouble();
+    }
+
+    private void reportTrouble() {
         lifecycle
                 .trouble(ownership.epoch(), adopter::shardsToBlame)
                 .ifPresent(trouble -> network.toCoordinator(trouble.toPacket()));
@@ -635,7 +706,7 @@ public final class RunHost implements AutoCloseable {
         }
     }
 
-    private synchronized Report.OutOfMemory lackOfMemoryReport() {
+    private synchronized Report.@Nullable OutOfMemory lackOfMemoryReport() {
         return lifecycle.lackOfMemoryReport(ownership.epoch(), adopter.shardsToBlame());
     }
 

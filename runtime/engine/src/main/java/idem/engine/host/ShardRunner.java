@@ -355,7 +355,7 @@ final class ShardRunner implements Driver, Contention.Contender {
         if (!dismissed) {
             dismissed = true;
             if (!(cause instanceof ShardCancellation)) {
-                LOG.log(System.Logger.Level.WARNING, "a shard fails its run: " + why, cause);
+                LOG.log(System.Logger.Level.WARNING, "a shard stops: " + why, cause);
             }
             overseer.fail(why, cause);
         }
@@ -485,7 +485,16 @@ final class ShardRunner implements Driver, Contention.Contender {
         return next;
     }
 
+    /** An error here would otherwise leave the shard marked as scheduled, with no turn to come. */
     private void endSlice(@Nullable Shard running) {
+        try {
+            scheduleNextSlice(running);
+        } catch (RuntimeException | Error thrown) {
+            breakDown(thrown);
+        }
+    }
+
+    private void scheduleNextSlice(@Nullable Shard running) {
         fused = false;
         if (dismissed || running == null) {
             // It stays marked as scheduled, and so never runs again.

@@ -1,5 +1,6 @@
 package idem.engine.host;
 
+import idem.engine.errors.Errors;
 import idem.engine.ports.Network;
 import idem.engine.protocol.Direction;
 import idem.engine.protocol.Report;
@@ -29,6 +30,9 @@ final class SpotChecker {
     private final AtomicLong costNs = new AtomicLong();
     private Replayer replayer = (_, _, _) -> CompletableFuture.completedFuture(Verdict.NOTHING);
     private volatile @Nullable Taking taking;
+
+    /** A coordinator may be replaced before it has acted on a disagreement, so that is reported until the run stops. */
+    private volatile byte @Nullable [] disagreement;
 
     private record Taking(Direction.TakeSample order, Sample sample, long sinceNs) {}
 
@@ -60,6 +64,10 @@ final class SpotChecker {
     }
 
     void tick() {
+        byte[] report = disagreement;
+        if (report != null) {
+            network.toCoordinator(report);
+        }
         Taking now = taking;
         if (now == null) {
             return;
@@ -78,14 +86,22 @@ final class SpotChecker {
         Replayer chosen = replayer;
         var _ = plan.thenCompose(code ->
                         chosen.replay(code, asked.sample(), asked.order().mostReplayNs()))
-                .exceptionally(_ -> Verdict.NOTHING)
+                .exceptionally(failure -> {
+                    if (!plan.isCompletedExceptionally()) {
+                        Errors.report("the replay of a spot check", failure);
+                    }
+                    return Verdict.NOTHING;
+                })
                 .thenAccept(verdict -> {
                     same.addAndGet(verdict.same());
                     unknown.addAndGet(verdict.unknown());
                     costNs.addAndGet(asked.overheadNs() + verdict.cpuNs() + verdict.startNs());
-                    network.toCoordinator(
-                            new Report.Replayed(asked.order().check(), asked.source(), asked.overheadNs(), verdict)
-                                    .toPacket());
+                    byte[] report = new Report.Replayed(asked.order().check(), asked.source(), asked.overheadNs(), verdict)
+                                    .toPacket();
+                    if (!verdict.difference().isEmpty()) {
+                        disagreement = report;
+                    }
+                    network.toCoordinator(report);
                 });
     }
 

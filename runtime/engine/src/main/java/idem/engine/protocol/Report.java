@@ -194,6 +194,9 @@ public sealed interface Report {
     /** The node has lately restarted so many {@code times} for a full heap while the run was at work there, before it could report that. */
     record NodeRestarted(int times, String why) implements Report {}
 
+    /** The host has met an error of Idem's own in {@code epoch}, and has stopped its shards. They must start again. */
+    record Broken(int epoch) implements Report {}
+
     /** The run can't go on here. */
     record Failed(String why) implements Report {}
 

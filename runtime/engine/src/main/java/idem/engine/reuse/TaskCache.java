@@ -35,6 +35,7 @@ public final class TaskCache {
     private final LargeArguments largeArguments;
     private final Map<Long, AtomicLong> missesByFunction = new ConcurrentHashMap<>();
     private final CompletableFuture<LoadedProgram> loaded = new CompletableFuture<>();
+    private volatile boolean isOff;
     private @Nullable CompletableFuture<ReplyIndex> index;
 
     /** Takes a number that differs from one host to the next, which decides which hits are rechecked. */
@@ -93,6 +94,15 @@ public final class TaskCache {
 
     public void keepPieceOfTape(StoredReply piece) {
         tapes.add(List.of(piece));
+    }
+
+    /** Keeps it from the shards that start from now on. It still answers other nodes. */
+    public void switchOff() {
+        isOff = true;
+    }
+
+    public boolean isOff() {
+        return isOff;
     }
 
     public TapeBudget tapeBudget() {

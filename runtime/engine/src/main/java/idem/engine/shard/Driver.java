@@ -37,6 +37,6 @@ public interface Driver {
     /** The shard is storing a checkpoint, whose image kept it from running for {@code snapshotNs}. */
     void wrote(long imageBytes, long batchBytes, long snapshotNs);
 
-    /** The shard can't go on. If the cause is a {@link ShardCancellation}, nothing is amiss: a smaller plan is given up. */
+    /** This incarnation of the shard can't go on, and the cause decides whether the run can. If the cause is a {@link ShardCancellation}, nothing is amiss: a smaller plan is given up. */
     void fail(String why, Throwable cause);
 }

@@ -1,5 +1,6 @@
 package idem.engine.shard;
 
+import idem.engine.errors.Errors;
 import idem.engine.ports.BlobRef;
 import idem.engine.ports.PackedResult;
 import idem.engine.snapshot.ImageReader;
@@ -136,7 +137,7 @@ final class ResultChunk {
         }
         var _ = storing.whenComplete((stored, failure) -> driver.post(() -> {
             if (stored == null) {
-                driver.fail("the result " + result + " could not be stored: " + failure.getMessage(), failure);
+                driver.fail("the result " + result + " could not be stored: " + Errors.unwrap(failure), failure);
             }
             blob = stored;
             lacksCopies = false;

@@ -31,6 +31,11 @@ public record ShardEnvironment(
         Tuning tuning,
         @Nullable TaskCache cache) {
 
+    @Override
+    public @Nullable TaskCache cache() {
+        return cache == null || cache.isOff() ? null : cache;
+    }
+
     public TaskRunner newTaskRunner(TaskSource tasks, BooleanSupplier sliceOver) {
         return new TaskRunner(
                 program, tasks, sliceOver, nanoClock, tuning.sliceNs(), tuning.pollQuantum(), tuning.roundTrips());

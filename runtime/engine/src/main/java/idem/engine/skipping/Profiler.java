@@ -1,5 +1,6 @@
 package idem.engine.skipping;
 
+import idem.engine.errors.Errors;
 import idem.engine.calls.Protocol;
 import idem.engine.calls.WordList;
 import idem.engine.channels.Inbox;
@@ -71,8 +72,8 @@ public final class Profiler {
             if (place >= 0) {
                 requests[place]++;
             }
-            history.add((int) sender, method, words, from, to);
-            digests.add((int) sender, method, words, from, to);
+            add(history, (int) sender, method, words, from, to);
+            add(digests, (int) sender, method, words, from, to);
             isTaping = hasTape();
         }
     }
@@ -85,7 +86,7 @@ public final class Profiler {
         if (!reply.futures().isEmpty()) {
             metFuture();
         }
-        history.add(Tape.REPLY, 0, reply.array(), 0, wordsInHistory);
+        add(history, Tape.REPLY, 0, reply.array(), 0, wordsInHistory);
     }
 
     /** Takes what tells it of the requests that have begun, while it is not told of each at once. */
@@ -98,8 +99,8 @@ public final class Profiler {
         if (beforeResult != null) {
             beforeResult.run();
         }
-        history.add(event, 0, words.array(), 0, words.size());
-        results.add(event, 0, words.array(), 0, words.size());
+        add(history, event, 0, words.array(), 0, words.size());
+        add(results, event, 0, words.array(), 0, words.size());
     }
 
     /** Only those that made a future and filled it could give its value, so a tape that names one is of no use. */
@@ -173,6 +174,18 @@ public final class Profiler {
         results.read(in);
         digests.read(in);
         isTaping = hasTape();
+    }
+
+    /** Some calls come from under the program's frames, where an error would pass for the program's own. */
+    private static void add(TapeRecorder tape, int sender, int method, int[] words, int from, int to) {
+        try {
+            if (tape.isOn()) {
+                tape.add(sender, method, words, from, to);
+            }
+        } catch (RuntimeException e) {
+            tape.drop();
+            Errors.report("the recording of a tape", e);
+        }
     }
 
     private boolean hasTape() {

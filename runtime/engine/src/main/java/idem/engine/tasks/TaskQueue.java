@@ -121,8 +121,13 @@ public final class TaskQueue extends TaskSource {
     /** Adds a task, given the class of a function that captures nothing. */
     public OwnTask start(long caller, long number, Class<?> function, int[] argument) {
         OwnTask task = count(new OwnTask(this, caller, number, function, argument));
-        if (recall == null || !recall.holds(task)) {
-            background.add(task);
+        try {
+            if (recall == null || !recall.holds(task)) {
+                background.add(task);
+            }
+        } catch (RuntimeException e) {
+            // The program that is calling would take it for an exception of its own.
+            throw new InternalError("a task could not be queued", e);
         }
         if (futures.sightings().areAnyAwaited()) {
             var _ = task.cell();
